@@ -1,4 +1,7 @@
 # One set of flags for every target. CHECKs stay live in all builds, so there is no debug build.
+# A sanitizer gains reports of bad memory accesses, undefined behaviour or races. It is off because it slows
+# the program, by a factor that was not measured. Turn it on to test, as `make test` does
+# (journal/build-time.md).
 set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined), thread, or fuzzer (with address)")
 option(SPILLWAY_COMPILE_BY_FOLDER "Compile each folder of a layer as one unit" ON)
 

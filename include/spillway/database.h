@@ -34,9 +34,14 @@ struct DatabaseOptions {
   uint64_t local_cache_bytes = uint64_t{64} << 20;
   uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
   std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
-  bool bars_all_page_stores_at_first = false;     // Until bar_page_stores() is called.
-  // Then no memory node can forge a row of first_tree, whose pages come whole, and at first from storage. For
-  // a small tree that grants rights.
+  // No node without a log joins until bar_page_stores() is called. That gains that a removed store cannot
+  // slip back in before the caller has read its list; there is no figure to measure. It is off because no
+  // store would ever join otherwise. Turn it on if you keep such a list, as a database node does
+  // (journal/bugs/store-09-drain-outlived-its-store.md).
+  bool bars_all_page_stores_at_first = false;
+  // Gains that no memory node can read or forge a row of first_tree. It is off because each miss on that tree
+  // is then a read from storage; that cost was not measured. Turn it on for a small tree that grants rights,
+  // as a database node does (journal/bugs/security-10-forged-users-and-orders.md).
   bool guards_first_tree = false;
 };
 

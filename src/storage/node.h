@@ -31,15 +31,22 @@ struct NodeOptions {
   std::vector<io::Address> keepers;
   // The copies of a page go to different zones, once there are nodes without a log.
   std::string zone;
-  // If not empty, the log is also copied to this Location, for restoring to a chosen time.
+  // If not empty, the log is also copied to this Location, which gains restoring to a chosen time. It is off
+  // because it needs a place, where each keeper puts a copy, and a place that is full stops writes in the
+  // end. Turn it on, before the first backup, if losing what followed a backup is too much. What it costs
+  // payments was not measured by itself (journal/backups.md).
   std::string archive;
 
-  // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second
-  // than this, and each of them 3 ms late.
+  // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second than
+  // this, and each of them 3 ms late. That gains benchmarks in which a local disk cannot hide what the memory
+  // nodes are for. It gains no speed, so it is off. Turn it on only to measure, as journal/direct-refill.md
+  // did with 30,000 a second.
   uint64_t slow_pages_per_second = 0;
 
-  // The operator's word that this directory is the very one with which the node last ran, not an
-  // older copy. The node then votes at once. For when a node that the others wait for is gone for good.
+  // The operator's word that this directory is the very one with which the node last ran, not an older copy.
+  // The node then votes at once, which gains service where the cluster would wait for ever; there is no
+  // figure to measure. It is off because a wrong word loses commits. Turn it on for one start, when a node
+  // that the others wait for is gone for good (journal/log-protocol.md).
   bool trust_disk = false;
 
   // Tests make these small, to reach in milliseconds what otherwise takes gigabytes.

@@ -11,9 +11,14 @@ namespace spillway::cli {
 
 struct BackupRequest {
   std::string location;
+  // Gains the room and the time of the pages that have not changed. That gain was not measured: in the
+  // recorded run payments had touched nearly every page, and it copied 5,848 MiB where the full backup had
+  // 5,730. It is off because the backup then needs its bases. Turn it on if most pages stay as they are
+  // between backups (journal/backups.md).
   bool is_incremental = false;
-  size_t copies = 0;  // See BackupOptions.
-  std::string base;   // A name, or the location of a backup beside the new one.
+  // See BackupOptions, and journal/losing-a-backup-server.md.
+  size_t copies = 0;
+  std::string base;  // A name, or the location of a backup beside the new one.
 };
 
 Status back_up(Target& target, const BackupRequest& request);

@@ -18,6 +18,8 @@ void add_status(Commands& commands) {
        {"spillway status --dir /var/tmp/ledger",
         "spillway status --config /etc/spillway/spillway.toml --json"}},
       [as_json](Target& target) { return *as_json ? print_status_as_json(target) : print_status(target); });
+  // Gains output that programs can parse, which is nothing to measure. It is off because people read the
+  // table more easily. Turn it on in scripts. It has no journal entry of its own; see journal/operations.md.
   command.add_flag("--json", *as_json, "For programs");
 }
 

@@ -24,9 +24,15 @@ struct LocalSettings {
   uint64_t local_cache_bytes = 0;    // Zero: as the scale says.
   uint64_t remote_memory_bytes = 0;  // Likewise.
   uint64_t log_limit_bytes = 4 * GiB;
-  std::string archive;  // None: the log is not archived.
+  // None: the log is not archived. See storage::NodeOptions::archive, and journal/backups.md.
+  std::string archive;
+  // For benchmarks only. See storage::NodeOptions::slow_pages_per_second, and journal/direct-refill.md.
   bool slow_storage = false;
+  // Gains TLS between nodes, to etcd and to clients. It is off because it cost the main job 10 to 25%, and
+  // this cluster never leaves loopback. Turn it on to try clients, or to measure, as they will run with TLS
+  // (journal/cost-of-monitoring-and-tls.md).
   bool tls = false;
+  // To measure as on separate machines. See io::Credentials, and journal/roles-and-encryption.md.
   bool encrypts_on_loopback = false;
   size_t database_workers = 0;    // Zero: as suits the machine.
   std::vector<io::Address> etcd;  // None: it starts its own.

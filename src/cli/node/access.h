@@ -14,8 +14,15 @@ namespace spillway::cli {
 struct Access {
   ClusterId cluster{};
   std::vector<io::Address> etcd;
+  // Gains keys for each role, and encryption beyond loopback, for about 5% of the nodes' CPU. It is off until
+  // there is a file to give; a node then listens only on loopback. Turn it on for separate machines, or if
+  // the machine has other users (journal/roles-and-encryption.md).
   std::string secret_file;
+  // Gains mutual TLS between nodes and to etcd. It is off because it needs certificates, the secret already
+  // encrypts between nodes, and TLS on every connection cost the main job 10 to 25%. Turn it on if etcd or
+  // your rules demand certificates (journal/cost-of-monitoring-and-tls.md).
   io::TlsFiles tls;
+  // See io::Credentials, and journal/roles-and-encryption.md.
   bool encrypts_on_loopback = false;
 };
 

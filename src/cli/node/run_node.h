@@ -16,7 +16,10 @@ struct NodeProcess {
   Access access;
   cluster::NodeRecord self;
   size_t workers = 1;
-  io::Cores cores;        // None: any. If there are as many as workers, each worker keeps to one.
+  // None: any. If there are as many as workers, each worker keeps to one, which gained about 5% on an idle
+  // machine and a quarter on a busy one. It is off because a node cannot know which cores others use. Turn it
+  // on when these cores are the node's alone, as `spillway up` does (journal/cores.md).
+  io::Cores cores;
   std::string directory;  // If there is one, no other process may use it meanwhile.
 };
 

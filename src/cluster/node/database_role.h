@@ -22,7 +22,11 @@ struct DatabaseSettings {
   uint64_t temporary_file_bytes = sql::EngineOptions().temporary_file_bytes;
   std::vector<io::Address> storage_nodes;
   pgwire::ServerOptions clients;
-  bool adopts_users = false;  // In its first term, whatever seal they bear.
+  // In its first term it trusts the users and orders, whatever seal they bear. That gains logins after rows
+  // from before the present seal were put back; there is no figure to measure. It is off because it would
+  // also adopt what a storage node has forged. Turn it on for one start, after you have put such rows back
+  // yourself (journal/bugs/security-10-forged-users-and-orders.md).
+  bool adopts_users = false;
 
   // The simulation makes these small, to reach in milliseconds what otherwise takes gigabytes.
   uint64_t log_tail_bytes = DatabaseOptions().log_tail_bytes;

@@ -20,12 +20,20 @@ class WorkerThread;
 
 struct RealOptions {
   size_t workers = 1;
-  bool has_reserved_worker = false;  // A thread beyond `workers`.
+  // A thread beyond `workers`, which gains that no long statement holds up the log's lease. It gained no
+  // speed: with one worker, the CPU time for a commit rose from 43 to 62 us. So it is off. Turn it on in a
+  // process that writes the log beside others' work, as a database node does (journal/interrupts.md).
+  bool has_reserved_worker = false;
   // One for each worker to keep to, and then one for the reserved worker. The kernel moves those
   // without a core about.
   Cores worker_cores;
-  Duration longest_spin{};  // Of a busy worker, before it sleeps. Only for cores that nothing else needs.
-  // A worker that uses this much CPU time without yielding ends the process. Zero means no Watchdog.
+  // Of a busy worker, before it sleeps. With 300 us, four runs did 249,000 to 280,000 transactions a second,
+  // against 232,000 to 257,000 without. It is off because it takes the core from others. Turn it on only for
+  // cores that nothing else needs (journal/cores.md).
+  Duration longest_spin{};
+  // A worker that uses this much CPU time without yielding ends the process, which gains a failover in place
+  // of a hang; there is no figure to measure. Zero means no Watchdog, since most processes have no successor.
+  // Turn it on where a standby takes over, as for a database node (journal/interrupts.md).
   Duration watchdog_limit{};
   std::string thread_name = "worker";
   Credentials credentials;

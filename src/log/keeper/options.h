@@ -17,7 +17,7 @@ struct KeeperOptions {
   uint64_t limit_bytes = 4 * GiB;
   // The end of the log that stays in memory, so that a page store which keeps up reads no disk.
   size_t cache_bytes = 64 * MiB;
-  // See storage::NodeOptions.
+  // See storage::NodeOptions, and journal/log-protocol.md.
   bool trust_disk = false;
   Timing timing;
 };

@@ -177,17 +177,26 @@ constexpr Parameter parameters[] = {
     {.name = "default_tablespace", .default_value = "", .canonical = fixed_word},
     {.name = "default_transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
     {.name = "default_transaction_isolation", .default_value = "read committed", .canonical = isolation},
+    // Gains that a session cannot write by mistake. It is off, as in PostgreSQL, since most sessions write.
+    // Turn it on for those that only report. Nothing was measured, and it has no journal entry.
     {.name = "default_transaction_read_only", .default_value = "off", .canonical = boolean, .reported = true},
     {.name = "extra_float_digits", .default_value = "1", .canonical = float_digits},
+    // The four timeouts gain that a forgotten or runaway session gives up its locks, snapshot and memory;
+    // that was not measured. They are off, as in PostgreSQL, since only the application knows how long is too
+    // long. Turn them on for everybody or for a user once you know (docs/on-call.md,
+    // journal/seeing-sessions.md).
     {.name = "idle_in_transaction_session_timeout", .default_value = "0", .canonical = duration},
     {.name = "idle_session_timeout", .default_value = "0", .canonical = duration},
     {.name = "in_hot_standby", .default_value = "off", .reported = true},
     {.name = "integer_datetimes", .default_value = "on", .reported = true},
     {.name = "IntervalStyle", .default_value = "postgres", .canonical = fixed_word, .reported = true},
     {.name = "is_superuser", .default_value = "off", .reported = true},
+    // No switch: it cannot be turned on, and nor can those for deferrable transactions.
+    // deferrable.
     {.name = "jit", .default_value = "off", .canonical = fixed_boolean},
     {.name = "lc_collate", .default_value = "C"},
     {.name = "lc_ctype", .default_value = "C"},
+    // Off: see the four timeouts above, and journal/seeing-sessions.md.
     {.name = "lock_timeout", .default_value = "0", .canonical = duration},
     {.name = "log_lock_waits", .default_value = "on", .canonical = fixed_boolean, .is_privileged = true},
     {.name = "log_min_duration_statement",
@@ -208,6 +217,7 @@ constexpr Parameter parameters[] = {
      .default_value = "on",
      .canonical = fixed_boolean,
      .reported = true},
+    // Off: see the four timeouts above, and journal/seeing-sessions.md.
     {.name = "statement_timeout", .default_value = "0", .canonical = duration},
     // P4: there is no switch that relaxes durability.
     {.name = "synchronous_commit", .default_value = "on", .canonical = fixed_word},

@@ -24,7 +24,9 @@ namespace spillway::storage {
 // It holds for each cluster by itself. A backup stays if either rule wants it.
 struct ExpiryPolicy {
   size_t keep_newest = 1;
-  // Enough is kept to restore to any time since, which includes the last backup before it.
+  // Enough is kept to restore to any time since, which includes the last backup before it. It is off because
+  // only the operator knows how far back that must reach; the room that it takes was not measured. Turn it on
+  // if you owe restores for a number of days (journal/backups.md).
   io::WallTime keep_since = io::WallTime::max();
   // Only a backup that ended before this overtakes others. One that is running saves its redo seconds late.
   io::WallTime settled_before = io::WallTime::min();
@@ -37,8 +39,13 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
 
 struct ExpiryOptions {
   std::string backups;  // The directory that holds them. See Location.
-  std::string archive;  // If empty, it is left alone.
+  // If empty, it is left alone. Otherwise the log before the oldest kept backup goes, which gains its room;
+  // that was not measured. It is off because backups in other directories may need that log. Turn it on if
+  // all of them are in `backups` (journal/backups.md).
+  std::string archive;
   ExpiryPolicy policy;
+  // Gains a look at what would go, which is nothing to measure. It is off because it removes nothing. Turn it
+  // on to try a new policy. Expiry is in journal/backups.md; this has no entry of its own.
   bool is_dry_run = false;
 };
 

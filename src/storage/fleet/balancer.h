@@ -34,7 +34,8 @@ struct BalancerOptions {
   io::Duration lost_after = std::chrono::seconds(60);
   // Long enough to have a machine mended. After that, few of its pages would be of use.
   io::Duration gone_after = std::chrono::hours(24);
-  bool bars_all_stores_at_first = false;  // Until bar_stores() is called.
+  // Until bar_stores() is called. See DatabaseOptions, and journal/bugs/store-09-drain-outlived-its-store.md.
+  bool bars_all_stores_at_first = false;
 };
 
 class Balancer {

@@ -24,6 +24,7 @@ struct EngineOptions {
   Epoch epoch{};
   std::string temporary_directory;
   Limits limits;
+  // See DatabaseOptions, and journal/bugs/security-10-forged-users-and-orders.md.
   bool guards_first_tree = false;
 };
 
