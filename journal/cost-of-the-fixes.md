@@ -22,7 +22,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 
 | What changed | What an operator does |
 |---|---|
-| The channels (format 3), the memory protocol (4), the log's messages, and the calls of backup servers | Stop all nodes and backup servers, upgrade them and the commands, and start them again |
+| The channels (format 4), the memory protocol (4), the log's messages, and the calls of backup servers | Stop all nodes and backup servers, upgrade them and the commands, and start them again |
 | The keepers' control file, the stores' manifest, a backup's label, and the names and chunks of the archive | Nothing: the old ones are read. `8dac77e` cannot read the new, so the way back is a backup from before |
 | `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
 | An empty value on the command line is an error | Leave the flag out |
@@ -34,6 +34,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 |---|---|
 | Only one of three or more backup servers works | Writes are refused once the log is full. They used to go on with one copy of the archive |
 | Nothing has become durable for 3 s | Commits are refused, and so is a read that finds the cache full. They used to wait |
+| A commit needs more than two segments of log at once | It waits until the keepers have made them, up to 50 ms longer than it did |
 | The primary's disk hangs or crawls | Old snapshots fail with `72000`. Commits used to wait |
 | The disk of temporary files does not answer for 30 s | The sort, build or restore that uses it fails. It used to wait |
 | A local disk does not answer a command about backups for two minutes | The command gives up. It used to wait |

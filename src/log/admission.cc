@@ -75,10 +75,19 @@ void Admission::pay_until(Lsn position) {
   paid_until_ = position;
 }
 
+// Nothing is prepared for a request that would not fit anyway.
+Lsn Admission::limit_for(size_t bytes) {
+  const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
+  const Lsn end{granted_end_.load(std::memory_order_relaxed) + bytes};
+  if (end > limit) return limit;
+  if (end > space_.prepared_until) wanted_end_.store(std::max(wanted_end(), end), std::memory_order_relaxed);
+  return std::min(limit, space_.prepared_until);
+}
+
 Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io::Instant arrival) {
   const std::lock_guard guard(latch_);
   RETURN_IF_ERROR(final_refusal_);
-  const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
+  const Lsn limit = limit_for(bytes);
   const bool queue_is_short = paid_at_ < io::after(patience);
   if (queue_is_short && try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
   // A small log never has room for a large group, however well the checkpoint keeps up.
@@ -98,9 +107,11 @@ Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io
 }
 
 void Admission::update_free_until() {
-  const Lsn free_until = std::min({paid_until_, space_.refuse_from, buffer_limit_});
+  const Lsn free_until = std::min({paid_until_, space_.refuse_from, space_.prepared_until, buffer_limit_});
   free_until_.store(final_refusal_.ok() ? free_until : no_lsn, std::memory_order_release);
-  if (std::min(space_.refuse_from, buffer_limit_) > stuck_at_) stuck_since_ = io::no_deadline;
+  const bool awaits_files = wanted_end() > space_.prepared_until && stuck_at_ == space_.prepared_until;
+  if (!awaits_files && std::min(space_.refuse_from, buffer_limit_) > stuck_at_)
+    stuck_since_ = io::no_deadline;
 }
 
 uint64_t Admission::room_bytes() const {

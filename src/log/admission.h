@@ -10,6 +10,8 @@
 //       caller comes back with smaller ones.
 //   M5. Beyond the limit for commits there may be spare room. It is only for what must be written before the
 //       checkpoint can move again, and is granted at once or not at all.
+//   M6. It grants only bytes for which the storage nodes have files. Else a disk might turn out to be full
+//       after a commit had taken its place, which could then neither be refused nor become durable.
 #pragma once
 
 #include <atomic>
@@ -29,7 +31,8 @@ struct SpaceLimit {
   // What a refused client is told.
   Code code = Code::overloaded;
   std::string cause;
-  Lsn spare_until = no_lsn;  // M5.
+  Lsn spare_until = no_lsn;      // M5.
+  Lsn prepared_until = max_lsn;  // M6.
 };
 
 class Admission {
@@ -47,6 +50,9 @@ class Admission {
   // How much more log the storage nodes would take now.
   uint64_t room_bytes() const;
 
+  // The farthest that a request has waited for them to be prepared (M6).
+  Lsn wanted_end() const { return wanted_end_.load(std::memory_order_relaxed); }
+
   // Of the storage nodes. It may fall as well as rise.
   void set_space_limit(SpaceLimit limit);
   // Of the primary's own buffer, which cannot drop what is not yet durable.
@@ -63,6 +69,7 @@ class Admission {
   bool try_acquire(size_t bytes, Lsn limit);
   // When the caller may use the bytes that it has now got. Nothing if there is no room yet.
   Result<std::optional<io::Instant>> acquire_or_refuse(size_t bytes, io::Instant arrival);
+  Lsn limit_for(size_t bytes);
   io::Instant pay_for_granted_bytes();
   void pay_until(Lsn position);
   void update_free_until();
@@ -73,6 +80,7 @@ class Admission {
   alignas(cache_line_bytes) mutable Latch latch_;
   SpaceLimit space_;
   Lsn buffer_limit_ = no_lsn;
+  std::atomic<Lsn> wanted_end_ = no_lsn;
   Status final_refusal_;
   io::Instant stuck_since_ = io::no_deadline;
   Lsn stuck_at_ = no_lsn;

@@ -86,6 +86,7 @@ class Tail {
   void advance_durable(Lsn position);
   void extend_lease(io::Instant expiry);
   void set_space_limit(SpaceLimit limit) { admission_.set_space_limit(std::move(limit)); }
+  Lsn wanted_end() const { return admission_.wanted_end(); }
   void fail(const Status& reason);
   Status failure() const;
 

@@ -52,7 +52,7 @@ class Pollster {
     tasks_.spawn([this, node] {
       const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
       answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
-      if (ballot.ok()) standings_[node] = ballot->report.standing;
+      if (ballot.ok() && !ballot->report.has_hung_disk()) standings_[node] = ballot->report.standing;
       if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
         membership_ = ballot->membership;
         for (const io::Address& member : membership_.voting_members()) ask(member);
@@ -95,7 +95,7 @@ class Pollster {
   const io::Deadline deadline_;
   Membership membership_;
   std::map<io::Address, Answer> answers_;
-  std::map<io::Address, Standing> standings_;
+  std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
   io::Signal answered_;
   io::TaskGroup tasks_;
 };

@@ -16,6 +16,7 @@ constexpr uint64_t most_spare_room_bytes = 16 * MiB;
 // Together these bound what a recovery has to scan.
 constexpr uint64_t segments_between_saves = 8;
 constexpr io::Duration time_between_saves = std::chrono::seconds(1);
+constexpr io::Duration longest_wait_for_disk = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -33,8 +34,10 @@ void Housekeeper::run() {
 }
 
 void Housekeeper::tidy() {
+  step_began_at_ = io::now();
   Status status = free_old_log();
   if (status.ok()) status = provide_segments();
+  step_began_at_.reset();
   if (!status.ok() && !is_disk_full_) {
     spdlog::error("the log cannot grow, so writes will be refused: {}", status);
   }
@@ -99,7 +102,8 @@ Status Housekeeper::provide_segments() {
     // The spares may be short of segments that have just been freed.
     RETURN_IF_ERROR(free_old_log());
     RETURN_IF_ERROR(segments.provide(missing, [&] { return skips_zeros(received); }));
-    replica_.progress().notify();
+    step_began_at_ = io::now();
+    replica_.on_new_segment();
   }
 }
 
@@ -108,7 +112,7 @@ Status Housekeeper::provide_segments() {
 bool Housekeeper::skips_zeros(Lsn received_before) const {
   if (replica_.is_being_rebuilt() || replica_.is_fetching()) return true;
   const Lsn received = replica_.received();
-  const Lsn provided = replica_.segments().end_of_run(received);
+  const Lsn provided = replica_.prepared();
   if (replica_.wanted_end() > provided) return true;
   return received != received_before && provided - received < replica_.segments().payload_bytes();
 }
@@ -118,9 +122,9 @@ void Housekeeper::describe_room(Report& report) const {
   report.room = segments.start_of(segments.index_of(freeable()) + segment_limit_);
   const StoreProgress progress = feed_.progress();
   report.shortage = progress.is_held_by_archive ? Shortage::archive : Shortage::log_limit;
-  if (const Lsn provided = segments.end_of_run(replica_.received());
-      is_disk_full_ && provided < report.room) {
-    report.room = provided;
+  report.prepared = replica_.prepared();
+  if (is_disk_full_ && report.prepared < report.room) {
+    report.room = report.prepared;
     report.shortage = Shortage::disk;
   }
   report.refuse_from = back_from(report.room, room_kept_for_markers);
@@ -135,6 +139,16 @@ void Housekeeper::describe_room(Report& report) const {
     report.refuse_from = progress.can_apply_until;
     report.shortage = Shortage::page_store;
   }
+  if (does_disk_hang()) report.shortage = Shortage::hung_disk;
+}
+
+// It may hang in a sync, or in the making of a segment that is waited for.
+bool Housekeeper::does_disk_hang() const {
+  const auto is_overdue = [](std::optional<io::Instant> since) {
+    return since && io::now() > *since + longest_wait_for_disk;
+  };
+  return is_overdue(replica_.unsynced_since()) ||
+         (is_overdue(step_began_at_) && replica_.wanted_end() > replica_.prepared());
 }
 
 }  // namespace spillway::log

@@ -22,7 +22,7 @@ class Housekeeper {
 
   // The log before it is of no use to this node, and no majority depends on it.
   Lsn freeable() const;
-  // Fills in `room`, `refuse_from` and `shortage`.
+  // Fills in `room`, `prepared`, `refuse_from` and `shortage`.
   void describe_room(Report& report) const;
 
  private:
@@ -32,6 +32,7 @@ class Housekeeper {
   Status free_old_log();
   Status provide_segments();
   bool skips_zeros(Lsn received_before) const;
+  bool does_disk_hang() const;
 
   const Timing timing_;
   Replica& replica_;
@@ -40,6 +41,7 @@ class Housekeeper {
   // The log can start only between two groups. These are such positions, which were freeable in their time.
   std::deque<Lsn> possible_starts_;
   io::Instant next_save_at_;
+  std::optional<io::Instant> step_began_at_;  // Of the work on the disk that is under way.
   bool is_disk_full_ = false;
 };
 

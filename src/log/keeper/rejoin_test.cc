@@ -71,6 +71,39 @@ TEST_F(Rejoin, TheRoomOfAKeeperThatIsGoneDoesNotCount) {
   }
 }
 
+TEST_F(Rejoin, RoomThatADiskTurnsOutToLackIsGivenToNoCommit) {
+  run({.tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    for (size_t index = 0; index < 3; ++index) {
+      io::SimulatedDisk& disk = keepers.node(index).machine.disk();
+      disk.set_capacity(disk.used_bytes());
+    }
+    // More than the segments that are ready, and less than the limit.
+    EXPECT_CODE(first.append(std::string(250 * KiB, 'x')).status(), Code::disk_full);
+    EXPECT_OK(first.commit("paid"));
+  });
+}
+
+TEST_F(Rejoin, TheRoomOfAKeeperWhoseDiskHangsDoesNotCount) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    keepers.set_checkpointing(true);
+    io::SimulatedDisk& disk = keepers.node(1).machine.disk();
+    pass(1s);
+    disk.set_capacity(disk.used_bytes());
+    keepers.node(1).checkpoints = false;
+    keepers.node(2).machine.disk().set_hung(true);
+    ASSERT_OK(first.commit("paid"));
+    pass(2s);
+
+    EXPECT_CODE(first.commit_bytes(1 * MiB), Code::disk_full);
+    first.crash();
+    EXPECT_OK(keepers.add_primary().take_over());
+    keepers.node(2).machine.disk().set_hung(false);
+  });
+}
+
 TEST_F(Rejoin, TwoOfFiveGiveUpADamagedTailThatNeverCommitted) {
   // Either both are damaged and all have restarted, or the second is dead and the other three have kept their
   // votes.

@@ -141,6 +141,10 @@ Status Replica::heed(const Append& append) {
                append.slowest, append.fetch_until};
   if (durable() > durable_before) progress_.notify();
   if (is_fetching()) needs_peers_.notify();
+  if (append.wanted_end > wanted_end() && prepared() >= append.durable) {
+    wanted_end_ = append.wanted_end;
+    needs_space_.notify();
+  }
   return {};
 }
 
@@ -160,9 +164,7 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
     RETURN_IF_ERROR(io::sleep_until(turn));
   }
   const Lsn end = start + groups.size();
-  const auto has_room = [&] {
-    return end <= segments_.end_of_run(received()) && received() - synced() < max_unsynced_bytes;
-  };
+  const auto has_room = [&] { return end <= prepared() && received() - synced() < max_unsynced_bytes; };
   if (start <= received() && !has_room()) {
     wanted_end_ = std::max(wanted_end_, end);
     needs_space_.notify();
@@ -183,9 +185,14 @@ Status Replica::append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadli
   }
   if (segments_.index_of(end) != segments_.index_of(received())) needs_space_.notify();
   CHECK(acceptor_.follows(epoch));  // D2.
+  if (received() == synced()) unsynced_since_ = io::now();
   log_.append(groups.substr(known.size()));
   needs_sync_.notify();
   return {};
+}
+
+std::optional<io::Instant> Replica::unsynced_since() const {
+  return received() > synced() ? std::optional(unsynced_since_) : std::nullopt;
 }
 
 Status Replica::wait_for_unsynced() {
@@ -195,6 +202,7 @@ Status Replica::wait_for_unsynced() {
 
 Status Replica::sync() {
   RETURN_IF_ERROR(log_.sync());
+  unsynced_since_ = io::now();
   progress_.notify();
   return {};
 }

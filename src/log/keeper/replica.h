@@ -32,7 +32,7 @@ class Replica {
   Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control,
           ControlState state);
   Status recover();
-  // Called after each step that may have changed start(), the standing or the membership.
+  // Called after each step that may have changed start(), prepared(), the standing or the membership.
   void on_step(std::function<void()> observer) { on_step_ = std::move(observer); }
 
   const Acceptor& acceptor() const { return acceptor_; }
@@ -48,6 +48,7 @@ class Replica {
   Lsn durable() const { return std::min(guidance_.durable, synced()); }
   Lsn synced() const { return log_.synced(); }
   Lsn received() const { return log_.received(); }
+  Lsn prepared() const { return segments_.end_of_run(received()); }
 
   // For the writer's requests. They fail as fenced if it has been superseded.
   Status promise(const Vote& vote);
@@ -62,8 +63,11 @@ class Replica {
   Status append(Epoch epoch, Lsn start, Bytes groups, io::Deadline deadline);
   Status wait_for_unsynced();
   Status sync();
-  // How far appends that are waiting need segments.
+  // How far appends and commits that are waiting need segments.
   Lsn wanted_end() const { return std::max(wanted_end_, received()); }
+  void on_new_segment() { finish_step(); }
+  // Since when synced() has stood still behind received().
+  std::optional<io::Instant> unsynced_since() const;
 
   // Adds synced log to `out`, up to `until` or the first damage, which it notes. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
@@ -102,6 +106,7 @@ class Replica {
   Guidance guidance_;
   CatchUpPace pace_;
   Lsn wanted_end_{};
+  io::Instant unsynced_since_;
   std::optional<Lsn> damage_;
 
   io::Mutex stepping_;

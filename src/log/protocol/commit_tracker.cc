@@ -74,7 +74,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   }
   if (report.synced > keeper.report.synced) keeper.at_work_until = now + longest_pause_at_work;
   keeper.report = report;
-  keeper.heard_at = now;
+  if (!report.has_hung_disk()) keeper.heard_at = now;
   keeper.contact = Contact::connected;
   note_round(keeper, report);
   const Lsn durable_before = durable_;
@@ -164,11 +164,11 @@ std::optional<io::Instant> CommitTracker::waiting_since() const {
   return durable_ < released_ ? std::optional(waiting_since_) : std::nullopt;
 }
 
-// Example: A has room, B's disk is full, and C is dead. Were C's last report to count, commits would go on,
-// to A alone. None would become durable, and no successor could bring B up to the end of A's log.
+// Example: A has room, B's disk is full, and C is dead or hangs. Were C's last report to count, commits would
+// go on, to A alone. None would become durable, and no successor could bring B up to the end of A's log.
 CommitTracker::Space CommitTracker::space(io::Instant now) const {
   const auto answers = [&](const io::Address& node) {
-    return is_voting(node) && now < keeper(node).lease_end;
+    return is_voting(node) && now < keeper(node).lease_end && !report_of(node).has_hung_disk();
   };
   // Without a majority that answers, the end of the lease will refuse commits, and give the true reason.
   const bool has_majority = membership_.majority(answers);
@@ -181,7 +181,13 @@ CommitTracker::Space CommitTracker::space(io::Instant now) const {
   });
   const Lsn room = membership_.majority(
       [&](const io::Address& node) { return counts(node) ? report_of(node).room : Lsn{}; });
-  return {refuse_from, shortage, back_from(room, room_kept_for_markers)};
+  // One that is far behind has files only for its next steps. If commits need it, they wait for it as it is.
+  const Lsn prepared = membership_.majority([&](const io::Address& node) {
+    const Lsn its_end = report_of(node).prepared;
+    return !counts(node) ? Lsn{} : its_end < durable_ ? max_lsn : its_end;
+  });
+  return {refuse_from, shortage, back_from(room, room_kept_for_markers),
+          back_from(prepared, room_kept_for_markers)};
 }
 
 bool CommitTracker::has_lost_inheritance() const {

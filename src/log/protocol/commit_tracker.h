@@ -29,6 +29,7 @@ class CommitTracker {
     Lsn refuse_from{};
     Shortage shortage{};
     Lsn spare_until{};  // As far as a majority can store anything but markers.
+    Lsn prepared_until{};
 
     bool operator==(const Space&) const = default;
   };
@@ -88,7 +89,7 @@ class CommitTracker {
     Report report;
     Contact contact = Contact::not_yet;
     io::Instant lease_end;
-    io::Instant heard_at;
+    io::Instant heard_at;  // While its disk worked.
     io::Instant at_work_until;
     Lsn may_have_acknowledged{};
     bool knows_latest_epoch = false;

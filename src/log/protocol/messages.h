@@ -44,7 +44,8 @@ enum class Standing : uint8_t {
 };
 
 // Why a keeper wants commits refused from some position on.
-enum class Shortage : uint8_t { log_limit, page_store, disk, archive, last = archive };
+// With `hung_disk` it answers, and grants leases, but no commit can count on it.
+enum class Shortage : uint8_t { log_limit, page_store, disk, archive, hung_disk, last = hung_disk };
 
 // Commits stop this far short of a keeper's room, so that a full log can still change writers (R10).
 inline constexpr uint64_t room_kept_for_markers = 2048;
@@ -67,13 +68,16 @@ struct Report {
   Lsn synced{};
   Lsn received{};
 
-  Lsn room{};  // It cannot store anything beyond.
+  Lsn room{};      // It cannot store anything beyond.
+  Lsn prepared{};  // Its files reach this far, so no disk that fills can take that room away.
   Lsn refuse_from{};
   Shortage shortage{};
 
+  bool has_hung_disk() const { return shortage == Shortage::hung_disk; }
+
   static auto fields(auto& m) {
     return std::tie(m.incarnation, m.standing, m.promised, m.adopted, m.membership_version, m.round, m.lease,
-                    m.start, m.checkpoint, m.durable, m.synced, m.received, m.room, m.refuse_from,
+                    m.start, m.checkpoint, m.durable, m.synced, m.received, m.room, m.prepared, m.refuse_from,
                     m.shortage);
   }
 };
@@ -139,12 +143,13 @@ struct Append {
   Lsn checkpoint{};            // Of a majority: the log before it may be freed (R9).
   Lsn slowest{};               // The log after it is still of use to some member.
   Lsn fetch_until{};           // If not zero, the writer no longer has what the keeper needs; its peers do.
+  Lsn wanted_end{};            // A commit has waited for the keepers to be prepared this far.
   bool is_cut_off = false;     // Too few have answered the writer for a while, so it should be replaced.
   bool is_unfinished = false;  // The attachment is a piece of one large group, and more of it follows.
 
   static auto fields(auto& m) {
     return std::tie(m.epoch, m.round, m.start, m.durable, m.checkpoint, m.slowest, m.fetch_until,
-                    m.is_cut_off, m.is_unfinished);
+                    m.wanted_end, m.is_cut_off, m.is_unfinished);
   }
 };
 

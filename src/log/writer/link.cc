@@ -72,7 +72,9 @@ void Link::ship() {
   if (const auto due = tracker.admission_due(keeper_); due && *due != connection_.admitted) {
     if (try_send(*connection_.channel, Admit{context_.mandate.epoch(), *due})) connection_.admitted = *due;
   }
-  if (send_log() && connection_.round != tracker.round()) send_heartbeat();
+  if (!send_log()) return;
+  if (connection_.round != tracker.round() || connection_.wanted_end != context_.tail.wanted_end())
+    send_heartbeat();
 }
 
 // False if the channel has no room.
@@ -131,11 +133,13 @@ bool Link::send_append(Lsn start, Bytes bytes, bool is_unfinished) {
                       .checkpoint = tracker.checkpoint(),
                       .slowest = tracker.slowest(),
                       .fetch_until = fetch_until(),
+                      .wanted_end = context_.tail.wanted_end(),
                       .is_cut_off = io::now() > tracker.proof_heard_at() + context_.options.timing.silence,
                       .is_unfinished = is_unfinished};
   if (!try_send(*connection_.channel, append, bytes)) return false;
   connection_.round = append.round;
   connection_.durable = append.durable;
+  connection_.wanted_end = append.wanted_end;
   return true;
 }
 

@@ -53,6 +53,7 @@ class Link {
     Incarnation admitted{};
     Round round{};
     Lsn durable{};
+    Lsn wanted_end{};
     std::string large_group;  // While it is being sent. `next` is beyond it already.
     Lsn large_group_start{};
     size_t large_group_sent = 0;

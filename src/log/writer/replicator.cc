@@ -33,6 +33,8 @@ SpaceLimit limit_for(const CommitTracker::Space& space) {
     case Shortage::archive:
       return {space.refuse_from, Code::disk_full,
               "the log is at its limit, because the archive is full or cannot be written"};
+    case Shortage::hung_disk:
+      return {space.refuse_from, Code::overloaded, "the disks of the storage nodes are not taking the log"};
   }
   UNREACHABLE();
 }
@@ -195,6 +197,7 @@ void Replicator::update_space_limit(io::Instant now) {
     space_ = space;
     SpaceLimit limit = limit_for(space);
     limit.spare_until = space.spare_until;
+    limit.prepared_until = space.prepared_until;
     tail_.set_space_limit(std::move(limit));
   }
 }

@@ -281,6 +281,25 @@ TEST_F(Lease, AWriterThatReachesOnlyAMinorityDoesNotKeepAStandbyAway) {
   });
 }
 
+TEST_F(Lease, AWriterWhoseMajorityHasAHungDiskGivesWayOnlyToOneThatIsBetterOff) {
+  for (const bool is_third_dead : {false, true}) {
+    run([&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& standby = keepers.add_primary();
+      SimulatedPrimary& primary = keepers.elect();
+      pass(1s);
+      keepers.node(0).machine.disk().set_hung(true);
+      is_third_dead ? keepers.crash(2) : keepers.cut(primary, {2});
+      ASSERT_OK(primary.append("paid").status());
+      pass(4s);
+      const Poll poll = must(standby.machine().run([&] {
+        return poll_keepers(standby.machine(), keepers.cluster, {keepers.node(1).address}, io::after(1s));
+      }));
+      EXPECT_EQ(poll.tenancy == Tenancy::vacant, !is_third_dead);
+      keepers.node(0).machine.disk().set_hung(false);
+    });
+  }
+}
+
 TEST_F(Lease, NorDoesOneThatCannotAdmitTheKeepersThatItReaches) {
   // The writer reaches nodes 0 and 1, and needs node 2 to admit those of them that have restarted.
   for (const size_t restarted : {1, 2}) {
