@@ -128,9 +128,15 @@ TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
     story.write(500);
     for (size_t server = 0; server < BackupStory::server_count; ++server)
       story.server(server).disk().set_delay({100ms, 300ms * (server + 1)});
+    // The slowest cannot keep up with so short a log, and begins again and again while it is slow.
+    io::TaskGroup relief(story.simulation().environment());
+    relief.spawn([&] {
+      pass(60s);
+      for (size_t server = 0; server < BackupStory::server_count; ++server)
+        story.server(server).disk().set_delay({10us, 20us});
+    });
     must(story.back_up_under_load({.location = daily("1"), .copies = 2}));
-    for (size_t server = 0; server < BackupStory::server_count; ++server)
-      story.server(server).disk().set_delay({10us, 20us});
+    relief.join();
     io::SimulatedDisk& disk = story.server(0).disk();
     std::vector<std::string> files = BackupStory::paths_on(story.server(0), "/redo-");
     ASSERT_GT(files.size(), 2);
