@@ -23,6 +23,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A keeper halted when it ran out of descriptors](log-out-of-descriptors.md) |
 |  | [Commits were given room that the keepers' disks lacked, and full disks deposed the primary every second](log-room-that-the-disks-lack.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
+|  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |
 
 ## Damaged and old disks
 

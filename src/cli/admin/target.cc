@@ -86,7 +86,9 @@ Status Target::run_on(io::Environment& environment, const Access& access,
 
 Result<cluster::Survey> Target::survey(io::Duration patience) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes(patience));
-  return cluster::take_survey(environment_, all, io::after(survey_time_limit), cluster_);
+  cluster::Survey found = cluster::take_survey(environment_, all, io::after(survey_time_limit), cluster_);
+  found.is_listed_by_etcd = !manifest_;
+  return found;
 }
 
 Result<NodeRecord> Target::find(const std::string& name, cluster::NodeKind kind) {

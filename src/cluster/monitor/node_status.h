@@ -84,6 +84,7 @@ struct NodeStatus {
   uint64_t held_bytes = 0;  // Of pages, on a memory or storage node.
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
+  size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
 
   // Of a primary.
   Epoch epoch{};
@@ -101,6 +102,6 @@ struct NodeStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
                                                 resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
                                                 outlined_pages, verified_pages, memory_links, log_links,
-                                                store_links, removed_nodes, orders, locks)
+                                                store_links, removed_nodes, roster_size, orders, locks)
 
 }  // namespace spillway::cluster

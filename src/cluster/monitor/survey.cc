@@ -227,6 +227,11 @@ std::vector<std::string> Survey::outstanding_work() const {
   for (const std::string& node : unlisted_absentees(*this, status)) {
     work.push_back(node + " is not listed, and the primary waits for it");
   }
+  if (is_listed_by_etcd && nodes.size() < status.roster_size) {
+    work.push_back(
+        fmt::format("etcd lists only {} of the {} nodes that the primary knows, so the others were not asked",
+                    nodes.size(), status.roster_size));
+  }
   size_t moving = 0;
   for (const StoreLink& store : status.store_links) moving += store.incoming_shards;
   if (moving > 0) work.push_back(fmt::format("{} copies of shards are being made", moving));

@@ -46,6 +46,7 @@ class DatabaseRole final : public Role {
     NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
     if (!primary_ && !election_.reaches_storage()) status.trouble = "cannot reach the storage nodes";
     status.removed_nodes = watcher_.roster().removed_names();
+    status.roster_size = watcher_.roster().nodes().size();
     return status;
   }
 

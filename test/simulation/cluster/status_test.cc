@@ -96,6 +96,21 @@ TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
   });
 }
 
+TEST_F(Health, NodesThatAWipedEtcdHasForgottenAreMissed) {
+  run([&](Cluster& cluster) {
+    NodeMachine& primary = *cluster.primary();
+    for (NodeMachine* node : cluster.nodes()) simulation_.network().cut(node->name(), "etcd");
+    cluster.etcd().wipe();
+    cluster::Registry registry(simulation_.environment(), cluster.access().etcd, cluster.access().cluster);
+    ASSERT_OK(registry.remember(primary.record()));
+    cluster.keepers().front()->machine().pause();
+    EXPECT_THAT(complaint(), HasSubstr("etcd lists only 1 of the"));
+    cluster.keepers().front()->machine().resume();
+    simulation_.network().heal();
+    await_health();
+  });
+}
+
 TEST_F(Health, ADeadNodeCountsEvenIfEtcdDoesNotListIt) {
   run([&](Cluster& cluster) {
     const Cluster::Nodes storage = cluster.nodes(NodeKind::storage);
