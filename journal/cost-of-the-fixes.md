@@ -45,6 +45,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A writer that is slowed for a build cuts its wait short | Later waits begin before the commit, with locks held. Writers with as short a timeout get `57014` |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
+| A transaction with one snapshot reads a table that was truncated since | It gets `40001`, as promised. It used to get the old rows |
 | A serial column is widened | Its sequence keeps the old limit until `ALTER SEQUENCE ... AS bigint`, as in PostgreSQL |
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, no primary starts until there is room to seal them |
 | Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |

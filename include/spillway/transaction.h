@@ -195,6 +195,9 @@ class Transaction {
   // Whether the tree was created or adopted after the transaction took its one snapshot. Then it cannot be
   // read, or shows rows that the snapshot does not.
   bool is_newer_than_snapshot(TreeId tree) const;
+  // Whether the rows that a read would show are those of that snapshot, and another transaction has truncated
+  // them away since. The transaction has locked the tree, in any mode.
+  bool was_truncated_since_snapshot(TreeId tree) const;
   // Whether others may have changed the tree's rows since that snapshot. It reads all the log since then. The
   // transaction has locked the tree against writers, and may have dropped it.
   Result<bool> has_changed_since_snapshot(TreeId tree);

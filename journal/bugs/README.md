@@ -100,6 +100,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A build took minutes to follow a large commit whose rows were locked amid its fold](txn-build-behind-a-fold.md) |
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
+|  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
 
 ## SQL
 

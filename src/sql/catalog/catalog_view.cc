@@ -99,8 +99,11 @@ void CatalogView::note_rewrite(TreeId from, TreeId to) {
 }
 
 // Not at the rewrite: one that is simply committed should succeed beside any traffic.
-void CatalogView::check_rewrites(std::span<const TreeId> tables) {
+void CatalogView::require_snapshot_of(std::span<const TreeId> tables) {
   for (const TreeId table : tables) {
+    if (transaction_.was_truncated_since_snapshot(table)) {
+      fail(Status(Code::conflict, "the table was truncated after the snapshot was taken"));
+    }
     const auto rewrite = rewritten_from_.find(table);
     if (rewrite == rewritten_from_.end()) continue;
     if (or_fail(transaction_.has_changed_since_snapshot(rewrite->second))) {

@@ -11,6 +11,7 @@
 //   counter
 //       could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the new one. A user holds
 //       the lock of its table or that of its counter, and whoever takes the counter away needs both.
+//   V7. A transaction cannot use a table that another has truncated since its snapshot.
 #pragma once
 
 #include <map>
@@ -59,13 +60,9 @@ class CatalogView {
   void store(Table table);
   void remove(const Table& table);
 
-  // V4. The second fails with 40001.
-  void note_rewrite(TreeId from, TreeId to);
-  void require_snapshot_of(std::span<const TreeId> tables) {
-    if (!rewritten_from_.empty()) [[unlikely]] {
-      check_rewrites(tables);
-    }
-  }
+  void note_rewrite(TreeId from, TreeId to);  // V4.
+  // V4 and V7: it fails with 40001. The caller has locked the tables.
+  void require_snapshot_of(std::span<const TreeId> tables);
 
   const TableChanges& changes() const { return changes_; }
   void roll_back_to(TableChanges changes);
@@ -83,7 +80,6 @@ class CatalogView {
 
  private:
   void rebuild();
-  void check_rewrites(std::span<const TreeId> tables);
   void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
   std::shared_ptr<const Table> latest_owner_of(std::string_view name) const;

@@ -212,6 +212,15 @@ bool Transaction::is_newer_than_snapshot(TreeId tree) const {
   return found != nullptr && found->creation() > *snapshot;
 }
 
+bool Transaction::was_truncated_since_snapshot(TreeId tree) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  const std::optional<Lsn> snapshot = session_->reader().transaction_snapshot_if_taken();
+  const txn::Tree* const found = snapshot ? session_->context().find_tree(tree) : nullptr;
+  if (found == nullptr || found->truncation() <= *snapshot) return false;
+  const txn::Draft* const own = session_->context().writes().draft_of(*found);
+  return own == nullptr || own->kind == txn::Draft::Kind::changes;
+}
+
 Result<bool> Transaction::has_changed_since_snapshot(TreeId tree) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->reader().has_changed_since_snapshot(tree));

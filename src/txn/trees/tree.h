@@ -42,6 +42,9 @@ class Tree {
   // No earlier snapshot agrees with its rows. no_lsn for a tree that an earlier primary made.
   Lsn creation() const { return creation_.load(); }
   void set_creation(Lsn position) { creation_ = position; }
+  // The last one that this primary has committed, or no_lsn. It stands still for any holder of the lock.
+  Lsn truncation() const { return truncation_.load(); }
+  void set_truncation(Lsn position) { truncation_ = position; }
 
   // The base, if it is certain that at `position` it was the whole tree.
   std::optional<RootId> sole_root_at(Lsn position) const {
@@ -91,6 +94,7 @@ class Tree {
   std::atomic<Lsn> settled_from_ = no_lsn;
   std::atomic<size_t> folds_ = 0;
   std::atomic<Lsn> creation_ = no_lsn;
+  std::atomic<Lsn> truncation_ = no_lsn;
   BackPressure back_pressure_;
   TreeLock lock_;
   SpilledLocks spilled_locks_;

@@ -209,7 +209,11 @@ void Committer::install(const TreeChange& change, Lsn position) {
     change.draft->layers.clear();
     change.draft->loaded = no_root;
   }
-  if (!tree.exists()) tree.set_creation(position);
+  if (!tree.exists()) {
+    tree.set_creation(position);
+  } else if (draft.kind == Draft::Kind::replacement) {
+    tree.set_truncation(position);
+  }
   if (const RootId old_base = tree.base(); old_base != change.new_base) {
     tree.set_base(change.new_base);
     if (old_base != no_root) engine.store().discard(old_base, position);
