@@ -44,6 +44,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A build cannot keep up with its table's writers | They are slowed, bulk ones first |
 | A writer that is slowed for a build cuts its wait short | Later waits begin before the commit, with locks held. Writers with as short a timeout get `57014` |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
+| Writers move many rows out of an overlay | Until its fold ends, a scan of those keys passes the emptied leaves, which also keep their room in the memory nodes |
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
 | A transaction with one snapshot reads a table that was truncated since | It gets `40001`, as promised. It used to get the old rows |
 | A serial column is widened | Its sequence keeps the old limit until `ALTER SEQUENCE ... AS bigint`, as in PostgreSQL |

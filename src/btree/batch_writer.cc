@@ -135,7 +135,7 @@ bool BatchWriter::write_redo(Run& run, PageGroup& group) {
   page::GroupBuilder& redo = group.redo();
   size_t growth = 0;
   bool has_record = false;
-  for (const auto& [root, key, value, hint, reuses_key] : run.mutations) {
+  for (const auto& [root, key, value, hint, reuses_key, keeps_leaf] : run.mutations) {
     const std::optional<Bytes> old_value = leaf.find(key);
     if (!value && !old_value) continue;
     const size_t old_bytes = old_value ? page::Page::footprint({key, *old_value}) : 0;
@@ -179,7 +179,9 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
   ASSIGN_OR_RETURN(const Lsn end, validator != nullptr ? group.commit_if(*validator) : group.commit());
   for (const Run& run : runs_) {
     const Mutation& first = run.mutations.front();
-    if (run.shrinks && Merger::is_sparse(group[run.leaf])) merger_.suggest(first.root, first.key);
+    if (run.shrinks && !first.keeps_leaf && Merger::is_sparse(group[run.leaf])) {
+      merger_.suggest(first.root, first.key);
+    }
   }
   return std::optional(end);
 }

@@ -37,9 +37,8 @@ def test_indexes_snapshots_bulk_loads_and_users_hold_too(tmp_path):
     assert all(summary[name] for name in workloads)
 
 
-@pytest.mark.parametrize("workloads", [["daybook", "migrations"], ["stocktaking"]], ids=" ".join)
-def test_schema_changes_spilled_locks_and_old_snapshots_hold_and_each_statement_ends(workloads, tmp_path):
-    """Together, `migrations` and `stocktaking` would now and then meet the bug that test_build_behind_a_fold.py shows every time."""
+def test_schema_changes_spilled_locks_and_old_snapshots_hold_and_each_statement_ends(tmp_path):
+    workloads = ["daybook", "stocktaking", "migrations"]
     summary = run_faults(tmp_path, ["kill_primary", "kill_all_memory"], "--patience=300", "--workloads", *workloads)
     assert all(summary[name] for name in workloads)
 

@@ -1,7 +1,7 @@
 """A build must follow a large commit whose rows another transaction locks before they have been folded.
 
 Each such lock moves a row out of the overlay, which is an edit of the overlay's leaf. The build looks every row up in the overlay as it
-was, and each time walks all those edits. That gets dearer still once other tables' log has pushed them out of the tail, into a file."""
+was, and must not walk all those edits each time. That gets dearer still once other tables' log has pushed them out of the tail, into a file."""
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,12 +9,10 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 PATIENCE_S = 20  # Without the locker it takes about one second.
 
 
-@known_bug("build behind a fold", strict=False)
 def test_a_check_is_added_soon_although_the_rows_of_a_large_commit_are_locked_amid_its_fold(start_cluster):
     cluster = start_cluster(local_cache="8MiB", standbys=0)
     cluster.sql("CREATE TABLE stock (id int PRIMARY KEY, recounts int); INSERT INTO stock SELECT generate_series(1, 300000), 0")

@@ -18,6 +18,7 @@ struct Mutation {
   std::optional<Bytes> value;
   PageId leaf_hint = no_hint;  // From a Lookup in the same tree. A stale hint costs only time.
   bool reuses_key = false;     // If the key is there, history counts this among its erasures.
+  bool keeps_leaf = false;  // It causes no merge. A batch gives this for all of a tree's mutations, or none.
 };
 
 }  // namespace spillway::btree

@@ -26,10 +26,9 @@ StepReader::StepReader(const LogFollower& follower, size_t part)
       keys_{follower.step().bounds.at(part), follower.step().bounds.at(part + 1)},
       edits_(edits_of(follower.step(), keys_)),
       new_overlays_(follower.step().new_overlays),
-      before_{follower.step().before},
-      after_{follower.step().after},
-      overlay_reader_(engine_.forest().range_reader()),
-      past_(engine_.forest(), engine_.memory(), engine_.cache_space()) {}
+      before_(follower.step().before, engine_),
+      after_(follower.step().after, engine_),
+      overlay_reader_(engine_.forest().range_reader()) {}
 
 Result<const ChangeFeed::Change*> StepReader::next() {
   while (true) {
@@ -54,7 +53,7 @@ Result<std::optional<Bytes>> StepReader::read_next_edited_row() {
   after_.exists = shape.key_remains;
   if (shape.is_patch()) {
     ASSIGN_OR_RETURN(const btree::Lookup lookup,
-                     past_.get(base_, key, after_.position, after_.value, context_.deadline()));
+                     after_.past.get(base_, key, after_.position, after_.value, context_.deadline()));
     after_.exists = lookup.found;
   } else {
     after_.value = last.after;
@@ -82,7 +81,7 @@ void StepReader::prefetch_edited_rows() {
 Status StepReader::look_into_overlays(End& end, Bytes stored_key) {
   for (const RootId overlay : end.layout.overlays) {
     ASSIGN_OR_RETURN(const btree::Lookup lookup,
-                     engine_.forest().get(overlay, stored_key, end.position, scratch_, context_.deadline()));
+                     end.past.get(overlay, stored_key, end.position, scratch_, context_.deadline()));
     if (!lookup.found) continue;
     end.exists = tag_of(scratch_) != Tag::erased;
     end.value = scratch_;
@@ -97,9 +96,9 @@ Result<std::optional<Bytes>> StepReader::read_next_row_of_overlay() {
       const auto [key, value] = overlay_rows_.front();
       overlay_rows_ = overlay_rows_.subspan(1);
       if (std::ranges::binary_search(edits_, key, {}, &page::Edit::key)) continue;  // It has had its turn.
-      ASSIGN_OR_RETURN(
-          const Found found,
-          committed_stack(before_).find(key, before_.value, context_.deadline(), btree::no_hint, &past_));
+      ASSIGN_OR_RETURN(const Found found,
+                       committed_stack(before_).find(key, before_.value, context_.deadline(), btree::no_hint,
+                                                     &before_.past));
       before_.exists = found.exists;
       after_.exists = tag_of(value) != Tag::erased;
       after_.value = value;
@@ -129,7 +128,8 @@ Result<bool> StepReader::make_change(Bytes stored_key) {
   }
   const Bytes key = key_of_row(stored_key);
   for (End* end : {&before_, &after_}) {
-    if (end->exists) RETURN_IF_ERROR(committed_stack(*end).unpack(key, end->value, context_.deadline()));
+    if (!end->exists) continue;
+    RETURN_IF_ERROR(committed_stack(*end).unpack(key, end->value, context_.deadline(), &end->past));
   }
   const auto row_at = [](const End& end) {
     return end.exists ? std::optional<Bytes>(end.value) : std::nullopt;

@@ -21,6 +21,12 @@ class StepReader {
 
   // One end of the step, and the row in hand as it was there.
   struct End : LogFollower::End {
+    End(const LogFollower::End& end, Engine& engine)
+        : LogFollower::End(end), past(engine.forest(), engine.memory(), engine.cache_space()) {}
+
+    // Writers may have moved all the rows out of an overlay since. Without this, each lookup would walk back
+    // through the moves of all its leaf's rows.
+    PastRows past;
     bool exists = false;
     std::string value;
   };
@@ -46,7 +52,6 @@ class StepReader {
   size_t prefetched_edits_ = 0;
   btree::RangeReader overlay_reader_;
   std::span<const page::Entry> overlay_rows_;
-  PastRows past_;
   std::string scratch_;
   ChangeFeed::Change change_;
 };

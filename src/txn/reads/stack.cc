@@ -60,7 +60,7 @@ void Stack::prefetch_chunks(Bytes key, Reading reading) const {
   }
 }
 
-Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const {
+Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past) const {
   prefetch_chunks(key, Reading::by_key);
   const size_t size = chunks_of(value).size;
   ChunkKeys chunks(key);
@@ -68,7 +68,7 @@ Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline
   value.clear();
   value.reserve(size);
   for (size_t index = 0; index < chunks.count_for(size); ++index) {
-    ASSIGN_OR_RETURN(const Found found, find(chunks.key(index), chunk, deadline));
+    ASSIGN_OR_RETURN(const Found found, find(chunks.key(index), chunk, deadline, btree::no_hint, past));
     if (!found.exists) break;
     value.append(payload_of(chunk));
   }

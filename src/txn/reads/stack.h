@@ -49,9 +49,9 @@ class Stack {
 
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.
-  Status unpack(Bytes key, std::string& value, io::Deadline deadline) const {
+  Status unpack(Bytes key, std::string& value, io::Deadline deadline, PastRows* past = nullptr) const {
     if (tag_of(value) == Tag::chunked) [[unlikely]] {
-      return gather_chunks(key, value, deadline);
+      return gather_chunks(key, value, deadline, past);
     }
     value.pop_back();
     return {};
@@ -61,7 +61,7 @@ class Stack {
   void prefetch_chunks(Bytes key, Reading reading) const;
 
  private:
-  Status gather_chunks(Bytes key, std::string& value, io::Deadline deadline) const;
+  Status gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past) const;
 
   btree::Forest* forest_;
   const Draft* draft_;

@@ -18,6 +18,7 @@ Result<std::optional<Bytes>> BulkWriter::add_from(btree::RangeReader& reader) {
   while (!reader.is_finished() && !is_full()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries,
                      reader.next(max_keys_per_group, interrupt_.deadline()));
+    if (entries.empty()) io::preemption_point().ignore();  // Thousands of leaves may be empty (OF5).
     for (const page::Entry& entry : entries) add(copies_.copy(entry.key), copies_.copy(entry.value));
   }
   return mutations_.empty() ? std::nullopt : std::optional(mutations_.back().key);
@@ -74,7 +75,10 @@ Status BulkWriter::erase(page::KeySpan keys) {
   reader.start(target_, keys, btree::Order::ascending, max_lsn);
   while (!reader.is_finished()) {
     RETURN_IF_ERROR(add_from(reader).status());
-    for (btree::Mutation& mutation : mutations_) mutation.value.reset();
+    for (btree::Mutation& mutation : mutations_) {
+      mutation.value.reset();
+      mutation.keeps_leaf = true;
+    }
     RETURN_IF_ERROR(flush());
   }
   return {};

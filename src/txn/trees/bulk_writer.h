@@ -31,6 +31,8 @@ class BulkWriter {
   // The bytes must stay valid until flush().
   void add(Bytes key, Bytes stored_value);
   bool is_full() const { return bytes_ >= group_bytes; }
+  // Of those that have been added, and not flushed. There must be one.
+  Bytes first_key() const { return mutations_.front().key; }
   // Adds copies of the reader's entries until it is full. Returns the last key, or nothing at the end.
   Result<std::optional<Bytes>> add_from(btree::RangeReader& reader);
 
@@ -40,7 +42,7 @@ class BulkWriter {
 
   // Adds and flushes all that `source` holds of these keys.
   Status copy_from(RootId source, page::KeySpan keys = {});
-  // Takes these keys out of the target.
+  // Takes these keys out of the target, which is an overlay and keeps its leaves (OF5).
   Status erase(page::KeySpan keys);
 
  private:

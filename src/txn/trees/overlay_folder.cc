@@ -85,6 +85,7 @@ class OverlayFolder::Fold {
     while (true) {
       ASSIGN_OR_RETURN(const std::optional<Bytes> last, writer.add_from(reader));
       if (!last) return {};
+      std::string first(writer.first_key());  // The keys before it have left, and their leaves stay (OF5).
       std::string next = key_after(*last);
       const auto refuse_if_moved = [&](Lsn /*end*/) {
         const std::lock_guard guard(latch_);
@@ -92,7 +93,7 @@ class OverlayFolder::Fold {
       };
       Status written = writer.flush(refuse_if_moved);
       if (!written.ok() && !written.is(Code::conflict)) return written;
-      begin_batch(written.ok() ? std::move(next) : next_key_);
+      begin_batch(std::move(written.ok() ? next : first));
       if (!written.ok()) reader.start(root(), {.lower = next_key_}, btree::Order::ascending, max_lsn);
     }
   }

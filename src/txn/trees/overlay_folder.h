@@ -7,6 +7,10 @@
 //        balance of 10 from the overlay; a payment moves the row and commits 7; the fold must not put 10
 //        back. So a move notes its key, and the fold's group takes its place in the log only if none of
 //        its keys was noted. A move that notes its key too late for that has not let its payment commit yet.
+//   OF5. An overlay's leaves are never merged. Example: a transaction locks all of its million rows, in
+//   order.
+//        Merged, the leaves would have one history of a million moves, and a build or a snapshot would walk
+//        all of that whenever it came for a few rows as they were.
 #pragma once
 
 #include <memory>

@@ -127,6 +127,42 @@ TEST_F(Folding, ABuildThatWaitsForItIsToldWhenItIsRefused) {
   });
 }
 
+// The history is on disk, where each read takes a millisecond, so the time counts the reads.
+TEST_F(Folding, ABuildFollowsRowsThatLeaveTheOverlayWithAFewReadsForEach) {
+  constexpr uint64_t row_count = 12'000;
+  tell({.tail_bytes = 4 * MiB, .limits = {.write_set_bytes = 16 * KiB}}, [&] {
+    commit_rows(numbered_rows(0, row_count, 10));
+    const TreeId elsewhere = commit_new_tree();
+    Client updater = client();
+    ASSERT_OK(updater.start().put_all(numbered_rows(0, row_count, 11)));
+    ASSERT_OK(updater.commit([&] { leave_room(0); }));
+    Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+
+    // It waits for nothing, and so is done before the fold tries again.
+    Client locker = client(Confirmation::deferred);
+    locker.start();
+    leave_room(1 * GiB);
+    std::string value;
+    for (uint64_t row = 0; row < row_count; ++row) {
+      ASSERT_TRUE(must(locker.get_for_update(first_tree, key_of(row), value)));
+    }
+    locker.rollback();
+    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
+    finish_fold();
+    for (uint64_t batch = 0; batch < 500; ++batch)
+      commit_rows(numbered_rows(batch * 10, 10, 1000), elsewhere);
+
+    machine().disk().set_delay({1ms, 1ms});
+    const io::Instant start = io::now();
+    for (ChangeFeed::Step step{}; !step.reaches_present; feed.end_step()) {
+      step = must(feed.begin_step(32));
+      for (size_t part = 0; part < step.parts; ++part) EXPECT_EQ(must(feed.changes(part).next()), nullptr);
+    }
+    EXPECT_THAT((io::now() - start) / 1ms / row_count, testing::AllOf(testing::Ge(1), testing::Lt(25)));
+  });
+}
+
 TEST_F(Folding, ReadsAheadInTheBase) {
   tell({.frames = 1024, .limits = {.write_set_bytes = 1 * MiB}}, [&] {
     constexpr uint64_t rows = 150'000;
