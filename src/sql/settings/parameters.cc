@@ -192,7 +192,6 @@ constexpr Parameter parameters[] = {
     {.name = "IntervalStyle", .default_value = "postgres", .canonical = fixed_word, .reported = true},
     {.name = "is_superuser", .default_value = "off", .reported = true},
     // No switch: it cannot be turned on, and nor can those for deferrable transactions.
-    // deferrable.
     {.name = "jit", .default_value = "off", .canonical = fixed_boolean},
     {.name = "lc_collate", .default_value = "C"},
     {.name = "lc_ctype", .default_value = "C"},
