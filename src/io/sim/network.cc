@@ -23,8 +23,18 @@ void SimulatedNetwork::heal() {
 }
 
 void SimulatedNetwork::limit_bandwidth(const std::string& host, uint64_t bytes_per_second) {
-  bandwidths_.erase(host);
   if (bytes_per_second > 0) bandwidths_[host] = bytes_per_second;
+  if (bytes_per_second > 0 || bandwidths_.erase(host) == 0) return;
+  // What has queued up goes on at once.
+  for (const auto& connection : live_connections()) {
+    if (connection->ends[0].address.host != host && connection->ends[1].address.host != host) continue;
+    const Instant soon = timeline_.time() + delay_.most;
+    for (Endpoint& end : connection->ends) {
+      for (Segment& segment : end.incoming) segment.arrival = std::min(segment.arrival, soon);
+      end.wire_is_free_at = {};
+      end.changed.notify();
+    }
+  }
 }
 
 void SimulatedNetwork::reset_connections(const std::string& host) {

@@ -39,6 +39,7 @@ void BackupServers::heal() {
     machine->resume();
     machine->disk().set_delay({20us, 300us});
     machine->disk().set_capacity(TiB);
+    machine->disk().set_hung(false);
     machine->disk().forget_failing_sync();
     if (!machine->is_up()) restart(*machine);
   }

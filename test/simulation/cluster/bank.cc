@@ -138,6 +138,12 @@ void Bank::rush_for(io::Duration duration) {
   changed_.notify();
 }
 
+void Bank::set_must_keep_serving(bool must, bool has_full_disks) {
+  books_.must_keep_serving = must;
+  books_.server = leaders_machine();
+  books_.has_full_disks = has_full_disks;
+}
+
 void Bank::close() {
   is_closed_ = true;
   changed_.notify();
@@ -146,14 +152,14 @@ void Bank::close() {
 Status Bank::check_no_call_is_older_than(io::Instant time) const {
   for (const Teller& teller : tellers_) {
     const std::optional<Teller::Wait>& wait = teller.wait();
-    if (wait && wait->since < time) return complain_of_silence(teller);
+    if (wait && !teller.is_frozen() && wait->since < time) return complain_of_silence(teller);
   }
   return {};
 }
 
 Status Bank::check_no_answer_is_overdue() const {
   for (const Teller& teller : tellers_) {
-    if (!teller.wait()) continue;
+    if (!teller.wait() || teller.is_frozen()) continue;
     if (time() > books_.throttling.answer_is_due(teller.awaited_work(), teller.wait()->since))
       return complain_of_silence(teller);
   }

@@ -33,8 +33,8 @@ class Bank {
   Status pause(io::Random& random, size_t clients);
   bool must_keep_serving() const { return books_.must_keep_serving; }
   // Meanwhile they also make more bulk changes, to fill the log.
-  void set_must_keep_serving(bool must) { books_.must_keep_serving = must; }
-  // Of those that have had no answer yet.
+  void set_must_keep_serving(bool must, bool has_full_disks = false);
+  // Of those that have had no answer yet, on machines that are not frozen.
   Status check_no_call_is_older_than(io::Instant time) const;
   Status check_no_answer_is_overdue() const;  // L2.
   Throttling& throttling() { return books_.throttling; }

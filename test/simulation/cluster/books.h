@@ -37,6 +37,8 @@ struct Books {
 
   // Nothing is wrong but the Outage, so no read may fail, and a write only for want of room in the log.
   bool must_keep_serving = false;
+  const io::Machine* server = nullptr;  // Which led when that began. Another may not know that it is deposed.
+  bool has_full_disks = false;
   Throttling throttling;
 };
 

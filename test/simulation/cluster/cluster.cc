@@ -1,5 +1,6 @@
 #include "cluster.h"
 
+#include "base/readings.h"
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
 
@@ -79,6 +80,11 @@ NodeMachine* Cluster::primary() const {
   return primary == in_service_.end() ? nullptr : *primary;
 }
 
+uint64_t Cluster::log_lag_of(const NodeMachine& keeper) const {
+  if (bank_.leader() == nullptr) return 0;
+  return Readings(*bank_.leader()).level("storage_node_lag_bytes", keeper.record().address.to_string());
+}
+
 NodeMachine& Cluster::add_node(cluster::NodeRecord record, size_t workers,
                                NodeMachine::StartRole start_role) {
   const auto is_of_its_kind = [&](const NodeMachine& node) { return node.record().kind == record.kind; };
@@ -155,6 +161,12 @@ void Cluster::switch_off(NodeMachine& node) {
   std::erase(in_service_, &node);
   removed_.push_back(&node);
   node.crash();
+}
+
+void Cluster::bring_back(NodeMachine& node) {
+  std::erase(removed_, &node);
+  in_service_.push_back(&node);
+  node.start_anew();
 }
 
 }  // namespace spillway::simulation

@@ -35,6 +35,8 @@ class Cluster {
   Nodes keepers() const;
   // The database node with the highest epoch. Null if none leads.
   NodeMachine* primary() const;
+  // What the keeper has not synced of that node's log.
+  uint64_t log_lag_of(const NodeMachine& keeper) const;
 
   // Each starts a node with an empty disk.
   NodeMachine& add_keeper();
@@ -42,6 +44,8 @@ class Cluster {
   NodeMachine& add_memory_node();
   // An order has removed it, and it is switched off. Somebody may still start it by mistake.
   void switch_off(NodeMachine& node);
+  // Starts one of those again, on an empty disk.
+  void bring_back(NodeMachine& node);
   const Nodes& removed_nodes() const { return removed_; }
 
  private:

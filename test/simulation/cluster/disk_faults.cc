@@ -5,8 +5,17 @@
 #include "base/readings.h"
 
 namespace spillway::simulation {
+namespace {
 
 using cluster::NodeKind;
+
+bool has_pages_up_to(NodeMachine& node, Lsn position) {
+  const Readings store(*node.role());
+  const double checkpoint = store.value("store_applied_position") - store.value("store_checkpoint_lag_bytes");
+  return store.value("store_unsound_shards") == 0 && checkpoint >= static_cast<double>(raw(position));
+}
+
+}  // namespace
 
 DiskFaults::DiskFaults(Cluster& cluster, const Setup& setup, io::Random& random)
     : cluster_(cluster), setup_(setup), random_(random) {
@@ -26,10 +35,18 @@ void DiskFaults::observe() {
 
 bool DiskFaults::has_recovered(NodeMachine& node, Lsn forgot_at) const {
   if (node.role()->status().state != cluster::NodeState::up) return false;
-  if (!setup_.may_spread_pages) return true;
-  const Readings store(*node.role());
-  const double checkpoint = store.value("store_applied_position") - store.value("store_checkpoint_lag_bytes");
-  return store.value("store_unsound_shards") == 0 && checkpoint >= static_cast<double>(raw(forgot_at));
+  return !setup_.may_spread_pages || has_pages_up_to(node, forgot_at);
+}
+
+bool DiskFaults::is_damaged(const NodeMachine& node) const {
+  const auto state = states_.find(node.name());
+  return state != states_.end() && state->second.is_damaged;
+}
+
+bool DiskFaults::lacks_pages(NodeMachine& node) const {
+  const auto state = states_.find(node.name());
+  return state != states_.end() && state->second.last_forgot_at != Lsn{} &&
+         !has_pages_up_to(node, state->second.last_forgot_at);
 }
 
 NodeMachine& DiskFaults::expendable_node() {
@@ -49,20 +66,22 @@ void DiskFaults::copy_a_disk() {
   const Cluster::Nodes nodes = cluster_.nodes(NodeKind::storage);
   NodeMachine& node = *nodes[random_.below(nodes.size())];
   State& state = states_[node.name()];
-  state.copy = {node.machine().disk().snapshot(), state.is_damaged};
+  state.copy = {node.machine().disk().snapshot(), state.is_damaged, node.times_started_anew()};
 }
 
 void DiskFaults::restore(NodeMachine& node, const Copy& copy) {
   node.crash();
   node.machine().disk().restore(copy.disk);
   State& state = states_[node.name()];
-  state.forgot_at = farthest_applied_;
+  state.forgot_at = state.last_forgot_at = farthest_applied_;
   state.is_damaged = copy.is_damaged;
 }
 
 NodeMachine& DiskFaults::roll_back() {
   NodeMachine& node = expendable_node();
-  restore(node, states_[node.name()].copy);
+  // A newcomer with the disk of its former membership is refused, as it should be.
+  const Copy& copy = states_[node.name()].copy;
+  restore(node, copy.times_started_anew == node.times_started_anew() ? copy : Copy{});
   return node;
 }
 

@@ -16,6 +16,10 @@ class DiskFaults {
   // Call it before each fault, which may crash the node that has come farthest.
   void observe();
 
+  bool is_damaged(const NodeMachine& node) const;
+  // It runs, and what it once lost is not yet in its files of pages again.
+  bool lacks_pages(NodeMachine& node) const;
+
   // One that may be lost without making the faulty ones too many.
   NodeMachine& expendable_node();
 
@@ -30,12 +34,14 @@ class DiskFaults {
   struct Copy {
     io::SimulatedDisk::Snapshot disk;
     bool is_damaged = false;
+    size_t times_started_anew = 0;
   };
 
   struct State {
     Copy copy;
     std::optional<Lsn> forgot_at;  // How far the log had come, until it has made up for that.
-    bool is_damaged = false;       // Damage may lie unnoticed for as long as the disk lasts.
+    Lsn last_forgot_at{};
+    bool is_damaged = false;  // Damage may lie unnoticed for as long as the disk lasts.
   };
 
   bool has_recovered(NodeMachine& node, Lsn forgot_at) const;

@@ -16,13 +16,6 @@ constexpr size_t max_memory_nodes = 4;
 constexpr int64_t max_drift_per_million = 47'000;
 constexpr size_t kinds_of_lies = static_cast<size_t>(memory::Lie::nonsense) + 1;
 
-void restart(NodeMachine& node) {
-  node.crash();
-  node.start_if_down();
-}
-
-void fill_disk(NodeMachine& node) { node.machine().disk().set_capacity(node.machine().disk().used_bytes()); }
-
 }  // namespace
 
 // The first of these is in every run.
@@ -44,9 +37,9 @@ std::vector<Scenario::Fault> Scenario::respites() {
 std::vector<Scenario::Fault> Scenario::faults_of_machines() {
   return {
       {"crash a node", 3, [](Scenario& run) { run.any_node().crash(); }},
-      {"restart a storage node", 4, [](Scenario& run) { restart(run.any_storage_node()); }},
+      {"restart a storage node", 4, [](Scenario& run) { run.any_storage_node().restart(); }},
       {"crash the primary", 4, [](Scenario& run) { run.primary().crash(); }},
-      {"restart the primary", 8, [](Scenario& run) { restart(run.primary()); }},
+      {"restart the primary", 8, [](Scenario& run) { run.primary().restart(); }},
       {"stop a node cleanly", 2, [](Scenario& run) { run.any_node().stop_cleanly(); }},
       {"stop the primary cleanly", 2, [](Scenario& run) { run.primary().stop_cleanly(); }},
       {"cut the power to everything", 2,
@@ -103,6 +96,11 @@ std::vector<Scenario::Fault> Scenario::faults_of_the_network() {
        }},
       {"reset connections", 3, [](Scenario& run) { run.network_.reset_connections(run.any_node().name()); }},
       {"slow a link", 3, [](Scenario& run) { run.network_.slow_down(run.any_node().name(), {1ms, 60ms}); }},
+      {"narrow a node's links", 3,
+       [](Scenario& run) {
+         const uint64_t bytes_per_second = 64 * KiB << run.random_.below(8);
+         run.network_.limit_bandwidth(run.any_node().name(), bytes_per_second);
+       }},
   };
 }
 
@@ -110,14 +108,17 @@ std::vector<Scenario::Fault> Scenario::faults_of_disks() {
   return {
       {"slow a disk", 2,
        [](Scenario& run) { run.any_storage_node().machine().disk().set_delay({1ms, 40ms}); }},
-      {"fill a storage node's disk", 2, [](Scenario& run) { fill_disk(run.any_storage_node()); }},
-      {"fill the primary's disk", 1, [](Scenario& run) { fill_disk(run.primary()); }},
+      {"hang a disk", 3, [](Scenario& run) { run.any_node().machine().disk().set_hung(true); }},
+      {"fill a storage node's disk", 2, [](Scenario& run) { run.any_storage_node().fill_disk(); }},
+      {"fill the primary's disk", 1, [](Scenario& run) { run.primary().fill_disk(); }},
       {"fail a sync", 1, [](Scenario& run) { run.any_storage_node().machine().disk().fail_next_sync(); }},
       {"stall all flushers", 2, [](Scenario& run) { run.set_flushers_paused(true); }},
       {"stall a flusher", 2, [](Scenario& run) { run.any_storage_node().set_flusher_paused(true); }},
       {"copy a disk", 3, [](Scenario& run) { run.disks_.copy_a_disk(); }},
       {"roll a disk back", 4, [](Scenario& run) { run.disks_.roll_back().start_if_down(); }},
       {"wipe a disk", 4, [](Scenario& run) { run.disks_.wipe().start_if_down(); }},
+      {"replace disks in turn, each as soon as status says Healthy", 1,
+       [](Scenario& run) { run.replace_disks_by_status(); }},
       {"damage a disk", 2, [](Scenario& run) { run.disks_.damage(); }},
       {"wipe a database node's disk", 1,
        [](Scenario& run) {
@@ -131,7 +132,7 @@ std::vector<Scenario::Fault> Scenario::faults_of_disks() {
 
 std::vector<Scenario::Fault> Scenario::faults_of_memory_nodes() {
   return {
-      {"restart a memory node", 4, [](Scenario& run) { run.with_a_memory_node(restart); }},
+      {"restart a memory node", 4, [](Scenario& run) { run.with_a_memory_node(&NodeMachine::restart); }},
       {"freeze a memory node", 3,
        [](Scenario& run) { run.with_a_memory_node([](NodeMachine& node) { node.machine().pause(); }); }},
       {"keep a memory node from the primary", 4,
@@ -151,7 +152,7 @@ std::vector<Scenario::Fault> Scenario::faults_of_memory_nodes() {
          run.with_a_memory_node([&](NodeMachine& node) {
            node.set_lie(
                static_cast<memory::Lie>(run.random_.chance(0.4) ? 0 : run.random_.below(kinds_of_lies)));
-           restart(node);
+           node.restart();
          });
        }},
   };
@@ -181,6 +182,8 @@ std::vector<Scenario::Fault> Scenario::faults_of_backup_servers() {
       {"fill a backup server's disk", 1, strike_a_backup_server<[](Scenario&, io::Machine& server) {
          server.disk().set_capacity(server.disk().used_bytes());
        }>},
+      {"hang a backup server's disk", 1,
+       strike_a_backup_server<[](Scenario&, io::Machine& server) { server.disk().set_hung(true); }>},
       {"fail a backup server's sync", 1,
        strike_a_backup_server<[](Scenario&, io::Machine& server) { server.disk().fail_next_sync(); }>},
       {"keep a backup server from a storage node", 1,
@@ -203,8 +206,10 @@ std::vector<Scenario::Fault> Scenario::commands() {
          io::sleep_for(run.random_.between(0ms, 500ms)).ignore();
          run.disks_.observe();
          run.disks_.wipe().start_if_down();
-         if (run.random_.chance(0.5)) restart(run.primary());
+         if (run.random_.chance(0.5)) run.primary().restart();
        }},
+      {"swap a keeper out, and back in, several times", 2,
+       [](Scenario& run) { run.operator_.replace_a_keeper(/*times=*/2 + run.random_.below(3)); }},
       {"replace a keeper with a page store", 2,
        [](Scenario& run) { run.operator_.replace_a_keeper_with_a_page_store(); }},
       {"add a page store", 3,
@@ -261,6 +266,7 @@ void Scenario::inflict_faults() {
     const Fault& fault = *chosen[random_.below(chosen.size())];
     spdlog::info("-- {}", fault.name);
     fault.inflict(*this);
+    inspector_.observe();
   }
 }
 
@@ -291,7 +297,7 @@ void Scenario::strike_in_mid_transfer(NodeMachine& home) {
   NodeMachine& victim =
       any_of({&home, &primary(), &any_storage_node(), &any_of(cluster_.nodes(NodeKind::memory))});
   const std::array<std::function<void()>, 4> blows{
-      [&] { restart(victim); },
+      [&] { victim.restart(); },
       [&] { victim.machine().pause(); },
       [&] { network_.cut(victim.name(), home.name()); },
       [&] { network_.reset_connections(victim.name()); },
@@ -350,7 +356,20 @@ void Scenario::disturb_a_return() {
   network_.slow_down(store.name(), {20ms, 60ms});
   for (uint64_t strikes = 1 + random_.below(3); strikes > 0; --strikes) {
     io::sleep_for(random_.between(0ms, random_.chance(0.2) ? 150ms : 2500ms)).ignore();
-    restart(random_.chance(0.7) ? store : any_storage_node());
+    (random_.chance(0.7) ? store : any_storage_node()).restart();
+  }
+}
+
+void Scenario::replace_disks_by_status() {
+  heal();
+  for (int count = 0; count < 3; ++count) {
+    const io::Deadline deadline = io::after(1s);
+    for (io::Duration pause = 1ms; !operator_.check_status_is_healthy().ok(); pause *= 2) {
+      if (!io::sleep_for(pause).ok() || io::now() > deadline) return;
+    }
+    disks_.observe();
+    disks_.wipe().start_if_down();
+    inspector_.observe();
   }
 }
 
@@ -374,11 +393,14 @@ void Scenario::heal() {
   for (NodeMachine* node : cluster_.nodes()) {
     io::Machine& machine = node->machine();
     network_.slow_down(node->name(), {});
+    network_.limit_bandwidth(node->name(), 0);
     machine.resume();
     machine.disk().set_delay({20us, setup_.longest_disk_delay});
-    machine.disk().set_capacity(TiB);
+    machine.disk().set_hung(false);
+    node->make_room_on_disk();
     node->start_if_down();
   }
+  inspector_.observe();
 }
 
 }  // namespace spillway::simulation

@@ -54,7 +54,11 @@ constexpr std::array required_events = {"payments",
                                         "restores without one server",
                                         "commands: switchover",
                                         "pages from memory nodes",
-                                        "copies rejected"};
+                                        "copies rejected",
+                                        "lasting faults that left reads owed",
+                                        "lasting faults that left writes owed",
+                                        "askings of status amid a defect",
+                                        "keepers that came back under their names"};
 
 // Its last line of output is its verdict.
 [[noreturn]] void run_in_child(uint64_t seed, bool runs_twice, int output) {

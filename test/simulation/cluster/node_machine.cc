@@ -7,6 +7,7 @@ namespace spillway::simulation {
 void NodeMachine::start_if_down() {
   if (is_running_ && machine_.is_up()) return;
   crash();
+  ++lives_;
   is_running_ = true;
   is_stopping_ = false;
   is_flusher_paused_ = false;
@@ -38,6 +39,28 @@ Status NodeMachine::run() {
 void NodeMachine::crash() {
   machine_.resume();
   machine_.crash();
+}
+
+void NodeMachine::restart() {
+  crash();
+  start_if_down();
+}
+
+void NodeMachine::start_anew() {
+  crash();
+  machine_.disk().wipe();
+  ++times_started_anew_;
+  start_if_down();
+}
+
+void NodeMachine::fill_disk() {
+  machine_.disk().set_capacity(machine_.disk().used_bytes());
+  has_full_disk_ = true;
+}
+
+void NodeMachine::make_room_on_disk() {
+  machine_.disk().set_capacity(TiB);
+  has_full_disk_ = false;
 }
 
 void NodeMachine::set_flusher_paused(bool paused) {

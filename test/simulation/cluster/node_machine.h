@@ -29,6 +29,12 @@ class NodeMachine {
 
   void start_if_down();
   void crash();
+  void restart();
+  // How often it has been started.
+  size_t lives() const { return lives_; }
+  // Starts it on an empty disk, as a new member under its old name and address.
+  void start_anew();
+  size_t times_started_anew() const { return times_started_anew_; }
   // As SIGTERM does. It returns at once.
   void stop_cleanly();
   // A primary takes up to 10 s to stop if its successor hangs, and may lead again meanwhile.
@@ -39,6 +45,11 @@ class NodeMachine {
   bool lies() const { return lie_.has_value(); }
   // Until its next start. For a storage node.
   void set_flusher_paused(bool paused);
+  bool is_flusher_paused() const { return is_flusher_paused_; }
+  // Its files can then grow only by what it frees.
+  void fill_disk();
+  void make_room_on_disk();
+  bool has_full_disk() const { return has_full_disk_; }
 
  private:
   Status run();
@@ -51,6 +62,9 @@ class NodeMachine {
   bool is_running_ = false;
   bool is_stopping_ = false;
   bool is_flusher_paused_ = false;
+  bool has_full_disk_ = false;
+  size_t lives_ = 0;
+  size_t times_started_anew_ = 0;
   io::Signal told_to_stop_;
   Status failure_to_start_;
 };

@@ -61,6 +61,7 @@ void Operator::run_once(std::string name, Command command) {
 }
 
 void Operator::see_through(const Order& order, bool may_abort) {
+  order_ = order;
   running_ = order.command();
   last_outcome_ = {};
   machine_.start([this, order, may_abort] {
@@ -92,10 +93,19 @@ Status Operator::give_and_await(Target& target, const Order& wanted, bool may_ab
   order->state = ended.ok() ? cluster::OrderState::done : cluster::OrderState::aborted;
   spdlog::info("{}: {}", running_, ended);
   ++tally_[ended.ok() ? "commands: " + running_.substr(0, running_.find(' ')) : "commands: abort"];
+  check_outcome(*order);
   if (const std::optional<cluster::OrderedNode> removed = order->removed_node()) {
     removed_ = *std::ranges::find(cluster_.nodes(), removed->name, &NodeMachine::name);
   }
   return {};
+}
+
+// The operator is about to delete that node's directory.
+void Operator::check_outcome(const Order& order) {
+  const std::optional<cluster::OrderedNode> removed = order.removed_node();
+  if (order.kind != OrderKind::replace_storage || bank_.leader() == nullptr || !removed) return;
+  if (std::ranges::count(bank_.leader()->storage_nodes(), removed->address) > 0)
+    bank_.model().violate(fmt::format("O1: `{}` has ended, but {} still votes", running_, removed->name));
 }
 
 void Operator::switch_over() {
@@ -103,15 +113,19 @@ void Operator::switch_over() {
   run_once("switchover", [](Target& target) { return cli::switch_over(target, ""); });
 }
 
-void Operator::replace_a_keeper() {
+void Operator::replace_a_keeper(size_t times) {
   if (is_busy() || replacements_ == max_replacements) return;
   ++replacements_;
+  swaps_left_ = times - 1;
   const NodeMachine* leaving = any_of(cluster_.keepers());
-  NodeMachine& joining = cluster_.add_keeper();
+  replace(*leaving, cluster_.add_keeper());
+}
+
+void Operator::replace(const NodeMachine& leaving, NodeMachine& joining) {
   // There is so little to copy that it would be over before the next fault.
   if (random_.chance(0.7)) joining.machine().disk().set_delay({1ms, 60ms});
   see_through({.kind = OrderKind::replace_storage,
-               .node = cli::as_ordered(leaving->record()),
+               .node = cli::as_ordered(leaving.record()),
                .successor = cli::as_ordered(joining.record())});
 }
 
@@ -186,7 +200,19 @@ void Operator::appoint_a_rival() {
 }
 
 void Operator::tidy_up() {
-  if (removed_ != nullptr) cluster_.switch_off(*std::exchange(removed_, nullptr));
+  if (removed_ == nullptr) return;
+  NodeMachine& spare = *std::exchange(removed_, nullptr);
+  cluster_.switch_off(spare);
+  if (swaps_left_ == 0) return;
+  --swaps_left_;
+  ++tally_["keepers that came back under their names"];
+  const std::string other = spare.name() == order_.node.name ? order_.successor.name : order_.node.name;
+  cluster_.bring_back(spare);
+  replace(**std::ranges::find(cluster_.nodes(), other, &NodeMachine::name), spare);
+}
+
+bool Operator::may_be_removing(const NodeMachine& node) const {
+  return is_busy() && (node.name() == order_.node.name || node.name() == order_.successor.name);
 }
 
 Status Operator::check_is_idle() const {

@@ -17,7 +17,8 @@ class Operator {
 
   // Each returns at once, and does nothing while another command is running.
   void switch_over();
-  void replace_a_keeper();
+  // Each further time swaps the same two machines back, under the names and addresses that they had.
+  void replace_a_keeper(size_t times = 1);
   // Replaces a keeper, or drains a page store. It is never aborted.
   void remove_dead_node(const NodeMachine& node);
   // A mistake, which must be refused.
@@ -33,8 +34,9 @@ class Operator {
   // Tells a standby to take over, whoever leads. It runs beside the commands.
   void appoint_a_rival();
 
-  // Switches off the node that the last command has removed, if any.
+  // Switches off the node that the last command has removed, if any, and begins the next swap.
   void tidy_up();
+  bool may_be_removing(const NodeMachine& node) const;
   // Fails while a command has not come to an end.
   Status check_is_idle() const;
 
@@ -44,6 +46,8 @@ class Operator {
   bool is_busy() const { return !running_.empty() || removed_ != nullptr; }
   NodeMachine* any_of(const Cluster::Nodes& nodes);
   void run_once(std::string name, Command command);
+  void replace(const NodeMachine& leaving, NodeMachine& joining);
+  void check_outcome(const cluster::Order& order);
   void see_through(const cluster::Order& order, bool may_abort = true);
   Status give_and_await(cli::Target& target, const cluster::Order& wanted, bool may_abort);
 
@@ -56,6 +60,8 @@ class Operator {
   Status last_outcome_;
   NodeMachine* removed_ = nullptr;
   size_t replacements_ = 0;
+  size_t swaps_left_ = 0;
+  cluster::Order order_;  // The latest.
 };
 
 }  // namespace spillway::simulation

@@ -69,6 +69,8 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),
       operator_(simulation, cluster_, bank_, tally),
+      truth_(network_, setup_, cluster_, disks_),
+      inspector_(simulation, cluster_, truth_, operator_, bank_, tally),
       backups_(simulation, cluster_, bank_, tally),
       sql_clients_(simulation, setup_, cluster_, bank_, tally) {}
 
@@ -87,7 +89,10 @@ Status Scenario::go_through_the_phases() {
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
   tally_repairs();
-  if (setup_.outage != Outage::none) {
+  if (setup_.has_lasting_faults) {
+    RETURN_IF_ERROR(serve_through_lasting_faults().with_context("L4"));
+    RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the lasting faults"));
+  } else if (setup_.outage != Outage::none) {
     RETURN_IF_ERROR(serve_through_outage().with_context("L2"));
     if (lost_storage_node_ != nullptr && random_.chance(0.5))
       RETURN_IF_ERROR(remove_lost_node().with_context("L2"));
@@ -122,6 +127,7 @@ Status Scenario::wait_for_recovery() {
     if (bank_.model().latest_acknowledged_begin() < healed_at)
       return error(Code::timed_out, "nothing commits");
     RETURN_IF_ERROR(bank_.check_no_call_is_older_than(healed));
+    operator_.tidy_up();
     RETURN_IF_ERROR(operator_.check_is_idle());
     RETURN_IF_ERROR(backups_.check_is_idle());
     return check_every_node_is_up();
@@ -129,7 +135,6 @@ Status Scenario::wait_for_recovery() {
 }
 
 Status Scenario::check_every_node_is_up() {
-  operator_.tidy_up();
   for (NodeMachine* node : cluster_.nodes()) {
     RETURN_IF_ERROR(node->failure_to_start().with_context(node->name()));
     if (node->role() == nullptr || node->is_stopping() ||
@@ -147,12 +152,19 @@ Status Scenario::serve_through_outage() {
   RETURN_IF_ERROR(wait_for_recovery());
 
   begin_outage();
-  bank_.set_must_keep_serving(true);
+  inspector_.observe();
+  if (setup_.outage == Outage::all_flushers)
+    return demand_service(Service::reads, length_of_outage, /*rush=*/2s);
+  return demand_service(Service::reads_and_writes, length_of_outage, /*rush=*/200ms);
+}
+
+Status Scenario::demand_service(Service owed, io::Duration length, io::Duration rush) {
+  bank_.set_must_keep_serving(true, std::ranges::any_of(cluster_.nodes(), &NodeMachine::has_full_disk));
   const absl::Cleanup end_outage = [this] { bank_.set_must_keep_serving(false); };
   const io::Instant start = io::now();
-  const bool stalls_flushers = setup_.outage == Outage::all_flushers;
+  const bool may_refuse_all = owed == Service::reads;
   const auto watch_the_log = [&] {
-    if (stalls_flushers || bank_.leader() == nullptr) return;
+    if (may_refuse_all || bank_.leader() == nullptr) return;
     Readings readings(*bank_.leader());
     if (readings.level("log_throttling") == 0) return;
     bank_.throttling().note_delay(bank_.time(), readings.level("overlay_folds_in_background") > 0);
@@ -167,23 +179,24 @@ Status Scenario::serve_through_outage() {
     }
     return {};
   };
-  RETURN_IF_ERROR(watch_until(stalls_flushers ? 2s : 200ms, /*rushes=*/true));
-  RETURN_IF_ERROR(watch_until(length_of_outage - longest_wait_in_outage, /*rushes=*/false));
+  RETURN_IF_ERROR(watch_until(rush, /*rushes=*/true));
+  RETURN_IF_ERROR(watch_until(length - longest_wait_in_outage, /*rushes=*/false));
   const Moment halfway = bank_.model().now();
-  const uint64_t refusals_halfway = tally_["errors: overloaded"];
-  RETURN_IF_ERROR(watch_until(length_of_outage, /*rushes=*/false));
+  const auto refusals = [&] { return tally_["errors: overloaded"] + tally_["errors: disk full"]; };
+  const uint64_t refusals_halfway = refusals();
+  RETURN_IF_ERROR(watch_until(length, /*rushes=*/false));
   const bool has_committed = bank_.model().latest_acknowledged_begin() > halfway;
   const auto has_throttled_work = [&] {
     return sql_clients_.has_throttled_statement() ||
            !bank_.check_no_call_is_older_than(io::now() - longest_wait_in_outage).ok();
   };
-  while (has_throttled_work() && io::now() < start + length_of_outage + Throttling::longest_wait) {
+  while (has_throttled_work() && io::now() < start + length + Throttling::longest_wait) {
     RETURN_IF_ERROR(watch_until(io::now() - start + 1ms, /*rushes=*/false));
   }
 
   if (has_committed) return {};
-  if (!stalls_flushers) return error(Code::timed_out, "nothing commits");
-  if (tally_["errors: overloaded"] > refusals_halfway && operator_.check_status_is_healthy().ok()) {
+  if (!may_refuse_all) return error(Code::timed_out, "nothing commits");
+  if (refusals() > refusals_halfway && operator_.check_status_is_healthy().ok()) {
     return error(Code::conflict, "status says Healthy while every commit is refused");
   }
   return {};

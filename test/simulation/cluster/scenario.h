@@ -7,6 +7,9 @@
 //       groups.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
+//   L4. Under several faults that last, whatever service the Truth says is owed resumes within 30 s, and then
+//       goes on as in L2.
+// All the while, the Inspector holds `status` against the Truth.
 #pragma once
 
 #include <functional>
@@ -14,6 +17,7 @@
 
 #include "backups.h"
 #include "disk_faults.h"
+#include "inspector.h"
 #include "operator.h"
 #include "sql_clients.h"
 
@@ -71,9 +75,20 @@ class Scenario {
   void split();
   void hold_up_workers();
   void disturb_a_return();
+  void replace_disks_by_status();
   void let_pass(io::Duration duration);
   void set_flushers_paused(bool paused);
   void heal();
+
+  // lasting_faults.cc
+  static std::vector<Fault> lasting_losses();
+  static std::vector<Fault> lasting_shortages();
+  static std::vector<Fault> last_blows();
+  void cut_from_a_storage_node(const NodeMachine& node);
+  void inflict_one_of(const std::vector<Fault>& faults);
+  void inflict_lasting_faults();
+  Status serve_through_lasting_faults();
+  Status check_pages_are_at_rest() const;
 
   // scenario.cc
   Status go_through_the_phases();
@@ -81,6 +96,7 @@ class Scenario {
   Status wait_for_recovery();
   Status check_every_node_is_up();
   Status serve_through_outage();
+  Status demand_service(Service owed, io::Duration length, io::Duration rush);
   void begin_outage();
   Status remove_lost_node();
   Status audit();
@@ -96,6 +112,8 @@ class Scenario {
   Cluster cluster_;
   DiskFaults disks_;
   Operator operator_;
+  Truth truth_;
+  Inspector inspector_;
   Backups backups_;
   SqlClients sql_clients_;
   NodeMachine* lost_storage_node_ = nullptr;

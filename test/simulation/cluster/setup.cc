@@ -45,6 +45,7 @@ Setup Setup::draw(io::Random& random) {
   setup.faults = 8 + random.below(20);
   setup.outage = static_cast<Outage>(one_of({0, 0, 0, 0, 0, 1, 1, 2, 3, 4}));
   setup.has_backup_servers = random.chance(0.15);
+  setup.has_lasting_faults = setup.outage == Outage::none && random.chance(0.7);
   return setup;
 }
 

@@ -48,6 +48,7 @@ struct Setup {
 
   size_t faults = 0;
   Outage outage{};
+  bool has_lasting_faults = false;  // Only in a run without an outage.
 
   // Never drawn. A story can make a primary's sessions slow to end with it.
   std::function<void()> when_sessions_end = [] {};

@@ -18,7 +18,7 @@ Status Teller::begin(TransactionOptions options, bool may_time_out) {
   options_ = options;
   number_ = model_.begin(options.isolation == Isolation::serializable);
   begun_at_ = oldest_snapshot_.value_or(model_.now());
-  must_be_served_ = books_.must_keep_serving;
+  must_be_served_ = books_.must_keep_serving && books_.server == &machine_;
   has_time_limit_ = may_time_out && random_.chance(0.1);
   StatementLimits limits;
   if (has_time_limit_) {
@@ -180,7 +180,9 @@ void Teller::check_error(const Status& outcome) {
   if (!must_be_served_ || !books_.must_keep_serving || has_time_limit_) return;
   const bool is_due_to_rival = outcome.is(Code::conflict) || outcome.is(Code::deadlock) ||
                                (outcome.is(Code::snapshot_too_old) && books_.setup.has_short_history());
-  if (!is_due_to_rival && (options_.read_only || !outcome.is(Code::overloaded))) {
+  const bool is_for_want_of_room =
+      outcome.is(Code::overloaded) || (outcome.is(Code::disk_full) && books_.has_full_disks);
+  if (!is_due_to_rival && (options_.read_only || !is_for_want_of_room)) {
     model_.violate(
         fmt::format("L2: a {} was told \"{}\"", options_.read_only ? "reader" : "writer", outcome));
   }

@@ -61,6 +61,7 @@ class Teller {
     return result;
   }
   const std::optional<Wait>& wait() const { return wait_; }
+  bool is_frozen() const { return machine_.is_paused(); }
   Throttling::Work awaited_work() const;
 
  private:

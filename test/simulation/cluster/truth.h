@@ -1,0 +1,49 @@
+// Truth is the state of the simulated world as it really is, whatever the nodes believe: what runs, what
+// reaches what, and which disks are whole. It says what the promises then owe to clients, and what `status`
+// must not overlook.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "disk_faults.h"
+
+namespace spillway::simulation {
+
+enum class Service : uint8_t { none, reads, reads_and_writes };
+
+class Truth {
+ public:
+  // Each with the time that the cluster is given to notice it.
+  using Defects = std::map<std::string, io::Duration>;
+
+  Truth(io::SimulatedNetwork& network, const Setup& setup, Cluster& cluster, const DiskFaults& disks)
+      : network_(network), setup_(setup), cluster_(cluster), disks_(disks) {}
+
+  // If nothing changes any more. Any database node that meets A5 may come to lead, so it is the least that
+  // one of them can give. No order may be under way, and no disk may have filled before a keeper went away.
+  Service owed_service() const;
+
+  // S1. A text stays the same for as long as its defect lasts, and no longer.
+  Defects defects(const Cluster::Nodes& nodes) const;
+
+ private:
+  using Predicate = std::function<bool(NodeMachine&)>;
+
+  bool are_linked(const NodeMachine& one, const NodeMachine& other) const;
+  bool is_majority_of_keepers(const Predicate& counts) const;
+  size_t count_stores(const Predicate& counts) const;
+  bool works_for(NodeMachine& client, NodeMachine& storage_node) const;
+  bool is_sound(NodeMachine& storage_node) const;
+  bool gets_redo(NodeMachine& storage_node, const NodeMachine& writer) const;
+  bool meets_a5(NodeMachine& database_node, const Predicate& is_of_use) const;
+  bool do_all_reach_the_same_keepers() const;
+  Service service_through(NodeMachine& database_node) const;
+
+  io::SimulatedNetwork& network_;
+  const Setup& setup_;
+  Cluster& cluster_;
+  const DiskFaults& disks_;
+};
+
+}  // namespace spillway::simulation
