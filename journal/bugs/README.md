@@ -120,6 +120,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Two differences that docs/sql.md listed silently gave another text than PostgreSQL](sql-listed-differences.md) |
 |  | [A literal in a prepared statement followed a later SET TIME ZONE](sql-prepared-time-literals.md) |
 |  | [ALTER TYPE of a serial column moved the limit of its sequence](sql-serial-limit.md) |
+|  | [A write that was bound while its transaction was read-only missed a new unique index](sql-bound-write-missed-an-index.md) |
+|  | [After ALTER TYPE, a new Parse got the old types of its parameters, and values were stored wrong](sql-new-parse-with-old-types.md) |
 
 ## Clients and the library
 
@@ -133,6 +135,7 @@ among the README's [known issues](../../README.md#known-issues).
 | clients 7 | [No document said how to build against the library](clients-07-no-way-to-build-against-the-library.md) |
 |  | [A statement that asyncpg had prepared for later kept its table locked](clients-prepared-for-later.md) |
 |  | [Some random pipelines left another table than in PostgreSQL](clients-random-pipelines.md) |
+|  | [COMMIT AND CHAIN answered 57P01 for a transaction that was committed](clients-chain-denied-its-commit.md) |
 
 ## Security
 

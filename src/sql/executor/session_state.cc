@@ -69,6 +69,12 @@ void SessionState::begin_statement(Message message) {
   if (begins_transaction) block.begin(statement_start_);
 }
 
+void SessionState::begin_chained_transaction() {
+  follow_server_defaults();
+  activity.begin_transaction(activity.begin_statement());
+  block.begin(statement_start_);
+}
+
 bool SessionState::is_current(const Plan& plan) const {
   return plan.schema->version() == catalog.version() && plan.search_path == settings.search_path();
 }
@@ -99,6 +105,18 @@ const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current
     // takes long to plan might never begin.
     if (locked.ok() && plan->tables == tables && plan->written_tables == written_tables) return *plan;
   }
+}
+
+bool SessionState::lock_if_it_still_fits(const Plan& plan) {
+  // It may have been bound while the transaction was read-only, and then lacks the locks of a writer.
+  const Status locked = lock_tables(plan);
+  if (locked.is(Code::not_found)) return false;
+  or_fail(locked);
+  catalog.refresh();
+  return std::ranges::all_of(plan.tables, [&](TreeId tree) {
+    const Table* const now = catalog.schema()->owner_of(tree);
+    return now != nullptr && differ_only_in_names(*plan.schema->owner_of(tree), *now);
+  });
 }
 
 Status SessionState::lock_tables(const Plan& plan) {

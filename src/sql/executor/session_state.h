@@ -37,6 +37,8 @@ class SessionState final : public FunctionHost {
   // The statements of one message all have its time, as in PostgreSQL.
   enum class Message : uint8_t { next, same };
   void begin_statement(Message message = Message::next);
+  // For AND CHAIN. It does not fail, not even in a session that has been terminated.
+  void begin_chained_transaction();
   TimeContext time() const { return {settings.time_zone(), block.start_time(), statement_start_}; }
 
   bool is_current(const Plan& plan) const;
@@ -47,6 +49,8 @@ class SessionState final : public FunctionHost {
   // changes, perhaps during the wait. DDL publishes before it unlocks, so the plan that is returned stays
   // right for as long as its tables are locked.
   const Plan& plan_and_lock(absl::FunctionRef<const Plan&()> current_plan);
+  // Locks the tables of a plan that is not current, and tells whether nothing but their names has changed.
+  bool lock_if_it_still_fits(const Plan& plan);
 
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));

@@ -105,6 +105,7 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   if (!statement.literal_time_ || !has_same_tables(statement.plan(), fresh->plan())) {  // N4.
     statement.literal_time_ = fresh->literal_time_;
   }
+  absl::erase_if(recent_, [&](const auto& entry) { return entry.second.get() == &statement; });  // N5.
   statement.plan_ = fresh->plan_;
   return statement.plan();
 }

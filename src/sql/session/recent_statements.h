@@ -3,9 +3,9 @@
 //   N2. A statement that the session repeats is found without a lock or a shared reference count.
 //   N3. A plan for a schema that only this session has never enters the shared cache.
 //   N4. A literal such as 'today' keeps the meaning that it had at its Parse. As in PostgreSQL, it is read
-//   again
-//       only if the statement's own tables or the search path have changed. So such statements share only a
-//       plan.
+//       again only if the statement's own tables or the search path have changed. So such statements share
+//       only a plan.
+//   N5. A statement that was planned again has kept the old types of its parameters, so no Parse is given it.
 #pragma once
 
 #include <memory>

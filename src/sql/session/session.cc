@@ -1,6 +1,5 @@
 #include "sql/session/session.h"
 
-#include <algorithm>
 #include <new>
 
 #include "base/preload.h"
@@ -107,13 +106,7 @@ const Plan& Session::plan_and_lock(Statement& statement) {
 const Plan& Session::plan_to_run(const Portal& portal) {
   if (const Plan* query = portal.member_->run.bound_plan()) return *query;
   const Plan* const bound = portal.write_plan_.get();
-  const auto still_fits = [&](TreeId tree) {
-    const Table* const now = state_->catalog.schema()->owner_of(tree);
-    return now != nullptr && differ_only_in_names(*bound->schema->owner_of(tree), *now);
-  };
-  if (bound != nullptr && !state_->is_current(*bound) && std::ranges::all_of(bound->tables, still_fits)) {
-    return *bound;
-  }
+  if (bound != nullptr && !state_->is_current(*bound) && state_->lock_if_it_still_fits(*bound)) return *bound;
   return plan_and_lock(*portal.statement_);
 }
 

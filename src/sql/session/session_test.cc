@@ -376,5 +376,18 @@ TEST(Portal, AWriteGoesToTheTableThatItWasBoundToWhateverThatIsCalledByThen) {
   });
 }
 
+TEST(Portal, AWriteThatWasBoundWhileReadOnlyKeepsAnIndexThatCameSince) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    Portal portal;
+    sql.must("CREATE TABLE u (n int); INSERT INTO u VALUES (3)");
+    sql.must("BEGIN READ ONLY");
+    sql.bind(sql.prepare("INSERT INTO u VALUES (3)"), {}, portal);
+    other.must("CREATE TABLE unrelated (n int)");
+    sql.must("SET TRANSACTION READ WRITE");
+    other.must("CREATE UNIQUE INDEX ON u (n)");
+    EXPECT_EQ(sql.execute(portal), "23505");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -1,6 +1,8 @@
 #include "sql/statements/transactions.h"
 
 #include "base/check.h"
+#include "base/memory_account.h"
+#include "io/tasks/preemption.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
 #include "sql/statements/set_and_show.h"
@@ -38,7 +40,10 @@ class EndTransaction final : public Command {
 
     const TransactionOptions options = session.block.options();
     const Completion completion = end(session.block);
-    session.begin_statement(SessionState::Message::same);
+    // From here on an error would be taken for that of the commit. The next statement notices what has come.
+    const auto finish = io::InterruptScope::uninterruptible();
+    const auto refusal = MemoryRefusal::forbidden();
+    session.begin_chained_transaction();
     session.block.make_explicit();
     session.set_setting("transaction_isolation", name_of(options.isolation), true);
     session.set_setting("transaction_read_only", options.read_only ? "on" : "off", true);
