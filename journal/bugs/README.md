@@ -101,6 +101,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 |  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
+|  | [Overlapping reports filled the disk with history that nobody needed, and then got 72000](txn-history-of-overlapping-snapshots.md) |
 
 ## SQL
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/memory_account.h"
@@ -54,6 +55,18 @@ Status ScratchFile::append(Bytes bytes) {
   const std::lock_guard guard(latch_);
   last_block_.reserve(content_bytes);
   last_block_.append(bytes);
+  return {};
+}
+
+Status ScratchFile::discard(uint64_t from, uint64_t to) {
+  uint64_t block = (from + content_bytes - 1) / content_bytes;
+  const uint64_t end = std::min(to / content_bytes, full_blocks_);
+  CHECK(block >= end || block + ring_blocks_ >= full_blocks_);
+  while (block < end) {
+    const uint64_t count = std::min(end - block, ring_blocks_ - block % ring_blocks_);
+    RETURN_IF_ERROR(file_->punch_hole(offset_of(block), count * block_bytes));
+    block += count;
+  }
   return {};
 }
 

@@ -30,6 +30,9 @@ class ScratchFile {
   // After an error, a part of the bytes may have been appended.
   Status append(Bytes bytes);
   Status read(uint64_t position, std::span<char> out) const;
+  // Gives the blocks that lie wholly within this range back to the disk. It is for the task that appends, and
+  // a ring must still hold the range. A read of them then fails as corrupt.
+  Status discard(uint64_t from, uint64_t to);
   // All that has ever been appended.
   uint64_t size() const;
 

@@ -13,6 +13,7 @@ constexpr auto check_interval = std::chrono::milliseconds(20);
 constexpr auto poll_interval = std::chrono::microseconds(200);
 constexpr auto longest_standstill = std::chrono::seconds(2);
 constexpr uint64_t write_bytes = 1 * MiB;
+constexpr uint64_t discard_bytes = 8 * MiB;
 
 }  // namespace
 
@@ -58,7 +59,7 @@ void SpilledHistory::save_what_is_needed() {
 
   const Lsn log_end = tail_.end();
   if (log_end - end_.load() > tail_.capacity_bytes() / 4) {
-    const Status saved = save_until(log_end);
+    const Status saved = save_until(log_end, needed);
     if (!saved.ok()) {
       if (!failing_) spdlog::warn("old snapshots will fail, since their history cannot be saved: {}", saved);
       restart_at(tail_.end());
@@ -86,7 +87,7 @@ void SpilledHistory::replace_file(std::shared_ptr<io::ScratchFile> file) {
   file_.swap(file);
 }
 
-Status SpilledHistory::save_until(Lsn position) {
+Status SpilledHistory::save_until(Lsn position, Lsn needed) {
   if (file_ == nullptr) {
     ASSIGN_OR_RETURN(std::unique_ptr<io::File> file, environment_.disk().open_temporary(directory_));
     replace_file(std::make_shared<io::ScratchFile>(std::move(file), limit_bytes_));
@@ -98,7 +99,7 @@ Status SpilledHistory::save_until(Lsn position) {
     buffer.resize(std::min({position - from, write_bytes, limit_bytes_}));
     if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
     const Lsn to = from + buffer.size();
-    RETURN_IF_ERROR(check_room_until(to));
+    RETURN_IF_ERROR(make_room_until(to, needed));
     if (to - begin_.load() > limit_bytes_) begin_ = Lsn{raw(to) - limit_bytes_};
     RETURN_IF_ERROR(file_->append(buffer));
     end_ = to;
@@ -118,12 +119,23 @@ void SpilledHistory::judge_pace(uint64_t bytes, io::Duration time) {
   }
 }
 
-Status SpilledHistory::check_room_until(Lsn position) const {
-  const uint64_t file_bytes = position - origin_.load();
-  if (file_bytes > limit_bytes_) return {};  // The ring has closed, and grows no more.
-  ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_.disk().free_bytes(directory_));
-  if (file_bytes / 3 <= free_bytes) return {};
-  return error(Code::disk_full, "it has its share of the disk, with {}", format_size(file_bytes));
+Status SpilledHistory::make_room_until(Lsn position, Lsn needed) {
+  while (true) {
+    const Lsn begin = begin_;
+    const uint64_t file_bytes = position - begin;
+    if (file_bytes > limit_bytes_) return {};  // The ring has closed, and grows no more.
+    ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_.disk().free_bytes(directory_));
+    if (file_bytes / 3 <= free_bytes) return {};
+
+    // In whole blocks, so that none is left between two holes.
+    const uint64_t from = begin - origin_.load();
+    const uint64_t unneeded = std::clamp(needed, begin, begin + discard_bytes) - origin_.load();
+    const uint64_t to = unneeded - unneeded % io::ScratchFile::content_bytes;
+    if (to <= from)
+      return error(Code::disk_full, "it has its share of the disk, with {}", format_size(file_bytes));
+    begin_ = origin_.load() + to;
+    RETURN_IF_ERROR(file_->discard(from, to));
+  }
 }
 
 Status SpilledHistory::read(Lsn from, std::span<char> out) {

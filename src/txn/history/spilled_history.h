@@ -4,11 +4,12 @@
 //   H2. The file is a ring of at most `limit_bytes`. A snapshot that falls further behind, or that
 //       the disk has no room for, fails as snapshot_too_old. Commits go on either way.
 //   H3. The file leaves a quarter of the space that would be free without it, since any user can hold a
-//       snapshot, and the node needs that disk for its sorts and its roster.
+//       snapshot, and the node needs that disk for its sorts and its roster. When it has reached that share,
+//       it gives back what no snapshot needs any more, before it fails those that are left.
 //   H4. Only the background task waits for the disk. A commit waits for that task, and only while it makes
 //       progress. If the disk hangs, the log moves on without it, and it is the old snapshots that fail.
-//   H5. Nor does a disk that crawls set the pace of short commits. Bulk work may need its own snapshot, and
-//   waits.
+//   H5. Nor does a disk that crawls set the pace of short commits. Bulk work may need its own snapshot,
+//       and waits.
 #pragma once
 
 #include <atomic>
@@ -52,9 +53,9 @@ class SpilledHistory final : public btree::History {
   void restart_at(Lsn position);
   std::shared_ptr<io::ScratchFile> current_file() const;
   void replace_file(std::shared_ptr<io::ScratchFile> file);
-  Status save_until(Lsn position);
+  Status save_until(Lsn position, Lsn needed);
   void judge_pace(uint64_t bytes, io::Duration time);
-  Status check_room_until(Lsn position) const;
+  Status make_room_until(Lsn position, Lsn needed);
 
   io::Environment& environment_;
   const log::Tail& tail_;

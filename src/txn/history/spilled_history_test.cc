@@ -151,5 +151,36 @@ TEST(SpilledHistory, TheFileGrowsToThreeTimesWhatItLeavesFreeAndNoFurther) {
   });
 }
 
+TEST(SpilledHistory, SnapshotsThatOverlapNeedRoomOnlyForTheirOwnHistory) {
+  for (const uint64_t limit_bytes : {8 * GiB, 5 * MiB}) {  // The second ring is lapped.
+    io::Simulation simulation(1);
+    io::Machine& machine = simulation.add_machine("machine", 1);
+    machine.disk().set_capacity(1 * MiB);
+    simulation.run([&] {
+      machine.run([&] {
+        log::Tail tail(Lsn{8}, 16 * KiB);
+        Snapshots snapshots(tail);
+        const Snapshots::Loan slot = snapshots.new_slot();
+        Lsn older = slot->pin(tail);
+        SpilledHistory history(machine, tail, snapshots, "/", limit_bytes);
+        page::GroupBuilder builder;
+        const Bytes group = builder.finish();
+        for (int round = 0; round < 12; ++round) {
+          const Lsn younger = tail.end();
+          while (tail.end() - younger < 1 * MiB) {
+            history.keep_up();
+            log::Tail::Reservation space = must(tail.reserve(4 * KiB, io::no_deadline));
+            while (space.bytes() >= group.size()) tail.append(space, group);
+            tail.advance_durable(tail.end());
+          }
+          std::string all(tail.end() - older, ' ');
+          ASSERT_OK(history.read(older, all));
+          slot->advance(older = younger);
+        }
+      });
+    });
+  }
+}
+
 }  // namespace
 }  // namespace spillway::txn
