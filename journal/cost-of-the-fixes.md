@@ -24,6 +24,8 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 |---|---|
 | The channels (format 4), the memory protocol (4), the log's messages, and the calls of backup servers | Stop all nodes and backup servers, upgrade them and the commands, and start them again |
 | The keepers' control file, the stores' manifest, a backup's label, and the names and chunks of the archive | Nothing: the old ones are read. `8dac77e` cannot read the new, so the way back is a backup from before |
+| A file of the archive gets a trailer when the next one begins | Nothing |
+| A keeper refuses a directory that was made at another address | Start it empty, and not from a copy of another keeper |
 | `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
 | An empty value on the command line is an error | Leave the flag out |
 | A database node's key may read the log | Nothing. It could already read every page |

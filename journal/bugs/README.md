@@ -44,6 +44,8 @@ among the README's [known issues](../../README.md#known-issues).
 | store 4 | [A lost store was never replaced if the log had filled while another could not write](store-04-lost-beside-stalled.md) |
 | store 5 | [One manifest that could not be read kept the node from starting](store-05-unreadable-manifest.md) |
 | store 6 | [`verify` read neither indexes nor manifests](store-06-verify-was-blind.md) |
+|  | [`verify` passed a node whose file of pages or of the log had been replaced](store-replaced-files.md) |
+|  | [A keeper started from the directory of another address](store-another-address.md) |
 | store 7 | [`status` said Healthy while a store could not write a byte](store-07-healthy-with-a-full-disk.md) |
 | store 8 | [The repairer could miss its wake-up](store-08-missed-wake-up.md) |
 | store 9 | [A drain outlived its store, and another was called done before its store had joined](store-09-drain-outlived-its-store.md) |
@@ -69,6 +71,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 13 | [`verify` waited for ever for a frozen primary](backup-13-verify-hung.md) |
 | backup 14 | [Nodes that were restored with different zones disagreed for good, under Healthy](backup-14-restored-with-other-zones.md) |
 | backup 15 | [check-backup passed with two of the archive's three copies ruined](backup-15-check-overlooked-damage.md) |
+| backup 15b | [check-backup passed although a node's newest files of the archive were lost](backup-15b-newest-files-lost.md) |
 | backup 16 | [The recipes for moving a table committed a part of it, and exited with 0](backup-16-part-of-a-table-moved.md) |
 | backup 17 | [`down` killed other processes if the cluster ran in another PID namespace](backup-17-down-killed-strangers.md) |
 | backup 18 | [Several commands exited with 0 though they had not done what was asked](backup-18-commands-that-misled.md) |

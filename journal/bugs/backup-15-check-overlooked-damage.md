@@ -16,5 +16,4 @@ over log says so in its next file, so any other gap in its copy is a loss too.
 `test/backup/test_check_overlooks_damage.py`, and the tests `ArchiveDamage`, and `ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway`.
 
 ## Cost
-The check reads the archive four times and not once. The loss of one node's newest files cannot be told from
-a node that was away, and is not reported.
+The check reads the archive four times and not once. The loss of one node's newest files has [its own entry](backup-15b-newest-files-lost.md).

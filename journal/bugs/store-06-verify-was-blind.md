@@ -15,7 +15,7 @@ A store reads an extent's indexes whenever it digests the extent. `verify` and t
 past the kernel's cache. If either differs from what was written, the next checkpoint comes at once and restates every extent.
 A keeper's control file had the same fault, and is read and mended by the same request.
 That request also fails if `blocks` or a segment of the log has been removed, which nothing noticed while the file was open.
-A `blocks` that was replaced is noticed only by its size.
+So it does if one was [replaced](store-replaced-files.md).
 `verify` compares every pair of copies, and counts apart those that were alone at their version.
 
 ## Tests

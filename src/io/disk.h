@@ -55,6 +55,8 @@ class File {
   virtual Status punch_hole(uint64_t offset, uint64_t bytes) = 0;
   virtual Status truncate(uint64_t size) = 0;
   virtual Result<uint64_t> size() = 0;
+  // Whether the path by which it was opened still leads to it. If not, it works until it is closed.
+  virtual Result<bool> has_its_name() = 0;
 };
 
 class Disk {

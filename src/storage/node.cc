@@ -46,6 +46,8 @@ struct Node::Parts {
     RETURN_IF_ERROR(
         ManifestFiles::check_format(environment.disk(), pages_directory(options.directory)));  // N2.
     if (options.keepers.empty()) {
+      // Before the keeper gives another's votes, and its log is archived under our name.
+      RETURN_IF_ERROR(ManifestFiles::check_owner(environment.disk(), store_options(options)));  // N2.
       RETURN_IF_ERROR(open_log(environment, options));
       keeper->serve(*server);  // N3.
     } else {

@@ -1,7 +1,7 @@
 // Node is one storage node: a page store and usually a log keeper, behind one port and in one directory.
 //   N1. Only create() makes a new database. A node that starts on an empty directory takes itself
 //       for a member that has lost its disk, and copies everything from its peers before it votes.
-//   N2. It refuses the directory of another cluster or format version, and leaves it as it is.
+//   N2. It refuses the directory of another cluster, address or format version, and leaves it as it is.
 //   N3. The keeper serves the log while the page store is still being opened.
 // It is made and destroyed in a task. The keeper runs on worker 0 and the page store on the others,
 // so that flushing never stands between a commit and its sync.

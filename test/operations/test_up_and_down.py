@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from harness import PortBlock, eventually, run_spillway
-from harness.marks import known_bug
 
 COUNTERS = {"data_bytes", "local_cache_bytes", "commits", "local_hits", "remote_reads", "storage_reads", "evictions",
             "remote_copies_rejected", "checkpoint_lag_bytes", "log_bytes"}
@@ -98,7 +97,6 @@ def test_storage_nodes_that_all_lost_their_disks_do_not_start_an_empty_database(
     assert cluster.nodes("primary") == []
 
 
-@known_bug("another address")
 def test_a_keeper_refuses_the_directory_of_another_address_also_if_the_pages_are_not_spread(start_cluster):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     cluster.sql("CREATE TABLE t (id int)")

@@ -1,4 +1,6 @@
 """The files of a store are whole, but their names do not lead to them."""
+import shutil
+
 from harness import eventually, load_cold_table
 
 from .tools import wait_for_checkpoint, wait_for_health
@@ -50,6 +52,16 @@ def test_verify_and_status_name_a_store_whose_file_of_pages_was_removed(start_cl
     cluster.up()
     wait_for_health(cluster)
     cluster.run("verify")
+
+
+def test_verify_names_files_that_were_replaced_by_their_copies(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    replaced = [cluster.directory / "storage-1" / "pages" / "blocks", min((cluster.directory / "storage-2" / "log").glob("*.log"))]
+    for path in replaced:
+        shutil.move(shutil.copy(path, cluster.directory / "copy"), path)
+
+    verdict = cluster.run("verify", check=False)
+    assert verdict.returncode != 0 and verdict.stdout.count("has been removed or replaced") == 2, verdict.stdout
 
 
 def test_verify_names_a_keeper_whose_log_files_were_removed(start_cluster):

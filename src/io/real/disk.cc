@@ -134,6 +134,18 @@ class RealFile final : public File {
     return static_cast<uint64_t>(facts.st_size);
   }
 
+  Result<bool> has_its_name() override {
+    struct stat own{};
+    struct stat named{};
+    int result = 0;
+    perform_aside(calls_, [&] {
+      result = fstat(file_.number(), &own) == 0 && stat(path_.c_str(), &named) == 0 ? 0 : -errno;
+    });
+    if (result == -ENOENT) return false;
+    RETURN_IF_ERROR(check_disk_call(result, "looking up", path_));
+    return own.st_dev == named.st_dev && own.st_ino == named.st_ino;
+  }
+
  private:
   Status write_all(uint64_t offset, Bytes bytes, int flags) {
     while (!bytes.empty()) {

@@ -88,6 +88,8 @@ class TemporaryFile final : public File {
     return static_cast<uint64_t>(end);
   }
 
+  Result<bool> has_its_name() override { return false; }
+
  private:
   template <typename Call>
   Result<int64_t> use(std::string_view action, Call call) {

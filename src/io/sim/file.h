@@ -22,6 +22,7 @@ class SimulatedFile final : public File {
   Status punch_hole(uint64_t offset, uint64_t bytes) override;
   Status truncate(uint64_t size) override;
   Result<uint64_t> size() override;
+  Result<bool> has_its_name() override;
 
  private:
   Result<std::shared_ptr<Inode::Change>> change(uint64_t offset, Bytes bytes);

@@ -164,12 +164,10 @@ Status Segments::retire_before(uint64_t index, size_t most_files) {
 
 Status Segments::check_names() {
   const std::lock_guard guard(changing_);
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk().list(directory_));
-  std::set<std::optional<uint64_t>> named;
-  for (const std::string& name : names) named.insert(index_in(name, segment_extension));
   for (const auto& [index, file] : files_) {
-    if (named.contains(index)) continue;
-    return error(Code::io_error, "{} has been removed; restart this node while the others run",
+    ASSIGN_OR_RETURN(const bool has_its_name, file->has_its_name());
+    if (has_its_name) continue;
+    return error(Code::io_error, "{} has been removed or replaced; restart this node while the others run",
                  path_of(index, segment_extension));
   }
   return {};

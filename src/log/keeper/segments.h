@@ -43,7 +43,8 @@ class Segments {
   // Removes spares only to get down to `most_files`: freeing blocks can hold up syncs for a long time.
   Status retire_before(uint64_t index, size_t most_files);
   Status remove_all();
-  // Fails if a segment has been removed behind our back. The open file still works, until a restart.
+  // Fails if a segment has been removed or replaced behind our back. The open file still works, until a
+  // restart.
   Status check_names();
 
  private:

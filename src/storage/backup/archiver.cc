@@ -63,8 +63,8 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       directory_(path_in(archive_directory_of(archive_.path, cluster_), self_.to_string())),
       feed_(feed),
       times_(environment.disk(), path_in(parent_of_path(options.directory), "archive-times"), cluster_),
-      writer_(archive_, directory_),
-      second_writer_(archive_, directory_),
+      writer_(archive_, cluster_, directory_),
+      second_writer_(archive_, cluster_, directory_),
       peers_(feed.peers()),
       making_directory_(environment),
       tasks_(environment) {}
@@ -158,7 +158,10 @@ Lsn Archiver::find_end(const log::Lineage& lineage, bool finds_strays) {
     for (const ArchiveFile& file : listing.files) {
       const Lsn start = file.name.start;
       if (start >= end_of_timeline(file)) continue;
-      if (!last || file.name > last->name) last = file;
+      if (!last || file.name > last->name) {
+        last = file;
+        writer_.follow(server, file.name);
+      }
       // Whether the node had made the second copy before it was restarted is not worth finding out.
       if (finds_strays && feed_.oldest() < next_file_boundary(start) && server != servers_for(start).front())
         strays.push_back({start, intact_end(file).value_or(max_lsn), server});

@@ -249,7 +249,7 @@ TEST(ArchiveWriter, LogOfANewTimelineIsNotAddedToAFileOfTheOld) {
   io::Simulation simulation(1);
   simulation.run([&] {
     const Destination archive = must(open_destination(simulation.environment(), "/archive", {}));
-    ArchiveWriter writer(archive, "/archive/node");
+    ArchiveWriter writer(archive, ClusterId{1}, "/archive/node");
     const ArchivedTimeline first{log::TimelineId{1}, {}, log::TimelineId{2}, Lsn{0}};
     const ArchivedTimeline second{log::TimelineId{1}, first.id, log::TimelineId{3}, Lsn{100}};
     must(writer.write({Lsn{0}, Lsn{100}, "old"}, first, {0}));
@@ -287,6 +287,38 @@ TEST(Archiver, ATimeThatAllKeepersHaveLostWithinOneOutageIsRefused) {
     story.write(5);
     pass(1s);
     EXPECT_EQ(must(story.rebuild({from_servers.backup, from_servers.archive, later})).position, end);
+  });
+}
+
+TEST(Archiver, ACheckTellsANodeThatWasStoppedFromOneWhoseFilesSinceItsRestartAreLost) {
+  with_archive_on_servers([](BackupStory& story) {
+    const auto write_and_crash = [&] {
+      story.write(20);
+      pass(5s);
+      story.fleet().crash(2);
+    };
+    const auto find_damage = [&] {
+      return must(story.tool().run([&] { return check_backup(story.tool(), from_servers, quietly); }))
+          .archive_damage;
+    };
+    const std::string node = story.fleet().address(2).to_string();
+    write_and_crash();
+    std::set<std::string> older;
+    for (size_t server = 0; server < BackupStory::server_count; ++server) {
+      for (const std::string& path : BackupStory::paths_on(story.server(server), node)) older.insert(path);
+    }
+    ASSERT_OK(story.fleet().start(2));
+    write_and_crash();
+    story.write(20);
+    pass(1min);
+    EXPECT_THAT(find_damage(), testing::IsEmpty());
+
+    for (size_t server = 0; server < BackupStory::server_count; ++server) {
+      for (const std::string& path : BackupStory::paths_on(story.server(server), node)) {
+        if (!older.contains(path)) ASSERT_OK(story.server(server).disk().remove(path));
+      }
+    }
+    EXPECT_THAT(find_damage(), testing::ElementsAre(HasSubstr(node + " has written the log")));
   });
 }
 

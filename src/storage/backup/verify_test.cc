@@ -1,6 +1,6 @@
 #include "storage/backup/verify.h"
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "page/page_editor.h"
 #include "storage/store/store_loader.h"
@@ -23,9 +23,11 @@ void replace_store(SimulatedFleet& fleet, size_t node, const page::Page& page) {
   for (const std::string& path : BackupStory::paths_on(machine, "/node/pages/"))
     ASSERT_OK(machine.disk().remove(path));
   machine.run([&] {
-    const auto loader = must(StoreLoader::create(
-        machine,
-        {.cluster = fleet.options(node).cluster, .directory = "/node/pages", .layout = Layout::tiny()}));
+    const auto loader =
+        must(StoreLoader::create(machine, {.cluster = fleet.options(node).cluster,
+                                           .directory = "/node/pages",
+                                           .self = {StoreRole::beside_keeper, fleet.address(node)},
+                                           .layout = Layout::tiny()}));
     std::string image;
     page.write_image(image);
     EXPECT_OK(loader->add_extent(ExtentId{0}, {{{Layout::tiny().slot_of(page.id()), image}}}));
@@ -92,16 +94,19 @@ TEST(Verify, NamesDamageToTheManifestsAndHasItMended) {
   }
 }
 
-TEST(Verify, NamesAFileOfPagesThatWasReplacedByAnotherOfItsSize) {
-  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
-    ASSERT_OK(fleet.write(1000));
-    pass(20s);
-    io::SimulatedDisk& disk = fleet.machine(1).disk();
-    const std::string path = "/node/pages/blocks";
-    ASSERT_OK(disk.replace_file(path, std::string(must(disk.read_file(path)).size(), '\0')));
-    const size_t problems = verify(simulation, fleet).problems.size();
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(problems, 0) << "known bug: replaced blocks", "known bug");
-  });
+// Even by its own copy, which lacks whatever the node writes from then on.
+TEST(Verify, NamesAFileOfPagesOrOfTheLogThatWasReplacedByAnotherOfItsSize) {
+  for (const char* part_of_path : {"/node/pages/blocks", ".log"}) {
+    with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+      ASSERT_OK(fleet.write(1000));
+      pass(20s);
+      io::SimulatedDisk& disk = fleet.machine(1).disk();
+      const std::string path = BackupStory::paths_on(fleet.machine(1), part_of_path).back();
+      ASSERT_OK(disk.replace_file(path, must(disk.read_file(path))));
+      EXPECT_THAT(verify(simulation, fleet).problems,
+                  testing::ElementsAre(testing::HasSubstr(path + " has been removed or replaced")));
+    });
+  }
 }
 
 TEST(Verify, NamesDamageToTheKeepersControlFilesAndHasItMended) {

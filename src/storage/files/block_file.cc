@@ -150,18 +150,9 @@ void BlockFile::share_disk_with_log() {
 Status BlockFile::sync() { return environment_.halt_unless_synced("the pages", file_->sync()); }
 
 Status BlockFile::check_name() {
-  const std::lock_guard resizing(resizing_);
-  const auto named = environment_.disk().open(path_in(directory_), {.direct = true});
-  if (named.ok()) {
-    ASSIGN_OR_RETURN(const uint64_t named_bytes, (*named)->size());
-    ASSIGN_OR_RETURN(const uint64_t own_bytes, file_->size());
-    has_lost_its_name_ = named_bytes != own_bytes;
-  } else if (named.status().is(Code::not_found)) {
-    has_lost_its_name_ = true;
-  } else {
-    return named.status();
-  }
-  if (!has_lost_its_name_) return {};
+  ASSIGN_OR_RETURN(const bool has_its_name, file_->has_its_name());
+  has_lost_its_name_ = !has_its_name;
+  if (has_its_name) return {};
   return error(Code::io_error, "{} has been removed or replaced; see `spillway status`", path_in(directory_));
 }
 

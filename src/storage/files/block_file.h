@@ -78,7 +78,7 @@ class BlockFile {
   // A failure halts the node.
   Status sync();
 
-  // Fails if the file has been removed, or replaced by one of another size. It still works, until a restart.
+  // Fails if the file has been removed or replaced. It still works, until a restart.
   Status check_name();
   // Whether the last check found that.
   bool has_lost_its_name() const { return has_lost_its_name_; }

@@ -76,6 +76,11 @@ Status apply_change(Manifest::Extent change, absl::btree_map<ExtentId, Manifest:
   return {};
 }
 
+Status check_address(const StoreIdentity& owner, const StoreIdentity& self) {
+  if (owner.role == StoreRole::backup || owner.address == self.address) return {};
+  return error(Code::invalid_argument, "it belongs to the node at {}, not {}", owner.address, self.address);
+}
+
 }  // namespace
 
 std::string Manifest::encode() const {
@@ -113,6 +118,29 @@ Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory)
     RETURN_IF_ERROR(file.status());
     const Status status = read_header(**file).status();
     if (!is_damage(status)) RETURN_IF_ERROR(status.with_context(path_of(directory, copy)));
+  }
+  return {};
+}
+
+// Every edit names the owner, so the last one is enough. Damage is left to open().
+Status ManifestFiles::check_owner(io::Disk& disk, const StoreOptions& options) {
+  const auto read_last_edit = [&](const std::string& path) -> Result<Manifest> {
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path, {}));
+    ASSIGN_OR_RETURN(const Header header, read_header(*file));
+    ASSIGN_OR_RETURN(const uint64_t file_bytes, file->size());
+    if (header.edits.empty() || header.edits.back().size > file_bytes) return error(Code::corrupt, "no edit");
+    std::string bytes(header.edits.back().size, 0);
+    RETURN_IF_ERROR(file->read(header.edits.back().offset, bytes));
+    if (crc32c(bytes) != header.edits.back().checksum) return error(Code::corrupt, "a damaged edit");
+    return Manifest::decode(bytes);
+  };
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    const std::string path = path_of(options.directory, copy);
+    const Result<Manifest> edit = read_last_edit(path);
+    if (!edit.ok()) continue;
+    // Another cluster is the better reason, and the keeper gives it.
+    if (edit->cluster != options.cluster) return {};
+    return check_address(edit->owner, options.self).with_context(path);
   }
   return {};
 }
@@ -280,13 +308,7 @@ Status ManifestFiles::check_belongs_here(const Manifest& manifest) const {
     return error(Code::invalid_argument,
                  "it belongs to another kind of node: with a log, without one, or a backup");
   }
-  const bool is_placed =
-      manifest.owner.role != StoreRole::backup && manifest.placement && manifest.placement->is_spread();
-  if (is_placed && manifest.owner.address != found_.owner.address) {
-    return error(Code::invalid_argument, "it belongs to the node at {}, not {}", manifest.owner.address,
-                 found_.owner.address);
-  }
-  return {};
+  return check_address(manifest.owner, found_.owner);
 }
 
 Status ManifestFiles::check() {

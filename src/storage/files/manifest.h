@@ -63,6 +63,8 @@ class ManifestFiles {
   // Fails as invalid_argument if the directory holds a store of another format. It is quick, and changes
   // nothing.
   static Status check_format(io::Disk& disk, const std::string& directory);
+  // The same if it holds the store of another address.
+  static Status check_owner(io::Disk& disk, const StoreOptions& options);
   // That of a store which has just been restored.
   static Result<log::TimelinePoint> read_point(io::Disk& disk, const std::string& directory);
   // Refuses, and leaves alone, the files of another cluster, store, layout or format version.

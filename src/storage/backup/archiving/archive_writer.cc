@@ -28,10 +28,14 @@ Result<size_t> ArchiveWriter::write(const ArchiveBatch& batch, const ArchivedTim
       avoided_until_[server] = {};
       return server;
     }
-    avoided_until_[server] =
-        io::after(status.is(Code::timed_out) ? hung_server_avoided_for : failed_server_avoided_for);
+    avoid(server, status);
   }
   return status;
+}
+
+void ArchiveWriter::avoid(size_t server, const Status& failure) {
+  avoided_until_[server] =
+      io::after(failure.is(Code::timed_out) ? hung_server_avoided_for : failed_server_avoided_for);
 }
 
 Status ArchiveWriter::write_on(size_t server, const ArchiveBatch& batch, const ArchivedTimeline& timeline) {
@@ -45,8 +49,20 @@ Status ArchiveWriter::write_on(size_t server, const ArchiveBatch& batch, const A
   for (ArchiveFileName name{batch.start, 0, timeline};; ++name.attempt) {
     Status status = append(
         {.server = server, .path = path_in(directory_, name.to_string()), .timeline = timeline}, batch);
+    if (status.ok()) note_new_file({server, name});
     if (!status.is(Code::already_exists)) return status;
   }
+}
+
+// AW3.
+void ArchiveWriter::note_new_file(const NewestFile& file) {
+  const std::optional<NewestFile> former = std::exchange(newest_, file);
+  if (!former || former->name.start >= file.name.start || io::now() < avoided_until_[former->server]) return;
+  std::string trailer;
+  ArchiveChunk::trailer(io::wall_time()).write(cluster_, trailer);
+  const Status status = archive_.repositories[former->server]->append_to_archive(
+      path_in(directory_, former->name.to_string()), Repository::wherever_it_ends, trailer);
+  if (may_pass(status)) avoid(former->server, status);
 }
 
 Status ArchiveWriter::append(OpenFile file, const ArchiveBatch& batch) {

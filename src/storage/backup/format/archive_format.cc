@@ -125,6 +125,15 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
       if (!is_cut_short(query.cluster, rest)) excerpt.stop = Stop::damaged_end;
       break;
     }
+    if (chunk->is_trailer()) {
+      const Bytes skipped = rest.substr(0, rest.size() - file.size() - chunk_header_bytes);
+      if (is_cut_short(query.cluster, skipped)) {
+        excerpt.next_seen_at = chunk->seen_at;
+      } else {
+        excerpt.stop = Stop::damaged_end;
+      }
+      break;
+    }
     if (chunk->groups.empty()) {
       if (first_start == max_lsn) first_start = chunk->start;
       empty_chunk_at = chunk->start;

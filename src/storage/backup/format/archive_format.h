@@ -27,6 +27,10 @@ struct ArchiveChunk {
 
   Lsn end() const { return start + groups.size(); }
 
+  // It is added to a file once the node has a later one, so that the loss of that one shows.
+  static ArchiveChunk trailer(io::WallTime now) { return {max_lsn, now}; }
+  bool is_trailer() const { return start == max_lsn && groups.empty(); }
+
   void write(ClusterId cluster, std::string& out) const;
   // Nothing at the end of the file, or where it is torn or damaged.
   static std::optional<ArchiveChunk> read(ClusterId cluster, Decoder& in);
@@ -82,9 +86,11 @@ struct ArchiveExcerpt {
   io::WallTime seen_at;  // Of the last chunk, if there was any.
   Stop stop = Stop::end_of_file;
   ExcerptsByShard records;
-  io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap.
+  io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap, or of the trailer.
   bool next_was_caught_up_on = false;
   uint64_t passed_over_bytes = 0;  // The node says that it never had so much of the log before the file.
+
+  bool has_trailer() const { return stop == Stop::end_of_file && next_seen_at != io::WallTime(); }
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
   static auto fields(auto& e) {

@@ -106,6 +106,31 @@ Result<std::optional<std::string>> find_lone_end(const ArchivedLog& log, const s
   return none;
 }
 
+// Without a trailer, a node that has lost its newest files would look like one that was stopped.
+Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, const ArchiveFile& newest,
+                                                       Lsn end) {
+  const std::optional<std::string> none;
+  // Not by probe(), which stops at the end of the file's timeline, before the trailer.
+  const Result<ArchiveExcerpt> whole =
+      newest.repository->read_archive(newest.path, {log.cluster, newest.name.start});
+  if (is_unreadable(whole.status())) return none;
+  RETURN_IF_ERROR(whole.status());
+  if (!whole->has_trailer() ||
+      whole->end > std::min(end, log.continuation.lineage.end_of(newest.name.timeline.id)))
+    return none;
+
+  // The node may have begun the next file since the archive was listed.
+  ArchiveListing listing;
+  for (const auto& repository : log.archive->repositories) {
+    const Status listed =
+        listing.add_node(*repository, archive_directory_of(log.archive->path, log.cluster), newest.node);
+    if (!listed.is(Code::not_found)) RETURN_IF_ERROR(listed);
+  }
+  if (!listing.files.empty() && listing.files.back().name.start > newest.name.start) return none;
+  return std::optional(fmt::format("files are missing: {} has written the log from position {} on, after {}",
+                                   newest.node, whole->end, newest.describe()));
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> find_archive_damage(io::Environment& environment, const ArchivedLog& log,
@@ -151,6 +176,12 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
   }
   if (!loss) {
     ASSIGN_OR_RETURN(loss, find_lone_end(log, copies, from, end));
+  }
+  std::map<std::string, Lsn> newest_start;  // With a second copy, several of a node's files have it.
+  for (const ArchiveFile& file : log.files) newest_start[file.node] = file.name.start;
+  for (const ArchiveFile& file : log.files) {
+    if (loss || file.name.start != newest_start[file.node]) continue;
+    ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, end));
   }
   if (loss) damage.push_back(*std::move(loss));
   return damage;

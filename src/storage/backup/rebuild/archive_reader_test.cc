@@ -2,8 +2,8 @@
 #include "storage/backup/rebuild/archive_reader.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "storage/backup/archiving/archive_writer.h"
 #include "storage/backup/rebuild/archive_damage.h"
 #include "storage/backup/server/local_repository.h"
 #include "storage/testing/backup_story.h"
@@ -37,10 +37,11 @@ class HandmadeArchive {
       ArchiveChunk{start + index * chunk_bytes, io::WallTime(stamps[index]), std::string(chunk_bytes, 'x')}
           .write(cluster, chunks);
     }
-    std::string path = fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node,
-                                   ArchiveFileName{start}.to_string());
-    CHECK_OK(archive_.repositories.front()->append_to_archive(path, 0, chunks));
-    return path;
+    const std::string directory = fmt::format("{}/{}:1", archive_directory_of("/archive", cluster), node);
+    ArchiveWriter& writer = writers_.try_emplace(node, archive_, cluster, directory).first->second;
+    writer.end_file();
+    CHECK_OK(writer.write({start, start + stamps.size() * chunk_bytes, chunks}, {}, {0}).status());
+    return path_in(directory, ArchiveFileName{start}.to_string());
   }
 
   Result<uint64_t> chunks_until(io::Duration time, uint64_t chunks_in_backup = 0) {
@@ -51,9 +52,11 @@ class HandmadeArchive {
     return raw(end.position) / chunk_bytes;
   }
 
-  std::vector<std::string> damage() {
-    return must(
-        find_archive_damage(machine_, open(), no_lsn, Lsn{must(chunks_until(24h)) * chunk_bytes}, quietly));
+  std::vector<std::string> damage(absl::FunctionRef<void()> after_listing = [] {}) {
+    const ArchivedLog log = open();
+    const Lsn end{must(chunks_until(24h)) * chunk_bytes};
+    after_listing();
+    return must(find_archive_damage(machine_, log, no_lsn, end, quietly));
   }
 
   io::SimulatedDisk& disk() { return machine_.disk(); }
@@ -67,6 +70,7 @@ class HandmadeArchive {
 
   io::Machine& machine_;
   const Destination archive_;
+  std::map<std::string, ArchiveWriter> writers_;
 };
 
 TEST(ArchiveClocks, OneThatIsBehindIsNamedAndTakesNoRestoreTooFar) {
@@ -214,14 +218,45 @@ TEST(ArchiveDamage, OneNodeMayBeAMomentAheadButNotMore) {
   });
 }
 
-// It looks like a node that has been stopped for good.
+// But for the trailer, it looks like a node that has been stopped for good.
 TEST(ArchiveDamage, TheNewestFileThatOneNodeHasLostIsNamed) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 900s});
     archive.add_file("c", 0, {100s});
+    EXPECT_THAT(archive.damage(), IsEmpty());
     ASSERT_OK(archive.disk().remove(archive.add_file("c", 1, {900s})));
-    const std::vector<std::string> damage = archive.damage();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15b", "known bug");
+    EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("c:1 has written the log from position 100 on")));
+  });
+}
+
+TEST(ArchiveDamage, SoAreTheLastMomentsThatTwoNodesOrAllHaveLost) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    std::vector<std::string> newest;
+    for (const char* node : {"a", "b", "c"}) {
+      archive.add_file(node, 0, {100s});
+      newest.push_back(archive.add_file(node, 1, {101s}));
+    }
+    for (const std::string& file : newest) {
+      ASSERT_OK(archive.disk().remove(file));
+      EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("files are missing")));
+    }
+  });
+}
+
+TEST(ArchiveDamage, AFileThatIsBegunDuringTheCheckIsNotMissed) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+    EXPECT_THAT(archive.damage([&] { archive.add_file("c", 1, {101s}); }), IsEmpty());
+  });
+}
+
+TEST(ArchiveDamage, ATrailerHidesNoDamageBeforeIt) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 110s, 120s});
+    const std::string file = archive.add_file("c", 0, {100s, 110s});
+    archive.add_file("c", 2, {120s});
+    archive.disk().flip_bits(file, 200);
+    EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr(file + " is damaged")));
   });
 }
 

@@ -64,6 +64,7 @@ Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId clus
                                       io::WallTime until) {
   const std::string directory = archive_directory_of(archive.path, cluster);
   ArchivedLog log{cluster, archive.repositories.front()->describe(directory)};
+  log.archive = &archive;
   ArchiveListing listing;
   for (const auto& repository : archive.repositories) {
     const Status listed = listing.add_cluster(*repository, directory);

@@ -17,6 +17,7 @@ struct ArchivedLog {
   ArchivedLineage continuation;
   std::map<std::string, Status> unreadable_directories;  // By node.
   Status lost_server;                                    // Of three or more, it does without one.
+  const Destination* archive = nullptr;
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
