@@ -39,8 +39,7 @@ has the rule. These were rejected:
   exactly as if it had never been sent, and a successor must go on from them. Surviving one liar takes four keepers, or database nodes
   that may not be lost.
 
-The replay of a row that was replaced long ago could be narrowed, and is not: the database nodes would have to share a durable record of
-every change of a user, and give it up whenever an operator puts a copy back, which one keeper can make them believe. (replayed seals)
+The replay of a row that was replaced earlier than that has [its own entry](security-replayed-seals.md).
 
 ## Tests
 

@@ -1,4 +1,5 @@
-"""A storage node that has been taken over cannot make up a user (docs/security.md). Orders are in order_book_test.cc."""
+"""A storage node that has been taken over cannot make up a user, or bring one back (docs/security.md). Orders are in order_book_test.cc."""
+import json
 import secrets
 import shutil
 
@@ -45,12 +46,15 @@ def change_secret(cluster):
     (cluster.directory / "secret").write_text(secrets.token_hex(32))
 
 
-@pytest.mark.parametrize("meanwhile", [
+after_anything = pytest.mark.parametrize("meanwhile", [
     pytest.param(lambda cluster: None, id="nothing"),
     pytest.param(lambda cluster: empty(cluster, "etcd-0"), id="etcd is wiped"),
     pytest.param(lambda cluster: [empty(cluster, f"database-{i}") for i in range(2)], id="the database nodes are replaced"),
     pytest.param(change_secret, id="the secret is changed"),
 ])
+
+
+@after_anything
 def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile):
     """To a primary, the forgery looks like a user from before there were seals. One of the two has never led."""
     cluster = start_cluster()
@@ -74,6 +78,47 @@ def test_the_operator_can_have_unsealed_users_adopted(start_cluster):
     cluster.kill("database-0")
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
     assert logs_in(cluster, FORGED)
+
+
+def stop_and_replay(cluster, tmp_path):
+    """All storage nodes go back to the time before one user was dropped, and another's password was changed."""
+    cluster.sql("".join(f"CREATE USER {user} PASSWORD 'a';" for user in ("dropped", "changed", "till")))
+    cluster.run("down")
+    directories = [cluster.directory / f"storage-{i}" for i in range(3)]
+    for directory in directories:
+        shutil.copytree(directory, tmp_path / directory.name)
+    cluster.up()
+    cluster.sql("DROP USER dropped; ALTER USER changed PASSWORD 'b'")
+    for roster in cluster.directory.glob("**/database-*/roster.json"):
+        eventually(lambda: len(json.loads(roster.read_text()).get("seal_floors", {}).get("by_digest", [])) == 2)
+    cluster.run("down")
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / directory.name, directory)
+
+
+@after_anything
+def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, tmp_path, meanwhile):
+    cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    stop_and_replay(cluster, tmp_path)
+    meanwhile(cluster)
+    cluster.up()
+    for _ in range(2):
+        assert [user for user in ("dropped", "changed", "till") if logs_in(cluster, user)] == ["till"]
+        assert cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway'") == [("till",)]
+        cluster.run("switchover")
+    cluster.sql("CREATE USER dropped PASSWORD 'a'")
+    assert logs_in(cluster, "dropped")
+
+
+def test_the_operator_who_has_put_a_copy_back_can_have_its_users_adopted(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    stop_and_replay(cluster, tmp_path)
+    cluster.up()
+    command = command_of(cluster, "database-0")
+    cluster.kill("database-0")
+    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
+    assert logs_in(cluster, "dropped") and logs_in(cluster, "changed")
 
 
 def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):

@@ -8,9 +8,9 @@
 namespace spillway::cluster {
 
 Status adopt_users_and_orders(Database& database, const io::Credentials& credentials,
-                              std::string_view former_seal) {
+                              std::string_view former_seal, const sql::SealFloors& floors) {
   if (!credentials.keyring || former_seal == sql::Seal::name_for(credentials)) return {};
-  const sql::Seal seal(credentials);
+  sql::Seal seal(credentials, floors);
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
   ASSIGN_OR_RETURN(const size_t users, seal.adopt(transaction, sql::account_keys, former_seal));

@@ -7,11 +7,12 @@
 
 #include "io/credentials.h"
 #include "spillway/database.h"
+#include "sql/catalog/seal_floors.h"
 
 namespace spillway::cluster {
 
 // Before any of them is read. `former_seal` is the one that they are known to bear, or empty.
 Status adopt_users_and_orders(Database& database, const io::Credentials& credentials,
-                              std::string_view former_seal);
+                              std::string_view former_seal, const sql::SealFloors& floors);
 
 }  // namespace spillway::cluster

@@ -96,7 +96,7 @@ class DatabaseRole final : public Role {
     const std::string former_seal = settings_.adopts_users && takeovers_ == 0 ? "" : watcher_.known_seal();
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
-                                   former_seal, start + take_over_time_limit));
+                                   former_seal, watcher_.roster().seal_floors, start + take_over_time_limit));
     watcher_.note_sealed();
     exchange_with_orders();
     clients_->lead(primary_->engine());
@@ -118,6 +118,7 @@ class DatabaseRole final : public Role {
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database));
       exchange_with_orders();
+      watcher_.note_floors(primary_->engine().seal().exchange_floors(watcher_.roster().seal_floors));
     }
   }
 

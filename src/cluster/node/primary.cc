@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration memory_of_trouble = 6s;
 // Damage stays when statements stop meeting it, but nothing tells us when its table has been dropped.
 constexpr io::Duration memory_of_damage = 60s;
+constexpr io::Duration interval_of_floors = 100ms;
 
 Result<std::string> to_answer(const Result<Order>& order) {
   RETURN_IF_ERROR(order.status());
@@ -29,17 +30,19 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               std::string_view former_seal, io::Deadline deadline) {
+                                               std::string_view former_seal,
+                                               const sql::SealFloors& seal_floors, io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
-  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), former_seal)
+  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), former_seal, seal_floors)
                       .with_context("sealing users and orders"));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
                    sql::Engine::open(environment, *database,
                                      {.temporary_directory = options.temporary_directory,
-                                      .temporary_file_bytes = temporary_file_bytes}));
-  ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders,
-                   OrderBook::open(environment, options.cluster, *database, options.memory_nodes));
+                                      .temporary_file_bytes = temporary_file_bytes,
+                                      .seal_floors = seal_floors}));
+  ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
+                                                                      engine->seal(), options.memory_nodes));
   return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));
 }
 
@@ -51,6 +54,11 @@ Primary::Primary(io::Environment& environment, std::unique_ptr<Database> databas
       orders_(std::move(orders)),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
+  tasks_.spawn(
+      [this] {
+        while (io::sleep_for(interval_of_floors).ok()) engine_->seal().raise_floors(*database_);
+      },
+      io::StackSize::large);
 }
 
 // The work belongs to a task of ours, so that it ends before the database does. The caller's frame

@@ -26,7 +26,8 @@ class Primary {
   // See adoption.h for `former_seal`.
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               std::string_view former_seal, io::Deadline deadline);
+                                               std::string_view former_seal,
+                                               const sql::SealFloors& seal_floors, io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
           std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);

@@ -49,21 +49,22 @@ bool drains_page_store(const Order& order) {
 }  // namespace
 
 Result<std::unique_ptr<OrderBook>> OrderBook::open(io::Environment& environment, ClusterId cluster,
-                                                   Database& database,
+                                                   Database& database, sql::Seal& seal,
                                                    std::vector<memory::Member> memory_nodes) {
-  std::unique_ptr<OrderBook> book(new OrderBook(environment, cluster, database, std::move(memory_nodes)));
+  std::unique_ptr<OrderBook> book(
+      new OrderBook(environment, cluster, database, seal, std::move(memory_nodes)));
   RETURN_IF_ERROR(book->load_if_in_doubt().with_context("reading the operators' orders"));
   book->repeat_aborts();
   book->task_.spawn([self = book.get()] { self->run(); }, io::StackSize::large);
   return book;
 }
 
-OrderBook::OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
+OrderBook::OrderBook(io::Environment& environment, ClusterId cluster, Database& database, sql::Seal& seal,
                      std::vector<memory::Member> memory_nodes)
     : environment_(environment),
       cluster_(cluster),
       database_(database),
-      seal_(environment.credentials()),
+      seal_(seal),
       known_memory_nodes_(memory_nodes),
       used_memory_nodes_(std::move(memory_nodes)),
       task_(environment) {}

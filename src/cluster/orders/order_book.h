@@ -3,7 +3,7 @@
 //   OB1. An order is checked before it is written, and is durable before its first step.
 //   OB2. The orders are one row of the database. So only the fenced primary changes them, the next primary
 //        finds them, and nothing that is written to etcd can give, repeat or undo one (R12). The row is
-//        sealed, so a storage node cannot make one up.
+//        sealed, so a storage node cannot make one up, or bring back one that has ended.
 //   OB3. No two outstanding orders are about the same node.
 //   OB4. An order that has ended never changes again. One that removed a node is never forgotten.
 //   OB5. An order that has ended is history, and its nodes may have come or gone since. Once a later order
@@ -33,7 +33,7 @@ class OrderBook {
 
   // It goes on with the orders that earlier primaries left. `memory_nodes` are those that the database has.
   static Result<std::unique_ptr<OrderBook>> open(io::Environment& environment, ClusterId cluster,
-                                                 Database& database,
+                                                 Database& database, sql::Seal& seal,
                                                  std::vector<memory::Member> memory_nodes);
 
   // Both return the order as it stands now, and may be repeated: if the same order is outstanding, or has
@@ -53,7 +53,7 @@ class OrderBook {
   void set_storage_nodes(std::vector<NodeRecord> known);
 
  private:
-  OrderBook(io::Environment& environment, ClusterId cluster, Database& database,
+  OrderBook(io::Environment& environment, ClusterId cluster, Database& database, sql::Seal& seal,
             std::vector<memory::Member> memory_nodes);
 
   uint64_t overtaker_of(const Order& order) const;
@@ -73,7 +73,7 @@ class OrderBook {
   io::Environment& environment_;
   const ClusterId cluster_;
   Database& database_;
-  const sql::Seal seal_;
+  sql::Seal& seal_;
 
   io::Mutex changing_;  // Held from reading the orders until what follows from them is durable.
   std::vector<Order> orders_;

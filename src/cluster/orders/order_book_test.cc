@@ -78,12 +78,21 @@ class Orders : public testing::Test {
     CHECK_OK(transaction.commit());
   }
 
+  // As the primary and its watcher do, several times a second.
+  void share_floors() {
+    seal_->raise_floors(**database_);
+    floors_ = seal_->exchange_floors(floors_);
+  }
+
+  sql::SealFloors floors_;
+  std::optional<sql::Seal> seal_;
   std::unique_ptr<OrderBook> book_;
   std::optional<txn::TestDatabase> database_;
 
  private:
   void open(ClusterId cluster) {
-    book_ = must(OrderBook::open(simulation_.environment(), cluster, **database_, members_));
+    seal_.emplace(simulation_.environment().credentials(), floors_);
+    book_ = must(OrderBook::open(simulation_.environment(), cluster, **database_, *seal_, members_));
   }
 
   io::Simulation simulation_{1};
@@ -187,6 +196,20 @@ TEST_F(Orders, OneThatAStorageNodeHasAlteredIsNotCarriedOut) {
 }
 
 TEST_F(Orders, OneThatWasAbortedCannotBeBroughtBackWithItsSeal) {
+  run([&] {
+    give_a_secret();
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    const Rows old = stored_rows();
+    ASSERT_OK(book_->abort(1));
+    ASSERT_EQ(state_in_the_end(1), OrderState::aborted);
+    share_floors();
+    store_rows(old);
+    fail_over();
+    EXPECT_THAT(book_->orders(), testing::IsEmpty());
+  });
+}
+
+TEST_F(Orders, NorIfThePrimaryDiesBeforeItHasToldAnybody) {
   run([&] {
     give_a_secret();
     ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));

@@ -11,6 +11,7 @@ constexpr int32_t steps_of_a_signature = 1000;
 constexpr size_t max_record_bytes = 2 * KiB;
 // With its signature. Anybody may have written a value, so a longer one is not even parsed.
 constexpr size_t max_value_bytes = 2 * max_record_bytes;
+constexpr size_t max_floors_bytes = max_value_bytes + 48 * sql::SealFloors::max_keys;
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
 
@@ -23,7 +24,8 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
       signed_values_(environment.credentials().keyring),
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
-      notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))) {}
+      notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))),
+      floors_key_(fmt::format("/spillway/{:016x}/floors", raw(cluster))) {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
@@ -98,6 +100,24 @@ Result<Claim> Registry::read_claim() {
 Result<bool> Registry::replace_claim(const Claim& previous, const std::string& holder, Epoch epoch) {
   const Json claim{{"holder", holder}, {"epoch", epoch}, {"sealed", previous.is_sealed || epoch != Epoch{}}};
   return etcd_.put_if_unchanged(leader_key_, signed_values_.sign(leader_key_, claim), previous.revision);
+}
+
+Result<std::optional<sql::SealFloors>> Registry::read_floors() {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(floors_key_));
+  if (!entry) return std::optional(sql::SealFloors());
+  if (entry->value.size() > max_floors_bytes ||
+      !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
+    return std::optional<sql::SealFloors>();
+  }
+  if (entry->value != floors_text_) {
+    ASSIGN_OR_RETURN(floors_, parse_json<sql::SealFloors>(entry->value, "floors of seals"));
+    floors_text_ = entry->value;
+  }
+  return std::optional(floors_);
+}
+
+Status Registry::post_floors(const sql::SealFloors& floors) {
+  return etcd_.put(floors_key_, signed_values_.sign(floors_key_, floors));
 }
 
 }  // namespace spillway::cluster

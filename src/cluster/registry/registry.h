@@ -44,6 +44,10 @@ class Registry {
   // False if somebody else has made a claim since `previous` was read. Whoever has an epoch has sealed.
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
 
+  // None if the value is forged. An old one does no harm, since floors are only ever merged.
+  Result<std::optional<sql::SealFloors>> read_floors();
+  Status post_floors(const sql::SealFloors& floors);
+
  private:
   std::string key_of(const NodeRecord& node) const;
   std::optional<NodeRecord> record_in(const Etcd::Entry& entry);
@@ -53,6 +57,9 @@ class Registry {
   const std::string roster_prefix_;
   const std::string leader_key_;
   const std::string notices_prefix_;
+  const std::string floors_key_;
+  std::string floors_text_;  // The last that was read, so that it is parsed only once.
+  sql::SealFloors floors_;
 };
 
 }  // namespace spillway::cluster

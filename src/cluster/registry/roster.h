@@ -15,6 +15,11 @@
 
 #include "cluster/registry/node_record.h"
 #include "memory/member.h"
+#include "sql/catalog/seal_floors.h"
+
+namespace spillway::sql {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealFloors, by_digest)
+}
 
 namespace spillway::cluster {
 
@@ -32,6 +37,8 @@ struct Roster {
   std::map<std::string, NodeRecord> records;
   std::map<std::string, Intent> intents;
   Sealing sealing;
+  sql::SealFloors seal_floors;
+  ClusterId cluster_of_floors{};  // The directory may go on to serve a restored cluster.
 
   void merge(const Roster& news);
 
@@ -47,6 +54,7 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing, seal_floors,
+                                                cluster_of_floors)
 
 }  // namespace spillway::cluster

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace spillway::cluster {
 namespace {
@@ -29,6 +30,8 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
       roster_(load_roster(environment.disk(), roster_path_)),
       saved_roster_(roster_),
       tasks_(environment) {
+  if (std::exchange(roster_.cluster_of_floors, own_sealing_.cluster) != own_sealing_.cluster)
+    roster_.seal_floors = {};
   tasks_.spawn([this] { keep_saving(); });
   look();
   save_within(longest_save).ignore();
@@ -39,6 +42,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
+  if (claim_ && !own_sealing_.seal.empty()) refresh_floors().ignore();
   if (roster_ != saved_roster_) save_soon();
   if (claim_) post_notices().ignore();
 }
@@ -49,6 +53,12 @@ Status Watcher::refresh_claim() {
   if (claim.is_sealed) note_sealed();
   if (claim.epoch >= own_claim_.epoch) return {};
   return registry_.replace_claim(claim, own_claim_.holder, own_claim_.epoch).status();
+}
+
+Status Watcher::refresh_floors() {
+  ASSIGN_OR_RETURN(const std::optional<sql::SealFloors> posted, registry_.read_floors());
+  if (posted) note_floors(*posted);
+  return posted == roster_.seal_floors ? Status() : registry_.post_floors(roster_.seal_floors);
 }
 
 std::string Watcher::known_seal() const {

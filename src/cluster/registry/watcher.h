@@ -30,6 +30,8 @@ class Watcher {
   // terms and from the claim, and never forgets: unsealed rows would then be adopted.
   std::string known_seal() const;
   void note_sealed() { roster_.sealing = own_sealing_; }
+  // Never suspends. The next look saves them, and passes them on to the other database nodes.
+  void note_floors(const sql::SealFloors& floors) { roster_.seal_floors.merge(floors); }
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -40,6 +42,7 @@ class Watcher {
   void look();
   Status refresh_claim();
   Status refresh_roster();
+  Status refresh_floors();
   void save_soon();
   Status save_within(io::Duration patience);
   void keep_saving();

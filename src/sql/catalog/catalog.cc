@@ -20,8 +20,8 @@ void for_each_record(Transaction& transaction, RecordKind kind,
 
 }  // namespace
 
-Catalog::Catalog(Database& database, const io::Credentials& credentials)
-    : database_(database), seal_(credentials) {
+Catalog::Catalog(Database& database, const io::Credentials& credentials, const SealFloors& seal_floors)
+    : database_(database), seal_(credentials, seal_floors) {
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
 

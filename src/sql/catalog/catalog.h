@@ -23,7 +23,7 @@ using TableChanges = Tables;
 class Catalog {
  public:
   // Reads the stored catalog.
-  Catalog(Database& database, const io::Credentials& credentials);
+  Catalog(Database& database, const io::Credentials& credentials, const SealFloors& seal_floors);
 
   SchemaVersion version() const { return version_.load(std::memory_order_acquire); }
   std::shared_ptr<const Schema> current() const;
@@ -37,14 +37,14 @@ class Catalog {
   BuildRegistry& builds() { return builds_; }
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
-  const Seal& seal() const { return seal_; }
+  Seal& seal() { return seal_; }
   Database& database() { return database_; }
 
  private:
   std::shared_ptr<const Schema> make_schema(Tables tables);
 
   Database& database_;
-  const Seal seal_;
+  Seal seal_;
   std::shared_ptr<Counter> ids_;
   std::atomic<uint64_t> schemas_made_ = 0;
   BuildRegistry builds_;

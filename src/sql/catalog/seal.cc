@@ -3,94 +3,147 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
+#include "base/ids.h"
+#include "base/memory_account.h"
+#include "io/tasks/clock.h"
 #include "io/tasks/preemption.h"
+#include "io/tasks/task.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr int32_t steps_of_a_signature = 1000;
+constexpr std::chrono::seconds time_to_confirm_a_change{1};
+// An open transaction may hold the rows of thousands of users, and all are tried again and again.
+constexpr std::chrono::milliseconds rest_between_keys{1};
 
-std::string key_of_signature(Bytes key) { return std::string("z").append(key); }
+std::string key_of_seal(Bytes key) { return std::string("z").append(key); }
+
+// A seal is a stamp and a signature.
+std::pair<SealStamp, Bytes> parts_of(Bytes seal) {
+  if (seal.size() < sizeof(SealStamp)) return {};
+  return {load<SealStamp>(seal.data()), seal.substr(sizeof(SealStamp))};
+}
 
 // It has the key, so that a writer's record cannot be moved to another name.
-std::string text_to_sign(Bytes key, Bytes value) {
+std::string text_to_sign(Bytes key, Bytes value, SealStamp stamp) {
   std::string text = "spillway sealed row";
-  Encoder(text).put_sized(key).put_raw(value);
+  Encoder(text).put(stamp).put_sized(key).put_raw(value);
   return text;
 }
 
-bool bears_seal(std::string_view name, Bytes key, Bytes value, Bytes signature) {
-  std::string signer;
-  return absl::Base64Unescape(std::string(name), &signer) && signer.size() == sizeof(io::PublicKey) &&
-         io::SigningKey::verify(load<io::PublicKey>(signer.data()), text_to_sign(key, value), signature);
+std::string make_seal(const io::Keyring& keyring, Bytes key, Bytes value, SealStamp stamp) {
+  return std::string(bytes_of(stamp)).append(keyring.sign(text_to_sign(key, value, stamp)));
 }
 
-Result<std::string> signature_in(const View& view, Bytes key) {
-  std::string signature;
-  ASSIGN_OR_RETURN(const bool found, view.get(first_tree, key_of_signature(key), signature));
-  return found ? signature : "";
+bool bears_seal(std::string_view name, Bytes key, Bytes value, Bytes seal, SealStamp floor) {
+  const auto [stamp, signature] = parts_of(seal);
+  std::string signer;
+  return stamp >= floor && absl::Base64Unescape(std::string(name), &signer) &&
+         signer.size() == sizeof(io::PublicKey) &&
+         io::SigningKey::verify(load<io::PublicKey>(signer.data()), text_to_sign(key, value, stamp),
+                                signature);
 }
+
+Result<std::string> seal_in(const View& view, Bytes key) {
+  std::string seal;
+  ASSIGN_OR_RETURN(const bool found, view.get(first_tree, key_of_seal(key), seal));
+  return found ? seal : "";
+}
+
+SealStamp after(SealStamp stamp) { return SealStamp{raw(stamp) + 1}; }
 
 }  // namespace
 
-Seal::Seal(const io::Credentials& credentials)
-    : keyring_(credentials.keyring), decoy_signature_(keyring_ ? keyring_->sign("spillway decoy") : "") {}
+Seal::Seal(const io::Credentials& credentials, const SealFloors& inherited)
+    : keyring_(credentials.keyring),
+      decoy_seal_(keyring_ ? make_seal(*keyring_, "", "", {}) : ""),
+      inherited_(inherited),
+      floors_(inherited),
+      latest_stamp_(inherited.highest()) {}
 
 std::string Seal::name_for(const io::Credentials& credentials) {
   return credentials.keyring ? to_base64(bytes_of(credentials.keyring->signing_key())) : "";
 }
 
-Result<bool> Seal::get(const View& view, Bytes key, std::string& value) const {
+Result<bool> Seal::get_latest(Transaction& transaction, Bytes key, std::string& value) const {
+  // Before the view, or a change in between would make its row look replayed.
+  const SealStamp floor = floor_of(key);
+  ASSIGN_OR_RETURN(const View view, transaction.view(ViewPurpose::locking));
   ASSIGN_OR_RETURN(const bool found, view.get(first_tree, key, value));
-  ASSIGN_OR_RETURN(const std::string signature, signature_in(view, key));
-  return fits(found, key, value, signature);
+  ASSIGN_OR_RETURN(const std::string seal, seal_in(view, key));
+  return check(found, key, value, seal, floor).has_value();
 }
 
 Result<bool> Seal::get_for_update(Transaction& transaction, Bytes key, std::string& value) const {
+  ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
+  return stamp.has_value();
+}
+
+Result<Seal::Stamp> Seal::lock_stamp(Transaction& transaction, Bytes key, std::string& value) const {
   ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
-  std::string signature;
-  RETURN_IF_ERROR(transaction.get_for_update(first_tree, key_of_signature(key), signature).status());
-  return fits(found, key, value, signature);
+  std::string seal;
+  RETURN_IF_ERROR(transaction.get_for_update(first_tree, key_of_seal(key), seal).status());
+  return check(found, key, value, seal, floor_of(key));
 }
 
 Result<bool> Seal::counts(const View& view, Bytes key, Bytes value) const {
   RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
-  ASSIGN_OR_RETURN(const std::string signature, signature_in(view, key));
-  return fits(true, key, value, signature);
+  ASSIGN_OR_RETURN(const std::string seal, seal_in(view, key));
+  return check(true, key, value, seal, inherited_.of(key)).has_value();
 }
 
-bool Seal::fits(bool found, Bytes key, Bytes value, Bytes signature) const {
-  if (!keyring_) return found;
+SealStamp Seal::floor_of(Bytes key) const {
+  const std::lock_guard lock(mutex_);
+  return floors_.of(key);
+}
+
+Seal::Stamp Seal::check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
+  if (!keyring_) return found ? Stamp(SealStamp{}) : std::nullopt;
   // An absent row takes as long, or a stranger could tell from a login's time which users there are.
-  if (is_ours(key, value, found ? signature : decoy_signature_)) return true;
-  if (found && !has_warned_.exchange(true)) {
+  const Stamp stamp = stamp_if_ours(key, value, found ? seal : decoy_seal_, floor);
+  if (!stamp && found && !has_warned_.exchange(true)) {
     spdlog::error(
-        "ignoring users or orders that no database node has sealed. A storage node has forged them, or they "
-        "are from before an upgrade or a change of the secret: see --adopt-users in docs/security.md");
+        "ignoring users or orders that no database node has sealed, or that have been changed since. A "
+        "storage "
+        "node has forged them, or older data has been put back: see --adopt-users in docs/security.md");
   }
-  return false;
+  return stamp;
 }
 
-bool Seal::is_ours(Bytes key, Bytes value, Bytes signature) const {
-  return keyring_.value().is_signed_by(keyring_.value().principal(), text_to_sign(key, value), signature);
+Seal::Stamp Seal::stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
+  const auto [stamp, signature] = parts_of(seal);
+  const io::Keyring& keyring = keyring_.value();
+  const bool is_signed =
+      keyring.is_signed_by(keyring.principal(), text_to_sign(key, value, stamp), signature);
+  return is_signed && stamp >= floor ? Stamp(stamp) : std::nullopt;
 }
 
-Status Seal::put(Transaction& transaction, Bytes key, Bytes value) const {
+Status Seal::put(Transaction& transaction, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(note_change(transaction, key));
   RETURN_IF_ERROR(transaction.put(first_tree, key, value));
   return keyring_ ? sign(transaction, key, value) : Status();
 }
 
-Status Seal::sign(Transaction& transaction, Bytes key, Bytes value) const {
-  return transaction.put(first_tree, key_of_signature(key), keyring_.value().sign(text_to_sign(key, value)));
-}
-
 Status Seal::erase(Transaction& transaction, Bytes key) {
+  RETURN_IF_ERROR(note_change(transaction, key));
   RETURN_IF_ERROR(transaction.erase(first_tree, key));
-  return transaction.erase(first_tree, key_of_signature(key));
+  return transaction.erase(first_tree, key_of_seal(key));
 }
 
-Result<size_t> Seal::adopt(Transaction& transaction, const KeyRange& range, std::string_view former) const {
+// The time serves where a user is made again by a primary that has heard nothing of the former one.
+Status Seal::sign(Transaction& transaction, Bytes key, Bytes value) {
+  const SealStamp now{static_cast<uint64_t>(io::wall_time().time_since_epoch().count())};
+  std::unique_lock lock(mutex_);
+  const SealStamp stamp = latest_stamp_ = std::max({after(latest_stamp_), floors_.of(key), now});
+  lock.unlock();
+  return transaction.put(first_tree, key_of_seal(key), make_seal(keyring_.value(), key, value, stamp));
+}
+
+Result<size_t> Seal::adopt(Transaction& transaction, const KeyRange& range, std::string_view former) {
   size_t adopted = 0;
   if (!keyring_) return adopted;
   ASSIGN_OR_RETURN(const View view, transaction.view());
@@ -99,12 +152,59 @@ Result<size_t> Seal::adopt(Transaction& transaction, const KeyRange& range, std:
     ASSIGN_OR_RETURN(const bool found, cursor.next());
     if (!found) return adopted;
     RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
-    ASSIGN_OR_RETURN(const std::string signature, signature_in(view, cursor.key()));
-    if (is_ours(cursor.key(), cursor.value(), signature)) continue;
-    if (!former.empty() && !bears_seal(former, cursor.key(), cursor.value(), signature)) continue;
+    ASSIGN_OR_RETURN(const std::string seal, seal_in(view, cursor.key()));
+    const SealStamp floor = floor_of(cursor.key());
+    if (stamp_if_ours(cursor.key(), cursor.value(), seal, floor)) continue;
+    if (!former.empty() && !bears_seal(former, cursor.key(), cursor.value(), seal, floor)) continue;
     RETURN_IF_ERROR(sign(transaction, cursor.key(), cursor.value()));
     ++adopted;
   }
+}
+
+Status Seal::note_change(Transaction& transaction, Bytes key) {
+  if (!keyring_) return {};
+  std::string value;
+  ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
+  if (stamp) note_replaced(key, *stamp);
+  return {};
+}
+
+void Seal::note_replaced(Bytes key, SealStamp stamp) {
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard lock(mutex_);
+  SealStamp& replaced = replaced_[std::string(key)];
+  replaced = std::max(replaced, stamp);
+  latest_stamp_ = std::max(latest_stamp_, stamp);  // An earlier primary's clock may have been ahead.
+}
+
+void Seal::raise_floors(Database& database) {
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, SealStamp> replaced = std::exchange(replaced_, {});
+  lock.unlock();
+  for (const auto& [key, stamp] : replaced) {
+    if (!raise_floor(database, key, stamp).ok()) note_replaced(key, stamp);
+    if (!io::sleep_for(rest_between_keys).ok()) return;
+  }
+}
+
+// SE3. With the lock we know that the writer has ended, and the row shows whether it has committed.
+Status Seal::raise_floor(Database& database, Bytes key, SealStamp replaced) {
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  transaction.begin_statement({.timeout = time_to_confirm_a_change});
+  RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));
+  std::string value;
+  ASSIGN_OR_RETURN(const Stamp present, lock_stamp(transaction, key, value));
+  RETURN_IF_ERROR(transaction.confirm());
+  const std::lock_guard lock(mutex_);
+  floors_.raise(key, present.value_or(after(replaced)));
+  return {};
+}
+
+SealFloors Seal::exchange_floors(const SealFloors& news) {
+  const std::lock_guard lock(mutex_);
+  floors_.merge(news);
+  return floors_;
 }
 
 }  // namespace spillway::sql

@@ -1,46 +1,69 @@
 // Seal reads and writes those rows of the first tree that grant rights: users and orders. Storage nodes hold
 // them like all others, so each has a signature in a row beside it. docs/security.md has the threat model.
 //   SE1. A row that no database node has signed under that very key counts as absent.
-//   SE2. A signature does not say that its row is the latest: see the README's known issues.
+//   SE2. So does one whose stamp is below its key's floor.
+//   SE3. A floor is raised only for a change that is durable. Otherwise a crash would lock out a true user.
 // In a cluster without a secret nothing is signed, and every row counts. Any thread may call it.
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 
 #include "io/credentials.h"
 #include "spillway/transaction.h"
+#include "sql/catalog/seal_floors.h"
 
 namespace spillway::sql {
 
 class Seal {
  public:
-  explicit Seal(const io::Credentials& credentials);
+  Seal(const io::Credentials& credentials, const SealFloors& inherited);
 
   // The public key by which its signatures are known, as text. Empty without a secret.
   static std::string name_for(const io::Credentials& credentials);
 
-  Result<bool> get(const View& view, Bytes key, std::string& value) const;
+  // It sees every commit that has its place in the log. The transaction is read committed.
+  Result<bool> get_latest(Transaction& transaction, Bytes key, std::string& value) const;
   Result<bool> get_for_update(Transaction& transaction, Bytes key, std::string& value) const;
-  // For a row that a scan of that view has found.
+  // For a row that a scan of that view has found. The view may be old, so only the inherited floors apply.
   Result<bool> counts(const View& view, Bytes key, Bytes value) const;
 
-  Status put(Transaction& transaction, Bytes key, Bytes value) const;
-  static Status erase(Transaction& transaction, Bytes key);
+  Status put(Transaction& transaction, Bytes key, Bytes value);
+  Status erase(Transaction& transaction, Bytes key);
 
-  // Signs the rows in `range` that bear the seal named `former`, or all of them if that is empty. Returns how
-  // many did not bear this one already.
-  Result<size_t> adopt(Transaction& transaction, const KeyRange& range, std::string_view former) const;
+  // Signs the rows in `range` that count under the seal named `former`, or all of them if that is empty.
+  // Returns how many did not count already.
+  Result<size_t> adopt(Transaction& transaction, const KeyRange& range, std::string_view former);
+
+  // Raises the floors of the rows whose change has ended since the last call. One task calls it now and then.
+  void raise_floors(Database& database);
+  // Takes in what other nodes know, and returns all that it knows.
+  SealFloors exchange_floors(const SealFloors& news);
 
  private:
-  bool fits(bool found, Bytes key, Bytes value, Bytes signature) const;
-  bool is_ours(Bytes key, Bytes value, Bytes signature) const;
-  Status sign(Transaction& transaction, Bytes key, Bytes value) const;
+  using Stamp = std::optional<SealStamp>;  // None if the row does not count.
+
+  SealStamp floor_of(Bytes key) const;
+  Result<Stamp> lock_stamp(Transaction& transaction, Bytes key, std::string& value) const;
+  Stamp check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
+  Stamp stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
+  Status note_change(Transaction& transaction, Bytes key);
+  void note_replaced(Bytes key, SealStamp stamp);
+  Status raise_floor(Database& database, Bytes key, SealStamp replaced);
+  Status sign(Transaction& transaction, Bytes key, Bytes value);
 
   const std::optional<io::Keyring> keyring_;
-  const std::string decoy_signature_;
+  const std::string decoy_seal_;
+  const SealFloors inherited_;
   mutable std::atomic<bool> has_warned_ = false;
+
+  mutable std::mutex mutex_;
+  SealFloors floors_;
+  SealStamp latest_stamp_;
+  std::map<std::string, SealStamp> replaced_;  // By transactions that may be open, or have been rolled back.
 };
 
 }  // namespace spillway::sql

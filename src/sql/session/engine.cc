@@ -21,7 +21,7 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, Datab
 
 Engine::Engine(io::Environment& environment, Database& database, const EngineOptions& options)
     : database_(database),
-      catalog_(std::make_unique<Catalog>(database, environment.credentials())),
+      catalog_(std::make_unique<Catalog>(database, environment.credentials(), options.seal_floors)),
       plans_(std::make_unique<PlanCache>()),
       workspace_(std::make_unique<Workspace>(environment, options.temporary_directory,
                                              options.temporary_file_bytes, options.total_memory_bytes)),
@@ -32,7 +32,7 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
 
 Engine::~Engine() = default;
 
-const Seal& Engine::seal() const { return catalog_->seal(); }
+Seal& Engine::seal() const { return catalog_->seal(); }
 
 Revocations& Engine::revocations() const { return catalog_->revocations(); }
 

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "sql/catalog/seal_floors.h"
 
 namespace spillway {
 class Database;
@@ -29,6 +30,7 @@ struct EngineOptions {
   std::string temporary_directory = "/tmp";    // For sorts that spill.
   uint64_t temporary_file_bytes = UINT64_MAX;  // For all their files. They leave half the disk in any case.
   size_t total_memory_bytes = 192 * MiB;       // For all sorts, groupings and hash tables together.
+  SealFloors seal_floors;                      // As earlier primaries have raised them.
 };
 
 class Engine {
@@ -39,7 +41,7 @@ class Engine {
   ~Engine();
 
   Database& database() const { return database_; }
-  const Seal& seal() const;
+  Seal& seal() const;
   Revocations& revocations() const;
   const ActivityMonitor& monitor() const { return *monitor_; }
 

@@ -25,7 +25,7 @@ Result<std::optional<Account>> decode(std::string_view name, Bytes value) {
   return Account{{std::string(name), access, static_cast<uint8_t>(rights >> access_bits)}, *password};
 }
 
-const Seal& seal_of(Execution& execution) { return execution.session().catalog.catalog().seal(); }
+Seal& seal_of(Execution& execution) { return execution.session().catalog.catalog().seal(); }
 
 }  // namespace
 
@@ -33,9 +33,8 @@ Result<std::optional<Account>> find_account(Database& database, const Seal& seal
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
   // A plain read would miss a DROP USER that has been announced already, but is not durable yet (U1).
-  ASSIGN_OR_RETURN(const View latest, transaction.view(ViewPurpose::locking));
   std::string value;
-  ASSIGN_OR_RETURN(const bool found, seal.get(latest, key_of(name), value));
+  ASSIGN_OR_RETURN(const bool found, seal.get_latest(transaction, key_of(name), value));
   return found ? decode(name, value) : std::nullopt;
 }
 
@@ -60,7 +59,7 @@ Status put_account(Execution& execution, const Account& account) {
 }
 
 Status erase_account(Execution& execution, std::string_view name) {
-  return Seal::erase(execution.transaction(), key_of(name));
+  return seal_of(execution).erase(execution.transaction(), key_of(name));
 }
 
 Result<std::vector<User>> list_users(Execution& execution) {
