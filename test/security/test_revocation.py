@@ -108,3 +108,13 @@ def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, cha
             thief.join()
     with contextlib.suppress(psycopg.OperationalError), psycopg.connect(**login) as thief:
         assert not can_write(thief)
+
+
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_a_drop_does_not_pass_over_a_user_who_is_younger_than_its_snapshot(start_cluster, level):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    with cluster.connect() as administrator:
+        administrator.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT 1")
+        cluster.sql("CREATE USER latecomer PASSWORD 'x'")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            administrator.execute("DROP USER IF EXISTS latecomer")

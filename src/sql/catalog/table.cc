@@ -1,6 +1,7 @@
 #include "sql/catalog/table.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "sql/types/descriptor.h"
@@ -50,6 +51,12 @@ bool differ_only_in_names(const Table& one, const Table& other) {
   return one.trees() == other.trees() && one.fields == other.fields &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
+}
+
+bool has_kept_names(const Table& old, const Table& now) {
+  return old.name == now.name && old.columns.size() <= now.columns.size() &&
+         std::ranges::equal(old.columns, std::span(now.columns).first(old.columns.size()), {}, &Column::name,
+                            &Column::name);
 }
 
 Type type_of_sequence(const Column& column) {

@@ -116,6 +116,8 @@ struct Table {
 
 // Whether a plan for the one writes the right rows into the other.
 bool differ_only_in_names(const Table& one, const Table& other);
+// Whether a text that named the old one and its columns, also by their positions, still means those.
+bool has_kept_names(const Table& old, const Table& now);
 
 // That of a serial column stays what it was when the column gets another.
 Type type_of_sequence(const Column& column);

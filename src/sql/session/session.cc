@@ -24,6 +24,16 @@ Value read_parameter(Type type, const RawParameter& parameter, const TimeContext
                           : parse_text(type, *parameter.bytes, time, arena);
 }
 
+void require_same_names(const Plan& plan, const Schema& schema) {
+  for (const TreeId tree : plan.tables) {
+    const Table& old = *plan.schema->owner_of(tree);
+    const Table* const now = schema.owner_of(old.id);
+    if (now == nullptr || !has_kept_names(old, *now)) {
+      fail(sqlstate::object_in_use, R"(table "{}" has been changed since the portal was bound)", old.name);
+    }
+  }
+}
+
 }  // namespace
 
 Portal::Portal() = default;
@@ -102,11 +112,15 @@ const Plan& Session::plan_and_lock(Statement& statement) {
 }
 
 // The session's own DDL may have come since the Bind of a write. If that has only changed names, then the
-// text may now mean another table or column, and the plan must stay.
+// text may now mean another table or column, and the plan must stay. If it has changed more too, neither will
+// do.
 const Plan& Session::plan_to_run(const Portal& portal) {
   if (const Plan* query = portal.member_->run.bound_plan()) return *query;
   const Plan* const bound = portal.write_plan_.get();
-  if (bound != nullptr && !state_->is_current(*bound) && state_->lock_if_it_still_fits(*bound)) return *bound;
+  if (bound != nullptr && !state_->is_current(*bound)) [[unlikely]] {
+    if (state_->lock_if_it_still_fits(*bound)) return *bound;
+    require_same_names(*bound, *state_->catalog.schema());
+  }
   return plan_and_lock(*portal.statement_);
 }
 

@@ -389,5 +389,22 @@ TEST(Portal, AWriteThatWasBoundWhileReadOnlyKeepsAnIndexThatCameSince) {
   });
 }
 
+TEST(Portal, AWriteIsRefusedIfItNeedsANewPlanAndItsNamesMeanSomethingElse) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    sql.must("CREATE TABLE u (a int, b int, c int)");
+    for (const std::string_view change :
+         {"ALTER TABLE u RENAME TO old; CREATE TABLE u (a int, b int); ALTER TABLE old ALTER b SET DEFAULT 1",
+          "ALTER TABLE u RENAME a TO d; ALTER TABLE u RENAME b TO a; ALTER TABLE u ALTER c SET DEFAULT 1",
+          "ALTER TABLE u DROP a", "DROP TABLE u; CREATE TABLE u (a int, b int, c int)"}) {
+      Portal portal;
+      sql.must("BEGIN");
+      sql.bind(sql.prepare("INSERT INTO u VALUES (1, 2)"), {}, portal);
+      sql.must(change);
+      EXPECT_EQ(sql.execute(portal), "55006") << change;
+      sql.must("ROLLBACK");
+    }
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -201,7 +201,11 @@ std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement,
     require_administrator(execution);
     for (const std::string& name : names) {
       lock_for_revocation(execution, name);
-      if (may_be_missing && !locked(execution, name)) continue;
+      if (may_be_missing && !locked(execution, name)) {
+        // That is a conflict if the user is missing only from the snapshot.
+        or_fail(erase_account(execution, name));
+        continue;
+      }
       or_fail(erase_account(execution, existing(execution, name).user.name));
       or_fail(erase_defaults_of_user(execution.transaction(), name));
       execution.session().block.note_revocation(name);
