@@ -15,10 +15,6 @@ The children of an inner node are checked when a copy arrives, and one without i
 Walks down a tree demand that the level falls. `RowReader` and `skip_key` check every size, the offsets in an array and
 the form of a numeric, and fail with `XX001`. A value without a tag counts as erased.
 
-Whole pages have not been fuzzed through the tree's writers. A forged page of the allocator still fails a CHECK, and the
-README lists that. Eight forgeries of fences, keys, children and roots were tried for a statement that retries for ever, and
-none has made one since a descent fails when it goes wrong twice.
-
 ## Tests
 
 `RowFormat.NoValueOfAForgedRowPointsOutsideIt`, and `test/security/test_memory_node_forgeries.py`.
@@ -27,25 +23,29 @@ none has made one since a descent fails when it goes wrong twice.
 
 A comparison for each field that is read, and a pass over each array and long numeric. It was not measured.
 
-## Later: redirected writes
+## Later: the rest of the class
 
-A forged root of a table pointed to a leaf of users, and a forged copy of that leaf named the table. An INSERT went there,
-and the stores quarantined the page. `DROP TABLE` needed only the pointer, and freed the page. The screen went by the tree
-that a copy named. Learning ids as inner nodes arrive from storage stopped the INSERT, but not the DROP.
+[Redirected writes](security-redirected-writes.md) ended what a memory node can do with pointers and maps. That left its rows,
+and everything that a storage node sends. These were found by their fixer, with a fuzzer and by reading:
 
-Now the pool knows the id of every page of a guarded tree. A new primary reads those trees' inner nodes, a split adds an
-id, and freeing removes it. Such a page comes only from storage, is not freed with another tree, and is not given out
-whatever a map says. A merge checks that its pages name its tree. The leaves below an inner node that is damaged when the
-primary opens stay unknown until the next one does.
+| Forged | What the primary did | Now |
+|---|---|---|
+| A table's record with an unknown type, a key of a missing column, or under another id | Failed a CHECK, or ended on an exception | It does not open, and says why (`sql/catalog/table_check.h`) |
+| A default or check that is no expression, or does not bind | Read beyond a list, or ended on an exception | Writes fail, and so may showing it |
+| The list of trees, with a root twice, or one that changes during a build | Opened, or failed a CHECK | An error |
+| A text that is not UTF-8 | `reverse` and `rtrim` read before it, and `lpad` divided by zero | They stay within it |
+| A key beyond its type, or a timestamp next to infinity | Let it into arithmetic that takes the range for granted | `XX001` |
+| NULL for a key, a row that ends early, or a value without a tag | Failed a CHECK, or wrote before a buffer | `XX001` |
+| Pages that contradict each other, or a root that is given out twice | Retried a commit for ever, or failed a CHECK | An error, at the latest after 1,000 attempts between which nothing changed |
+| A map that calls the allocator's pages roots | Listed them as trees | They are left out |
 
-`test_it_cannot_steer_a_write_to_a_page_of_users` has the INSERT and the DROP. The checks in the merge and in the allocator
-have no forgery of their own as a test. A table with such a pointer keeps its pages when it is dropped, and the log says why.
+Texts are not checked as they are read, which would cost a pass over each.
 
-It costs one atomic load for each copy, split and freed page, and those few reads from storage at a takeover. Neither was measured.
+`src/sql/session/forgeries_test.cc` is the fuzzer. A store or a memory node forges pages, slices and rows while two clients read,
+write and alter tables. `SPILLWAY_SEEDS` makes it search for longer. `src/btree/forgeries_test.cc` has a forgery for each guard of
+the merge, the drop, the allocator and the commit. The others are `MalformedText.*`, `RogueStores.*`,
+`RowFormat.AForgedNumber*` and `CatalogRecords.AForgedRecord*`. A value without a tag was met only in a long search, and has no
+test of its own.
 
-Pages of other tables are not protected, and the README lists that: the primary cannot keep the ids of all trees. It would
-take a map that names each page's tree and comes from storage, which is a new format.
-
-The allocator's pages are still taken from memory nodes. Asking storage for them by id made their test pass, but was not
-kept: a split would wait for storage whenever its map had left the cache, and a list of the trees for every map. Nor would it
-end all such crashes, since a forged pointer to a free page also fails a CHECK when its tree is destroyed.
+It costs a comparison or two for each integer of a key and each timestamp that is read. That was not measured.
+No format changes.

@@ -17,11 +17,28 @@ constexpr int most_attempts_of_a_long_plan = 4;
 
 Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
 
+// A lost race changes a page. But pages that contradict each other, as a store may forge them, make every
+// attempt fail while nothing changes.
+class Standstill {
+ public:
+  Status note_failure(uint64_t state, RootId root) {
+    constexpr int most_failures = 1000;
+    failures_ = std::exchange(state_, state) == state ? failures_ + 1 : 0;
+    if (failures_ < most_failures) return {};
+    return error(Code::corrupt, "the pages of tree {} contradict each other; run `spillway verify`", root);
+  }
+
+ private:
+  uint64_t state_ = 0;
+  int failures_ = 0;
+};
+
 }  // namespace
 
 Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
   // An attempt is lost only to somebody who has changed a leaf, so one of those who race always gets through.
+  Standstill standstill;
   for (int attempts = 1;; ++attempts) {
     RETURN_IF_ERROR(plan(batch));
     ASSIGN_OR_RETURN(const std::optional<Lsn> end, try_to_commit(validator));
@@ -29,6 +46,9 @@ Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator
     if (attempts >= most_attempts_of_a_long_plan && runs_.size() >= leaves_between_yields / 2) {
       return error(Code::too_large, "the batch's {} pages keep changing while it is planned", runs_.size());
     }
+    uint64_t versions = 0;
+    for (const Run& run : runs_) versions += raw(run.version);
+    RETURN_IF_ERROR(standstill.note_failure(versions, batch.front().root));
     RETURN_IF_ERROR(before_retry(deadline_));
   }
 }
@@ -39,7 +59,10 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
   for (const Mutation& mutation : batch) {
     const size_t cell_bytes = mutation.key.size() + mutation.value.value_or("").size();
     CHECK(mutation.key.size() <= page::max_key_bytes && cell_bytes <= page::max_entry_bytes);
-    CHECK(previous == nullptr || previous->root != mutation.root || previous->key < mutation.key);
+    // Two of the caller's trees have one root if a forged map has given that out a second time.
+    if (previous != nullptr && previous->root == mutation.root && previous->key >= mutation.key) {
+      return error(Code::corrupt, "a batch has the keys of tree {} out of order", mutation.root);
+    }
     new_bytes += page::GroupBuilder::edit_overhead_bytes + cell_bytes;
     if (mutation.reuses_key) new_bytes += page::GroupBuilder::edit_overhead_bytes + mutation.key.size();
     previous = &mutation;
@@ -67,6 +90,7 @@ Status BatchWriter::plan(std::span<const Mutation> batch) {
 }
 
 Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation* end_of_batch) {
+  Standstill standstill;
   for (size_t steps = 1; !pending.empty(); ++steps) {
     if (steps % leaves_between_yields == 0) RETURN_IF_ERROR(before_retry(deadline_));
     ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf({pending.data(), end_of_batch}));
@@ -78,6 +102,7 @@ Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation*
       runs_.pop_back();
     }
     if (!has_room_for(*leaf, pending)) {
+      RETURN_IF_ERROR(standstill.note_failure(raw(leaf->lsn()), pending.front().root));
       leaf.release();
       RETURN_IF_ERROR(splitter_.make_room(pending, deadline_));
       continue;
@@ -88,7 +113,7 @@ Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation*
     const page::KeySpan fences = leaf->fences();
     const auto end = std::ranges::find_if_not(
         pending.subspan(1), [&](const Mutation& mutation) { return fences.is_below_upper(mutation.key); });
-    runs_.push_back({leaf->id(), {pending.begin(), end}});
+    runs_.push_back({leaf->id(), leaf->lsn(), {pending.begin(), end}});
     pending = {end, pending.end()};
   }
   return {};

@@ -26,6 +26,7 @@ class BatchWriter {
   // The mutations that go to one leaf.
   struct Run {
     PageId leaf;
+    Lsn version;
     std::span<const Mutation> mutations;
     bool shrinks = false;
   };

@@ -161,7 +161,8 @@ void Forest::stop_guarding_tree(RootId root) {
 Result<std::vector<RootId>> Forest::list_trees(io::Deadline deadline) {
   std::vector<RootId> roots;
   RETURN_IF_ERROR(parts_->workshop.allocator.for_each_used_page(deadline, [&roots](PageId id, Use use) {
-    if (use != Use::part) roots.push_back(RootId{static_cast<uint32_t>(raw(id))});
+    if (use != Use::part && !Allocator::is_own_page(id))
+      roots.push_back(RootId{static_cast<uint32_t>(raw(id))});
   }));
   return roots;
 }

@@ -7,6 +7,7 @@
 #include "txn/common/stored_format.h"
 #include "txn/testing/memory_nodes.h"
 #include "txn/testing/story.h"
+#include "txn/trees/catalog.h"
 
 namespace spillway::txn {
 namespace {
@@ -196,6 +197,31 @@ TEST(RogueMemoryNodes, CannotAddToTheWritesOfALargeTransaction) {
 
     story.forge({});
     EXPECT_EQ(story.client().start().rows(tree).size(), 1200);
+  });
+}
+
+TEST(RogueStores, CannotMakeAPrimaryOpenWithAListOfTreesThatCannotBe) {
+  const auto name_as_root = [](RootId root) {
+    return [root](Forgery& list) { list.entries.rbegin()->second = bytes_of(root); };
+  };
+  const std::function<void(Forgery&)> changes[] = {
+      name_as_root(no_root), name_as_root(catalog_root),
+      [](Forgery& list) { list.entries.rbegin()->second = list.entries.begin()->second; },
+      [](Forgery& list) { list.entries.erase(list.entries.begin()); },
+      [](Forgery& list) { list.entries[base_key(TreeId{UINT64_MAX})] = bytes_of(RootId{99}); }};
+  RogueStory::tell(1, {}, [&](RogueStory& story) {
+    const TreeId tree = story.create_table("a", 3);
+    for (const auto& change : changes) {
+      story.database().storage().forge_reads([&](page::Page& page) {
+        Forgery forgery(page);
+        if (page.root() == catalog_root) change(forgery);
+        forgery.write_to(page);
+      });
+      EXPECT_EQ(story.database().try_to_recover().code(), Code::corrupt);
+    }
+    story.database().storage().forge_reads({});
+    story.database().recover();
+    EXPECT_TRUE(story.is_intact(tree));
   });
 }
 

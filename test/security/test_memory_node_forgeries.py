@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from harness import eventually, is_running
-from harness.marks import known_bug
 
 from .rogue_memory_node import ALLOCATOR, RogueMemoryNode, pages_from_a_backup
 from .tools import verifier_of
@@ -114,7 +113,6 @@ def test_it_cannot_crash_the_primary(start_cluster, forgery):
         assert [name for name, pid in nodes.items() if not is_running(pid)] == []
 
 
-@known_bug("security 11", strict=False)
 def test_it_cannot_crash_the_primary_with_a_page_of_the_allocator(start_cluster):
     cluster = start_cluster(memory_nodes=1)
     cluster.sql("CREATE TABLE note (id int PRIMARY KEY)")

@@ -12,11 +12,15 @@ char telling_byte(io::Random& random) {
   return static_cast<char>(random.chance(0.7) ? edges[random.below(edges.size())] : random.next());
 }
 
+// Sizes, flags, tags and the short fields stand at either end.
+size_t telling_place(Bytes bytes, io::Random& random) {
+  const size_t reach = std::array<size_t, 3>{8, 96, page_bytes}[random.below(3)];
+  const size_t distance = random.below(std::min(bytes.size(), reach) + 1);
+  return random.chance(0.5) ? distance : bytes.size() - distance;
+}
+
 void change_bytes(std::string& bytes, io::Random& random) {
-  // Sizes, flags and tags stand at either end.
-  const size_t reach = random.chance(0.5) ? bytes.size() : std::min<size_t>(bytes.size(), 24);
-  const size_t distance = random.below(reach + 1);
-  const size_t at = random.chance(0.7) ? distance : bytes.size() - distance;
+  const size_t at = telling_place(bytes, random);
   switch (random.below(9)) {
     case 0:
       return bytes.resize(at);
@@ -28,14 +32,8 @@ void change_bytes(std::string& bytes, io::Random& random) {
       return;
     case 3:
       return bytes.resize(max_key_bytes - random.below(128), telling_byte(random));
-    case 4:
-    case 5: {
-      const size_t count = std::min<size_t>(1 + random.below(16), bytes.size() - at);
-      bytes.replace(at, count, count, telling_byte(random));
-      return;
-    }
     default:
-      if (at < bytes.size()) bytes[at] = telling_byte(random);
+      overwrite_some(bytes, random);
   }
 }
 
@@ -124,6 +122,13 @@ void Forgery::write_to(Page& out) const {
   if (is_slice) std::ignore = editor.mark_as_slice(std::min(absent_bytes, page->free_bytes()));
   editor.set_lsn(version);
   out = *page;
+}
+
+void overwrite_some(std::string& bytes, io::Random& random) {
+  const size_t at = telling_place(bytes, random);
+  const size_t count = std::min<size_t>(random.chance(0.6) ? 1 : 1 + random.below(8), bytes.size() - at);
+  bytes.replace(at, count, count, telling_byte(random));
+  if (count > 1) bytes[at + count - 1] = telling_byte(random);
 }
 
 void change_layout(Page& page, io::Random& random) {

@@ -35,6 +35,9 @@ struct Forgery {
   size_t absent_bytes;
 };
 
+// Keeps the size, so that a row or a record is likely to be decoded all the same.
+void overwrite_some(std::string& bytes, io::Random& random);
+
 // Changes a byte of the header, or of the slots.
 void change_layout(Page& page, io::Random& random);
 

@@ -37,6 +37,7 @@ Catalog::Catalog(Database& database, const io::Credentials& credentials, const S
   Tables tables;
   for_each_record(transaction, RecordKind::table, [&](ObjectId id, Bytes record) {
     tables[id] = std::make_shared<Table>(decode_table(record, claim));
+    if (tables[id]->id != id) fail(sqlstate::data_corrupted, "a table's record lies under another's key");
   });
 
   // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind. Tidying

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "sql/catalog/counter.h"
+#include "sql/catalog/table_check.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -48,9 +49,11 @@ uint8_t format_of(const Table& table) {
   return 1;
 }
 
-void finish(const Decoder& decoder) {
-  if (!decoder.ok() || !decoder.at_end()) fail(sqlstate::data_corrupted, "a catalog record is malformed");
+void require_well_formed(bool is_well_formed) {
+  if (!is_well_formed) fail(sqlstate::data_corrupted, "a catalog record is malformed");
 }
+
+void finish(const Decoder& decoder) { require_well_formed(decoder.ok() && decoder.at_end()); }
 
 template <typename Item, typename Put>
 void put_list(Encoder& out, const std::vector<Item>& items, Put put) {
@@ -180,6 +183,7 @@ Int128 decode_counter(Bytes record) {
 }
 
 std::string encode_table(const Table& table) {
+  require_well_formed(has_sound_columns(table) && has_sound_fields(table));  // Or no successor could open.
   std::string record;
   Encoder out(record);
   const uint8_t format = format_of(table);
@@ -213,7 +217,9 @@ Table decode_table(Bytes record, CounterSource counters) {
   if (table.primary_key() == nullptr) table.row_ids = counters(in.get<ObjectId>(), 1);
   if (version == 3) get_layout(in, table);
   finish(in);
+  require_well_formed(has_sound_columns(table));
   if (version < 3) give_plain_layout(table, backfills);
+  require_well_formed(has_sound_fields(table));
   if (version != format_of(table)) {
     fail(sqlstate::data_corrupted,
          R"(an index of table "{}" holds numerics in an older format; drop it with the program that made it)",

@@ -27,5 +27,37 @@ TEST(CatalogRecords, IndexWithNumericsInTheOlderFormatIsRefusedRatherThanMisread
   EXPECT_THAT([&] { decoded(record); }, testing::ThrowsMessage<SqlError>(testing::HasSubstr("older format")));
 }
 
+TEST(CatalogRecords, AForgedRecordIsRefusedOrGivesATableWhosePartsFit) {
+  Table honest{.name = "t",
+               .tree = TreeId{5},
+               .columns = {{"k", TypeId::int4, true}, {"s", Type(TypeId::varchar, 14)}, {"n", TypeId::int8}}};
+  honest.indexes = {{.kind = IndexKind::primary_key, .tree = honest.tree, .columns = {{0}}},
+                    {.tree = TreeId{6}, .columns = {{.column = 1, .is_nullable = true}}}};
+  honest.fields = fresh_fields(honest);
+  const std::string plain = encode_table(honest);
+  honest.fields.insert(honest.fields.begin(), {.column = 2, .type = TypeId::int4, .is_retired = true});
+
+  for (const std::string& record : {plain, encode_table(honest)}) {
+    for (size_t at = 0; at < record.size(); ++at) {
+      for (const char byte : {'\x00', '\x01', '\x03', '\x18', '\x7f', '\xff'}) {
+        std::string forged = record;
+        forged[at] = byte;
+        try {
+          const Table table = decoded(forged);
+          for (const Column& column : table.columns) EXPECT_NE(to_string(column.type), "");
+          for (const Index& index : table.indexes) {
+            for (const IndexColumn& part : index.columns) EXPECT_LT(part.column, table.columns.size());
+          }
+          for (const RowField& field : table.fields) {
+            if (field.column != RowField::no_column) EXPECT_LT(field.column, table.columns.size());
+          }
+        } catch (const SqlError& error) {
+          EXPECT_EQ(error.state, sqlstate::data_corrupted);
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spillway::sql

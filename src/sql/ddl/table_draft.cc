@@ -19,7 +19,7 @@ namespace {
 constexpr size_t max_index_columns = 32;
 
 std::string_view without_partial_character(std::string_view text, size_t bytes) {
-  while (bytes < text.size() && is_continuation_byte(text[bytes])) --bytes;
+  while (bytes > 0 && bytes < text.size() && is_continuation_byte(text[bytes])) --bytes;
   return text.substr(0, bytes);
 }
 

@@ -32,6 +32,15 @@ class DefaultClause final : public CheckClause {
 
 }  // namespace
 
+StoredExpression::StoredExpression(const std::string& text) : tree_("SELECT " + text) {
+  const ast::Stmt& statement = tree_.statements().front();
+  if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
+  const auto* select = statement.as<ast::SelectStmt>();
+  if (select == nullptr || select->targets.size() != 1) {
+    fail(sqlstate::data_corrupted, "a stored default or check is not an expression");
+  }
+}
+
 const Expression* bind_default(const ast::Expr& expression, const Column& column, Planner& planner) {
   const Names none;
   const Expression* value = DefaultClause(planner, none, "DEFAULT expressions").bind(expression);

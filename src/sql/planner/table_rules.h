@@ -10,7 +10,7 @@ namespace spillway::sql {
 // The parse tree of a default or a check, from the text that the catalog holds.
 class StoredExpression {
  public:
-  explicit StoredExpression(const std::string& text) : tree_("SELECT " + text) {}
+  explicit StoredExpression(const std::string& text);
 
   const ast::Expr& node() const {
     return *tree_.statements().front().as<ast::SelectStmt>()->targets.front().value;

@@ -1,6 +1,5 @@
 #include "sql/rows/key_format.h"
 
-#include "base/check.h"
 #include "sql/types/descriptor.h"
 #include "sql/types/error.h"
 #include "sql/types/integer_key.h"
@@ -25,7 +24,7 @@ KeyField key_field(const Table& table, const IndexColumn& column) {
 
 void append_key(const KeyField& field, Value value, std::string& key) {
   if (value.is_null()) {
-    CHECK(field.nullable);
+    if (!field.nullable) fail_damaged_row();  // Only a forged row has a NULL there.
     key.push_back(field.nulls_first ? null_first : null_last);
     return;
   }

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "sql/types/array.h"
+#include "sql/types/datetime.h"
 #include "sql/types/integer_key.h"
 
 namespace spillway::sql {
@@ -42,6 +43,15 @@ uint8_t blank_bytes_of(const RowField& field) {
   __builtin_unreachable();
 }
 
+bool is_timestamp(Type type) { return type.is(TypeId::timestamp) || type.is(TypeId::timestamp_tz); }
+
+// A key has room for any number. As an int, the least bigint would trap when it is divided by -1.
+bool is_possible(TypeId type, int64_t number) {
+  if (type == TypeId::int4 || type == TypeId::date) return std::in_range<int32_t>(number);
+  if (type == TypeId::int2) return std::in_range<int16_t>(number);
+  return !is_timestamp(type) || is_safe_timestamp(number);
+}
+
 StoredField stored_field(const RowField& field) {
   return {field.column, storage_of(field.type), field.is_nullable,
           field.is_retired ? blank_bytes_of(field) : uint8_t{0},
@@ -52,7 +62,12 @@ StoredField stored_field(const RowField& field) {
 
 std::vector<StoredField> stored_fields(const Table& table) {
   std::vector<StoredField> fields(table.fields.size());
-  std::ranges::transform(table.fields, fields.begin(), stored_field);
+  std::ranges::transform(table.fields, fields.begin(), [&](const RowField& field) {
+    StoredField stored = stored_field(field);
+    stored.is_timestamp = field.column != RowField::no_column &&
+                          (is_timestamp(field.type) || is_timestamp(table.columns[field.column].type));
+    return stored;
+  });
   return fields;
 }
 
@@ -182,8 +197,11 @@ void put_field(char*& at, StoredField field, Value value) {
       return Value::of_integer(take<int16_t>(rest));
     case Storage::four_bytes:
       return Value::of_integer(take<int32_t>(rest));
-    case Storage::eight_bytes:
-      return Value::of_integer(take<int64_t>(rest));
+    case Storage::eight_bytes: {
+      const auto number = take<int64_t>(rest);
+      if (field.is_timestamp && !is_safe_timestamp(number)) fail_damaged_row();
+      return Value::of_integer(number);
+    }
     case Storage::sixteen_bytes:
       return take_bytes(rest, wide_bytes);
     case Storage::sized:
@@ -227,7 +245,8 @@ void RowFormat::encode_value(const Value* row, std::string& value) const {
 RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
     : table_(&table), fields_(stored_fields(table)) {
   for (const IndexColumn& column : key_columns(table)) {
-    key_steps_.push_back({column.column, order_of(table.columns[column.column].type).recovery.value});
+    const Type type = table.columns[column.column].type;
+    key_steps_.push_back({column.column, order_of(type).recovery.value, type.id});
   }
   while (!key_steps_.empty() && !wanted[key_steps_.back().column]) key_steps_.pop_back();
   const auto is_wanted = [&](StoredField field) {
@@ -257,17 +276,18 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
     if (!backfill.empty()) {
       row[field->column] = take_field(backfill, *field);
     } else if (field->is_first_of_column) {
-      row[field->column] = Value::null();  // The row was forged, and what lies there points into another.
+      fail_damaged_row();
     }
   }
 }
 
 void RowReader::read_key(Bytes key, Value* row) const {
-  for (const auto [column, part] : key_steps_) {
+  for (const auto [column, part, type] : key_steps_) {
     if (key.empty()) fail_damaged_row();
     if (part == KeyRecovery::integer) {
       const char* at = take_front(key, 1 + integer_key_bytes(key.front())).data();
       row[column] = Value::of_integer(take_integer_key(at));
+      if (!is_possible(type, row[column].integer())) fail_damaged_row();
     } else if (part == KeyRecovery::text) {
       row[column] = take_bytes(key, key.find('\0'));
       key.remove_prefix(1);

@@ -7,7 +7,8 @@
 //   W3. A column that outgrows its field, as from int to bigint, gets a second one at the end. Fields are
 //   read
 //       in order, so the later one counts in the rows that have it.
-//   W4. A row may have been forged (docs/security.md). No value that is read from it points outside it.
+//   W4. A row may have been forged (docs/security.md). No value that is read from it points outside it,
+//       or is a number so far beyond its type that arithmetic on it would overflow. A text may be malformed.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +31,7 @@ struct StoredField {
   uint8_t blank_bytes = 0;              // Zero unless it is retired.
   std::optional<Storage> element = {};  // Of an array that is read.
   bool is_first_of_column = false;  // For a reader: neither the key nor an earlier field gives the column.
+  bool is_timestamp = false;
 };
 
 class RowFormat {
@@ -59,6 +61,7 @@ class RowReader {
   struct KeyStep {
     uint16_t column;
     KeyRecovery part;
+    TypeId type;
   };
 
   void read_key(Bytes key, Value* row) const;

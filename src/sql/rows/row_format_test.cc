@@ -61,6 +61,34 @@ bool lies_within(Value value, Bytes bytes) {
   return at >= start && at + value.bytes().size() <= start + bytes.size();
 }
 
+TEST(RowFormat, AForgedNumberThatItsTypeCannotHoldIsRefused) {
+  const auto is_refused = [](Type type, int64_t in_key, int64_t in_value) {
+    Table table{.columns = {{"k", type, true}, {"v", type, true}}};
+    table.indexes.push_back({.kind = IndexKind::primary_key, .columns = {{.column = 0}}});
+    table.fields = fresh_fields(table);
+    Value row[] = {Value::of_integer(in_key), Value::of_integer(in_value)};
+    std::string key;
+    std::string value;
+    RowFormat(table).encode_key(row, key);
+    RowFormat(table).encode_value(row, value);
+    try {
+      RowReader(table).read(key, value, row);
+      return false;
+    } catch (const SqlError& error) {
+      return error.state == sqlstate::data_corrupted;
+    }
+  };
+  for (const TypeId type :
+       {TypeId::int2, TypeId::int4, TypeId::date, TypeId::timestamp, TypeId::timestamp_tz}) {
+    EXPECT_TRUE(is_refused(type, INT64_MIN + 1, 0));
+    EXPECT_TRUE(is_refused(type, INT64_MAX - 1, 0));
+    EXPECT_FALSE(is_refused(type, INT16_MIN, INT16_MAX));
+  }
+  EXPECT_TRUE(is_refused(TypeId::timestamp_tz, 0, INT64_MAX - 1));
+  EXPECT_FALSE(is_refused(TypeId::timestamp_tz, INT64_MIN, INT64_MAX));  // The infinities.
+  EXPECT_FALSE(is_refused(TypeId::int8, INT64_MIN + 1, INT64_MAX - 1));
+}
+
 TEST(RowFormat, NoValueOfAForgedRowPointsOutsideIt) {
   const std::pair<Type, std::string_view> samples[] = {
       {TypeId::int8, "-70000"},

@@ -5,9 +5,8 @@
 namespace spillway::sql {
 namespace {
 
-constexpr int64_t first_date = -2'451'545;               // 4714-11-24 BC.
-constexpr int64_t end_of_dates = 2'145'031'949;          // 5874898-01-01.
-constexpr int64_t end_of_timestamp_dates = 106'751'983;  // 294277-01-01.
+constexpr int64_t first_date = -2'451'545;       // 4714-11-24 BC.
+constexpr int64_t end_of_dates = 2'145'031'949;  // 5874898-01-01.
 
 // Moves the calendar day and leaves the time on the clock alone.
 template <typename Move>

@@ -16,10 +16,17 @@ namespace spillway::sql {
 
 inline constexpr int64_t infinite_date = std::numeric_limits<int32_t>::max();
 inline constexpr int64_t infinite_timestamp = std::numeric_limits<int64_t>::max();
+inline constexpr int64_t end_of_timestamp_dates = 106'751'983;  // 294277-01-01.
 
 constexpr bool is_finite_date(int64_t date) { return date != infinite_date && date != ~infinite_date; }
 constexpr bool is_finite_timestamp(int64_t timestamp) {
   return timestamp != infinite_timestamp && timestamp != ~infinite_timestamp;
+}
+
+// Whether it can be rounded, or moved to any time zone, without an overflow. Only a forged one cannot.
+constexpr bool is_safe_timestamp(int64_t timestamp) {
+  constexpr int64_t limit = end_of_timestamp_dates * micros_per_day;
+  return (-limit <= timestamp && timestamp <= limit) || !is_finite_timestamp(timestamp);
 }
 
 constexpr int64_t floor_divide(int64_t dividend, int64_t positive_divisor) {

@@ -1,4 +1,5 @@
-// Text is UTF-8. Apart from the first two, these functions expect it to be valid.
+// Text is UTF-8. That of a forged row may be malformed: then any answer will do, but whatever works on text
+// must stay within its bytes, and end.
 #pragma once
 
 #include <cstddef>

@@ -103,7 +103,9 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
 Status LogFollower::compare_layouts() {
   for (End* end : {&step_.before, &step_.after}) {
     ASSIGN_OR_RETURN(end->layout, engine_.catalog().layout_at(tree_, end->position, context_.deadline()));
-    CHECK(end->layout.base == base_);  // LF1.
+    // By LF1, only a forged page of the catalog can say so.
+    if (end->layout.base != base_)
+      return error(Code::corrupt, "the catalog gives tree {} another root", raw(tree_.id()));
   }
   for (const RootId overlay : step_.after.layout.overlays) {
     if (std::ranges::count(step_.before.layout.overlays, overlay) == 0) step_.new_overlays.push_back(overlay);

@@ -53,6 +53,7 @@ class Stack {
     if (tag_of(value) == Tag::chunked) [[unlikely]] {
       return gather_chunks(key, value, deadline, past);
     }
+    if (value.empty()) return error(Code::corrupt, "a stored value lacks its tag");
     value.pop_back();
     return {};
   }

@@ -1,5 +1,7 @@
 #include "txn/trees/catalog.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <shared_mutex>
 
 #include "base/check.h"
@@ -29,10 +31,27 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
       const bool is_overlay = !key.at_end();
       Decoder root(is_overlay ? key.rest() : entry.value);
       decoded.push_back({tree, root.get<RootId>(), is_overlay});
-      if (!key.ok() || !root.ok()) return error(Code::corrupt, "bad catalog entry {}", to_hex(entry.key));
+      const RootId named = decoded.back().root;
+      if (!key.ok() || !root.ok() || !root.at_end() || named == no_root || named == catalog_root) {
+        return error(Code::corrupt, "bad catalog entry {}", to_hex(entry.key));
+      }
     }
   }
   return decoded;
+}
+
+// Storage may have forged them.
+Status check_entries(const std::vector<CatalogEntry>& entries) {
+  absl::flat_hash_set<RootId> roots;
+  for (const CatalogEntry& entry : entries) {
+    if (!roots.insert(entry.root).second)
+      return error(Code::corrupt, "the catalog names root {} twice", entry.root);
+  }
+  // The next ids must not wrap.
+  if (entries.front().tree != first_tree || raw(entries.back().tree) > UINT64_MAX - UINT32_MAX) {
+    return error(Code::corrupt, "the catalog lacks the first tree, or has one that cannot exist");
+  }
+  return {};
 }
 
 }  // namespace
@@ -58,6 +77,7 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
     RETURN_IF_ERROR(forest_.apply({&mutation, 1}, deadline).status());
     entries.push_back({first_tree, root, false});
   }
+  RETURN_IF_ERROR(check_entries(entries));
   // A cluster that was restored from a backup counts its epochs from the beginning again.
   next_id_ = std::max(next_id_.load(), raw(entries.back().tree) + 1);
 

@@ -20,6 +20,10 @@ namespace {
 using enum TermKind;
 using enum TypeId;
 
+void require_valid(bool is_valid) {
+  if (!is_valid) fail(sqlstate::data_corrupted, "a stored default or check is malformed");
+}
+
 TermPointer make(Term term) {
   check_for_interrupts();
   return std::make_shared<const Term>(std::move(term));
@@ -188,9 +192,11 @@ TermPointer Analyzer::analyze(const ast::NullIf& written) {
 TermPointer Analyzer::analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right) {
   const auto* row = left.as<ast::RowExpr>();
   if (row == nullptr) return apply_operator(symbol, {analyze(left), analyze(right)});
+  const auto* other = right.as<ast::RowExpr>();
+  require_valid(other != nullptr && other->fields.size() == row->fields.size() && !row->fields.empty());
   Terms fields;
   for (size_t i = 0; i < row->fields.size(); ++i) {
-    fields.push_back(analyze_binary(symbol, row->fields[i], right.as<ast::RowExpr>()->fields[i]));
+    fields.push_back(analyze_binary(symbol, row->fields[i], other->fields[i]));
   }
   if (symbol == "=" || symbol == "<>" || fields.size() == 1) {
     return connect(symbol == "=" ? conjunction : disjunction, std::move(fields));
@@ -286,6 +292,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
     }
     term.type = *type;
   } else if (function == "concat_ws") {
+    require_valid(!term.arguments.empty());
     term.arguments[0] = converted(term.arguments[0], text);
   } else if (function == "pg_get_serial_sequence" || function == "pg_sleep") {
     for (TermPointer& each : term.arguments) each = converted(each, function == "pg_sleep" ? float8 : text);
@@ -302,6 +309,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
 
 TermPointer Analyzer::sequence_call(std::string_view function, Terms arguments) {
   constexpr std::array parameters = {regclass, int8, boolean};
+  require_valid(arguments.size() <= parameters.size());
   for (size_t i = 0; i < arguments.size(); ++i) arguments[i] = converted(arguments[i], parameters.at(i));
   return make({call, int8, std::string(function), std::move(arguments)});
 }
@@ -313,6 +321,7 @@ TermPointer Analyzer::apply_operator(std::string_view symbol, Terms operands) {
   std::vector<Type> parameters;
   Type result = boolean;
   if (comparison_with_symbol(symbol)) {
+    require_valid(operands.size() == 2);
     parameters.assign(2, comparison_type(symbol, types[0], types[1]));
     const auto is_other_string = [](Type type) { return type.is(text) || type.is(varchar); };
     if (left.is(name) && is_other_string(right)) parameters = {name, text};
@@ -344,7 +353,9 @@ TermPointer Analyzer::quantify(std::string_view symbol, bool is_any, TermPointer
 }
 
 Term Analyzer::unified(TermKind kind, std::string name, Terms arguments) {
-  const Type type = common_type(stand_ins(arguments, arena_)).value();
+  const std::optional<Type> common = common_type(stand_ins(arguments, arena_));
+  require_valid(common && !arguments.empty());
+  const Type type = common.value_or(unknown);
   for (TermPointer& argument : arguments) argument = converted(argument, type);
   const Type first = arguments.at(0)->type;
   const bool agree =

@@ -1,5 +1,6 @@
 // Analyzer turns the parse tree of a default or a check into a Term. The Binder must have accepted the
-// same tree, so the errors of a wrong expression are not repeated here.
+// same tree, so the errors of a wrong expression are not repeated here. A forged one gives some Term, or
+// XX001.
 #pragma once
 
 #include <functional>

@@ -71,7 +71,7 @@ Text change_case(Call call, Text text) {
 
 Text last_character(Text text) {
   size_t start = text.size() - 1;
-  while (is_continuation_byte(text[start])) --start;
+  while (start > 0 && is_continuation_byte(text[start])) --start;
   return text.substr(start);
 }
 
@@ -112,8 +112,9 @@ class CharacterSet {
   static constexpr size_t code_points = 1 << 21;
 
   static uint32_t code_point(Text character) {
+    character = character.substr(0, 4);
     uint32_t point = character[0] & (character.size() == 1 ? 0x7f : 0x7f >> character.size());
-    for (const char byte : character.substr(1, 3)) point = point << 6 | (byte & 0x3f);
+    for (const char byte : character.substr(1)) point = point << 6 | (byte & 0x3f);
     return point;
   }
 
@@ -145,7 +146,7 @@ Text trim_spaces(Text text) {
 template <bool on_left>
 Text pad(Call call, Text text, int64_t width, Text filler) {
   const int64_t missing = width - length(text);
-  if (missing <= 0 || filler.empty()) return first(text, width);
+  if (missing <= 0 || length(filler) == 0) return first(text, width);
   const Text padding = first(repeat(call, filler, missing / length(filler) + 1), missing);
   return on_left ? concatenate(call, padding, text) : concatenate(call, text, padding);
 }

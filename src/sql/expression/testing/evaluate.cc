@@ -35,7 +35,9 @@ std::string evaluate_or_throw(std::string_view sql, const EvaluationOptions& opt
 
   std::vector<Value> parameters;
   for (const Type type : types.types) {
-    parameters.push_back(parse_text(type, options.parameters[parameters.size()], options.time, arena));
+    const std::string_view text = options.parameters[parameters.size()];
+    parameters.push_back(options.are_forged ? Value::of_bytes(text)
+                                            : parse_text(type, text, options.time, arena));
   }
   StatementCache cache;
   FixedHost host;

@@ -26,6 +26,7 @@ struct EvaluationOptions {
   TimeContext time;
   std::span<const Type> parameter_types;
   std::span<const std::string_view> parameters;
+  bool are_forged = false;  // The parameters are texts, and are taken as they are.
 };
 
 // What "SELECT expression" gives, as "value::type", or the SQLSTATE with which it fails.

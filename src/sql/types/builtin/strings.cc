@@ -14,7 +14,7 @@ Value string_from_text(Type /*type*/, std::string_view text, const TimeContext& 
 
 Value name_from_text(Type /*type*/, std::string_view text, const TimeContext& /*time*/, Arena& /*arena*/) {
   size_t end = std::min(text.size(), max_name_bytes);
-  while (end < text.size() && is_continuation_byte(text[end])) --end;
+  while (end > 0 && end < text.size() && is_continuation_byte(text[end])) --end;
   return Value::of_bytes(text.substr(0, end));
 }
 

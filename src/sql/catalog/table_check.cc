@@ -1,0 +1,77 @@
+#include "sql/catalog/table_check.h"
+
+#include <algorithm>
+
+#include "sql/types/descriptor.h"
+#include "sql/types/error.h"
+#include "sql/types/object_reference.h"
+
+namespace spillway::sql {
+namespace {
+
+// Whether some numbers in brackets would give it.
+bool has_possible_modifier(Type type) {
+  if (type.modifier == Type::no_modifier) return true;
+  if (type.modifier < 0) return false;
+  std::vector<int32_t> numbers{category_of(type) == TypeCategory::string ? maximum_length(type)
+                                                                         : type.modifier};
+  if (type.is(TypeId::numeric)) numbers = {numeric_precision(type), numeric_scale(type)};
+  try {
+    return descriptor_of(type.id).modifier.encode(type.id, numbers) == type.modifier;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
+bool is_storable(Type type) {
+  return std::ranges::count(all_type_ids(), type.id) > 0 && !type.is(TypeId::record) &&
+         !type.is(TypeId::unknown) && !is_object_reference(type) && has_possible_modifier(type);
+}
+
+bool is_sound(const Column& column) {
+  if (!is_storable(column.type) || column.identity > Identity::by_default) return false;
+  if (!column.sequence) return column.identity == Identity::none;
+  return is_integer(column.type) && column.sequence->increment != 0;
+}
+
+bool is_sound(const Index& index, const Table& table) {
+  const auto is_sound_part = [&](const IndexColumn& part) {
+    return part.column < table.columns.size() && (!index.is_primary() || table.columns[part.column].not_null);
+  };
+  return index.kind <= IndexKind::plain && index.is_primary() == (&index == table.primary_key()) &&
+         index.is_primary() == (index.tree == table.tree) && !index.columns.empty() &&
+         std::ranges::all_of(index.columns, is_sound_part);
+}
+
+// A retired field gives its value to old rows, and integers can be widened without a rewrite.
+bool gives_values_of(const RowField& field, const Column& column) {
+  return storage_of(field.type) == storage_of(column.type) ||
+         (field.is_retired && is_integer(field.type) && is_integer(column.type) &&
+          declared_size(field.type) < declared_size(column.type));
+}
+
+}  // namespace
+
+bool has_sound_columns(const Table& table) {
+  return table.columns.size() <= max_columns &&
+         std::ranges::all_of(table.columns, [](const Column& column) { return is_sound(column); }) &&
+         std::ranges::all_of(table.indexes, [&](const Index& index) { return is_sound(index, table); });
+}
+
+bool has_sound_fields(const Table& table) {
+  std::vector<bool> is_stored(table.columns.size());
+  for (const RowField& field : table.fields) {
+    if (!is_storable(field.type)) return false;
+    if (field.column == RowField::no_column) {
+      if (!field.is_retired || !field.backfill.empty()) return false;
+      continue;
+    }
+    if (field.column >= table.columns.size() || !gives_values_of(field, table.columns[field.column]))
+      return false;
+    if (!field.is_retired) is_stored[field.column] = true;
+  }
+  return std::ranges::all_of(fresh_fields(table),
+                             [&](const RowField& needed) { return is_stored[needed.column]; });
+}
+
+}  // namespace spillway::sql
