@@ -28,8 +28,7 @@ def after_a_switchover(cluster, is_wanted, change):
     with RogueMemoryNode(cluster, forge) as rogue:
         if is_wanted is is_catalog:
             rogue.take(next(filter(is_catalog, pages_from_a_backup(cluster))))
-        with contextlib.suppress(AssertionError):  # If the page is never sent there, all is well.
-            eventually(lambda: rogue.holds(is_wanted), timeout_s=15)
+        eventually(lambda: rogue.holds(is_wanted))
         time.sleep(2)  # For the other pages.
         cluster.run("switchover", check=False)
         yield rogue
