@@ -28,6 +28,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A keeper refuses a directory that was made at another address | Start it empty, and not from a copy of another keeper |
 | `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
 | An empty value on the command line is an error | Leave the flag out |
+| A lineage keeps 65,536 timelines, where it kept 256 | Nothing. Once it has more than 256, `3e16284` cannot read it. A storage node that has been off since before the oldest must be emptied |
 | A database node's key may read the log | Nothing. It could already read every page |
 
 ## Availability

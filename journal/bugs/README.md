@@ -190,6 +190,7 @@ among the README's [known issues](../../README.md#known-issues).
 
 | Bug | What went wrong |
 |---|---|
+|  | [A storage node of another history was believed after 256 starts of the whole cluster](histories-forgotten-timelines.md) |
 |  | [A store with damaged pages and full buffers never learnt of a new timeline, and so was never repaired](histories-full-store-never-repaired.md) |
 |  | [Copied pages could be ahead of the point that was saved with them](histories-pages-ahead-of-point.md) |
 |  | [A restore to a time before a copy was put back ended where the copy was taken](histories-restore-stops-at-fork.md) |

@@ -15,13 +15,12 @@ read later were newer.
 `PeerLink` asks again at the end of each request that has brought pages, and a backup saves the point before it keeps the piece.
 
 A related doubt: a lineage forgets all but 256 timelines, and accepted any point from before those. A backup with such a point is now no base,
-and a memory node gives up such pages. For storage nodes that is still so, since to refuse them could lock out every holder of a shard. It
-is a known issue.
+and a memory node gives up such pages. For storage nodes that was [mended later](histories-forgotten-timelines.md).
 
 ## Tests
 
 `NorIsOneWhosePagesAreAheadOfTheRedoThatItHasSaved`, `ThePointOfACopyCoversPagesThatChangedAfterItsLinkWasMade` and
-`ABackupFromATimelineThatIsForgottenIsNoBase` in `src/storage/histories_test.cc`; `GivesUpPagesOfATimelineThatThePrimaryHasForgotten` in
+`ABackupOfAnotherIsNoBaseHoweverOftenTheClusterIsStarted` in `src/storage/histories_test.cc`; `GivesUpPagesOfATimelineThatThePrimaryHasForgotten` in
 `src/memory/service_test.cc`.
 
 ## Cost

@@ -9,7 +9,7 @@ a backup of the abandoned history as if the later ones replaced it.
 ## Cause
 
 The primary left out only the stores that it knew to be strangers, and not those that it had not been able to ask. Expiry gave a
-timeline that the log has forgotten the benefit of the doubt, as storage nodes must.
+timeline that the log has forgotten the benefit of the doubt, as storage nodes [then did](histories-forgotten-timelines.md).
 
 ## Fix
 
@@ -24,4 +24,4 @@ its lineage still has the other's timeline.
 ## Cost
 
 A store that the primary cannot reach is not asked to refill memory nodes; it could not have been given the order either. A backup
-that is followed by 256 starts of the whole cluster before the next one stays until it is removed by hand, and keeps its archived log from expiring.
+that is followed by 65,536 starts of the whole cluster before the next one stays until it is removed by hand, and keeps its archived log from expiring.

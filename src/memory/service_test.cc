@@ -187,8 +187,8 @@ TEST_F(MemoryService, GivesUpPagesOfATimelineThatThePrimaryHasForgotten) {
   ASSERT_EQ(park(7, 100), Outcome::done);
   log::Lineage lineage = log::Lineage().continued(Lsn{200}, log::TimelineId{1}, false);
   ASSERT_EQ(must(service_.greet({.epoch = epoch}, lineage)).occupancy.held_pages, 1);
-  for (uint64_t start = 1; start <= log::Lineage::max_timelines; ++start)
-    lineage = lineage.continued(Lsn{200 + 8 * start}, log::TimelineId{1 + start}, false);
+  for (uint64_t start = 1; start <= log::Lineage::max_recent_timelines; ++start)
+    lineage = lineage.continued(Lsn{200 + 8 * start}, log::TimelineId{1 + start}, false).recent();
   EXPECT_EQ(must(service_.greet({.epoch = epoch}, lineage)).occupancy.held_pages, 0);
 }
 

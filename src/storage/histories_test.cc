@@ -11,6 +11,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr size_t many_starts = log::Lineage::max_recent_timelines + 1;
+
 class CopyOfKeepers {
  public:
   explicit CopyOfKeepers(SimulatedFleet& fleet) : fleet_(fleet), model_(fleet.model()) {
@@ -71,6 +73,39 @@ TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
     simulation.network().heal();
     pass(5s);
     EXPECT_THAT(fleet.machine(store).halt_reason().to_string(), HasSubstr("another history"));
+  });
+}
+
+TEST(Histories, AfterManyStartsAStoreOfAnotherStillStopsAndOneThatWasOnlyOffComesBack) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    const size_t stranger = fleet.add_store();
+    const size_t sleeper = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(5));
+    pass(3s);
+    fleet.crash(sleeper);
+    CopyOfKeepers copy(fleet);
+    ASSERT_OK(fleet.write(10));
+    pass(20s);
+    fleet.crash(stranger);
+    copy.put_back();
+    ASSERT_OK(fleet.start(sleeper));
+    pass(5s);
+    ASSERT_OK(fleet.write(300));
+    pass(20s);
+    fleet.crash(sleeper);
+    for (size_t start = 0; start < many_starts; ++start) {
+      // Until the keepers have saved that the marker is durable, the next start would reuse it.
+      pass(1100ms);
+      const CopyOfKeepers restart(fleet);
+    }
+    ASSERT_GT(fleet.writer().lineage().timelines.size(), many_starts);
+
+    fleet.start(stranger).ignore();
+    ASSERT_OK(fleet.start(sleeper));
+    pass(30s);
+    EXPECT_THAT(fleet.machine(stranger).halt_reason().to_string(), HasSubstr("another history"));
+    EXPECT_TRUE(fleet.node(sleeper).is_admitted());
+    EXPECT_OK(fleet.check_all_pages());
   });
 }
 
@@ -261,7 +296,7 @@ TEST(Histories, ARestoreToATimeBeforeACopyWasPutBackHasWhatWasThereAtThatTime) {
   }
 }
 
-TEST(Histories, ABackupFromATimelineThatIsForgottenIsNoBase) {
+TEST(Histories, ABackupOfAnotherIsNoBaseHoweverOftenTheClusterIsStarted) {
   BackupStory::tell([](BackupStory& story) {
     story.write(100);
     CopyOfKeepers copy(story.fleet());
@@ -269,11 +304,11 @@ TEST(Histories, ABackupFromATimelineThatIsForgottenIsNoBase) {
     must(story.back_up_at_rest({.location = "/daily/abandoned"}));
     copy.put_back();
     ASSERT_OK(story.fleet().write(100));
-    for (size_t start = 0; start < log::Lineage::max_timelines; ++start) {
+    for (size_t start = 0; start < many_starts; ++start) {
       const CopyOfKeepers restart(story.fleet());
       ASSERT_OK(story.fleet().write(1));
     }
-    ASSERT_NE(story.fleet().writer().lineage().timelines.front().start, no_lsn);
+    ASSERT_GT(story.fleet().writer().lineage().timelines.size(), many_starts);
     EXPECT_THAT(
         story.back_up_at_rest({.location = "/daily/later", .is_incremental = true, .base = "abandoned"})
             .status()
@@ -306,7 +341,7 @@ BackupFate fate_of_abandoned_backup(size_t starts) {
 
 TEST(Histories, ABackupOfAnotherDoesNotExpireHoweverOftenTheClusterIsStarted) {
   ASSERT_EQ(fate_of_abandoned_backup(1), BackupFate::kept);
-  EXPECT_EQ(fate_of_abandoned_backup(log::Lineage::max_timelines), BackupFate::kept);
+  EXPECT_EQ(fate_of_abandoned_backup(many_starts), BackupFate::kept);
 }
 
 }  // namespace

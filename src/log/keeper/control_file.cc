@@ -11,8 +11,14 @@ namespace {
 constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
 constexpr uint32_t format_version = 2;
 constexpr uint32_t first_version = 1;  // Its state ends with `base`.
-constexpr size_t copy_size = 32 * KiB;
 constexpr size_t copy_count = 2;
+// The blocks of the two copies alternate, so that both can grow. One each is the rule.
+constexpr size_t block_bytes = 32 * KiB;
+constexpr size_t max_copy_bytes = block_bytes + Lineage::max_timelines * sizeof(Lineage::Timeline);
+constexpr size_t room_to_grow_bytes = 8 * KiB;
+
+size_t blocks_for(size_t bytes) { return (bytes + block_bytes - 1) / block_bytes; }
+uint64_t offset_of(size_t index, size_t block) { return (block * copy_count + index) * block_bytes; }
 
 // Every format version keeps this header, so that each can recognise the others.
 struct Header {
@@ -52,11 +58,16 @@ Result<std::optional<ControlState>> ControlFile::load() {
 }
 
 Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
-  io::AlignedBuffer buffer(copy_size);
-  if (!file_->read(index * copy_size, buffer.span()).ok()) return Copy();
+  io::AlignedBuffer buffer(block_bytes);
+  if (!file_->read(offset_of(index, 0), buffer.span()).ok()) return Copy();
   const auto header = spillway::load<Header>(buffer.data());
-  if (header.magic != magic || header.state_bytes > copy_size - sizeof header) return Copy();
-  if (header.checksum != checksum_of(buffer.bytes(), header.state_bytes)) return Copy();
+  if (header.magic != magic || header.state_bytes > max_copy_bytes - sizeof header) return Copy();
+  std::string copy(buffer.bytes());
+  for (size_t block = 1; block < blocks_for(sizeof header + header.state_bytes); ++block) {
+    if (!file_->read(offset_of(index, block), buffer.span()).ok()) return Copy();
+    copy += buffer.bytes();
+  }
+  if (header.checksum != checksum_of(copy, header.state_bytes)) return Copy();
   if (header.version != format_version && header.version != first_version) {
     return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}",
                  path(), header.version, format_version);
@@ -65,7 +76,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
     return error(Code::invalid_argument, "{} belongs to cluster {:016x}, not to {:016x}", path(),
                  raw(header.cluster), raw(cluster_));
   }
-  std::string encoded(buffer.bytes().substr(sizeof header, header.state_bytes));
+  std::string encoded = copy.substr(sizeof header, header.state_bytes);
   if (Encoder out(encoded); header.version == first_version) {
     encoding::write(out, Lineage());
     encoding::write(out, Cuts());
@@ -87,38 +98,50 @@ bool ControlFile::is_whole() {
     const Result<Copy> copy = exists ? load_copy(index) : Copy();
     if (copy.ok() && copy->sequence == sequence_) continue;
     first_to_write_ = index;
-    is_sound = is_allocated_ = false;
+    is_sound = false;
+    allocated_blocks_ = 0;
   }
   return is_sound;
 }
 
-Status ControlFile::create() {
+Status ControlFile::allocate(size_t blocks) {
+  if (blocks <= allocated_blocks_) return {};
   io::Disk& disk = environment_.disk();
-  ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
-  RETURN_IF_ERROR(file_->allocate(0, copy_count * copy_size));
+  if (allocated_blocks_ == 0) {
+    ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
+  }
+  RETURN_IF_ERROR(file_->allocate(0, offset_of(0, blocks)));
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file_->sync()));
   const Status synced = disk.sync_directory(directory_);
   if (synced.is(Code::overloaded)) return synced;  // There was no descriptor, so no sync has been tried.
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
-  is_allocated_ = true;
+  allocated_blocks_ = blocks;
   return {};
+}
+
+Status ControlFile::write_copy(size_t index, Bytes copy) {
+  if (copy.size() <= block_bytes) return file_->write_durably(offset_of(index, 0), copy);
+  for (size_t block = 0; block < blocks_for(copy.size()); ++block)
+    RETURN_IF_ERROR(file_->write(offset_of(index, block), copy.substr(block * block_bytes, block_bytes)));
+  return file_->sync();
 }
 
 Status ControlFile::save(const ControlState& state) {
   CHECK(is_plausible(state));  // Otherwise the node could not start again.
   const std::string encoded = encode(state);
-  if (sizeof(Header) + encoded.size() > copy_size) {
+  const size_t size = sizeof(Header) + encoded.size();
+  if (size > max_copy_bytes) {
     return error(Code::too_large, "a history of {} epochs does not fit into {}",
                  state.acceptor.history.entries.size(), path());
   }
-  if (!is_allocated_) RETURN_IF_ERROR(create());
-  io::AlignedBuffer buffer(sizeof(Header) + encoded.size());
+  RETURN_IF_ERROR(allocate(blocks_for(size)));
+  allocate(blocks_for(size + room_to_grow_bytes)).ignore();  // C2.
+  io::AlignedBuffer buffer(size);
   store(buffer.data(), Header{0, format_version, magic, cluster_, ++sequence_, encoded.size()});
   copy_bytes(buffer.data() + sizeof(Header), encoded);
   store(buffer.data(), checksum_of(buffer.bytes(), encoded.size()));
   for (const size_t index : {first_to_write_, 1 - first_to_write_}) {
-    RETURN_IF_ERROR(
-        environment_.halt_unless_synced("the log", file_->write_durably(index * copy_size, buffer.bytes())));
+    RETURN_IF_ERROR(environment_.halt_unless_synced("the log", write_copy(index, buffer.bytes())));
   }
   return {};
 }

@@ -1,7 +1,8 @@
 // ControlFile holds what a keeper must remember beside the log itself. docs/log-format.md draws it.
 //   C1. It has two copies, written one after the other. So a crash leaves the old or the new state,
 //       and damage to one copy loses nothing.
-//   C2. It is overwritten in place, so a full disk cannot keep a keeper from voting.
+//   C2. It is overwritten in place, so a full disk cannot keep a keeper from voting. It grows with the
+//       lineage, and takes the room for that hundreds of timelines before it is needed.
 #pragma once
 
 #include <memory>
@@ -48,13 +49,14 @@ class ControlFile {
 
   std::string path() const { return directory_ + "/control"; }
   Result<Copy> load_copy(size_t index);
-  Status create();
+  Status allocate(size_t blocks);
+  Status write_copy(size_t index, Bytes copy);
 
   io::Environment& environment_;
   const ClusterId cluster_;
   const std::string directory_;
   std::unique_ptr<io::File> file_;
-  bool is_allocated_ = false;
+  size_t allocated_blocks_ = 0;  // Of each copy.
   uint64_t sequence_ = 0;
   size_t first_to_write_ = 0;  // Never the only good copy.
 };

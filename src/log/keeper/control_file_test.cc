@@ -50,6 +50,29 @@ TEST(ControlFile, OneOfVersion1ThatFailedTakeoversHaveFilledHasRoomAgain) {
   });
 }
 
+TEST(ControlFile, GrowsWithTheLineageAndEitherCopyIsEnough) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Environment& environment = simulation.environment();
+    ASSERT_OK(environment.disk().create_directories("/log"));
+    ControlFile control(environment, ClusterId{1}, "/log");
+    ControlState state{.segment_bytes = MiB};
+    for (const size_t count : {size_t{1}, size_t{2100}, Lineage::max_timelines}) {
+      std::vector<Lineage::Timeline>& timelines = state.acceptor.lineage.timelines;
+      while (timelines.size() < count) timelines.push_back({TimelineId{timelines.size()}, Lsn{8} + count});
+      ASSERT_OK(control.save(state));
+      EXPECT_TRUE(must(ControlFile(environment, ClusterId{1}, "/log").load()) == state);
+    }
+    for (const uint64_t block : {10, 11}) {
+      ASSERT_OK(must(environment.disk().open("/log/control", {}))->write(block * 32 * KiB, "damage"));
+      EXPECT_TRUE(must(ControlFile(environment, ClusterId{1}, "/log").load()) == state);
+      EXPECT_FALSE(control.is_whole());
+      ASSERT_OK(control.save(state));
+      EXPECT_TRUE(control.is_whole());
+    }
+  });
+}
+
 TEST(ControlFile, IsNotTakenForDamagedForWantOfADescriptor) {
   io::Simulation simulation(1);
   simulation.run([&] {

@@ -61,7 +61,7 @@ PeerClient::Answer Mender::fetch(size_t lane, Lsn from, Lsn until) {
   const Lsn checkpoint = replica_.guidance().checkpoint;
   PeerClient::Answer answer = lanes_[lane].fetch(
       std::move(peers),
-      {acceptor.adopted(), replica_.guidance().durable, from, until, acceptor.state().lineage});
+      {acceptor.adopted(), replica_.guidance().durable, from, until, acceptor.state().lineage.recent()});
   answer.checkpoint = checkpoint;
   return answer;
 }

@@ -1,7 +1,10 @@
 #include "log/protocol/lineage.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/check.h"
 
@@ -13,9 +16,12 @@ bool Lineage::is_valid() const {
 }
 
 Lsn Lineage::end_of(TimelineId timeline) const {
-  const auto found = std::ranges::find(timelines, timeline, &Timeline::id);
-  if (found == timelines.end()) return no_lsn;
-  return std::next(found) == timelines.end() ? max_lsn : std::next(found)->start;
+  Lsn end = max_lsn;
+  for (const auto& [id, start] : timelines | std::views::reverse) {
+    if (id == timeline) return end;
+    end = start;
+  }
+  return no_lsn;
 }
 
 size_t Lineage::index_at(Lsn position) const {
@@ -29,18 +35,25 @@ TimelinePoint Lineage::point_at(Lsn end) const {
 }
 
 bool Lineage::includes(const TimelinePoint& point) const {
-  // Were the forgotten timelines refused, keepers that restart again and again while the page stores are
-  // away would lock those out for good.
-  const bool is_forgotten = point.history == history && point.position <= timelines.front().start;
-  return point.position <= end_of(point.timeline) || is_forgotten;
+  return point.position <= end_of(point.timeline);  // LI4.
 }
 
 Lsn Lineage::agreement_with(const Lineage& other) const {
+  if (current() == other.current()) return max_lsn;
+  absl::flat_hash_map<TimelineId, Lsn> their_ends;
+  Lsn end = max_lsn;
+  for (const auto& [id, start] : other.timelines | std::views::reverse)
+    their_ends.emplace(id, std::exchange(end, start));
   for (const Timeline& timeline : timelines | std::views::reverse) {
-    const Lsn theirs = other.end_of(timeline.id);
-    if (theirs != no_lsn) return std::min(end_of(timeline.id), theirs);
+    const auto theirs = their_ends.find(timeline.id);
+    if (theirs != their_ends.end()) return std::min(end_of(timeline.id), theirs->second);
   }
   return no_lsn;
+}
+
+Lineage Lineage::recent() const {
+  const auto count = static_cast<ptrdiff_t>(std::min(timelines.size(), max_recent_timelines));
+  return {history, {timelines.end() - count, timelines.end()}};
 }
 
 Lineage Lineage::continued(Lsn end, TimelineId fresh, bool is_vouched_for) const {

@@ -2,10 +2,10 @@
 // the directories that is put back, uses the same ones again for other commits. docs/histories.md explains
 // it.
 //   LI1. A log is a series of timelines. A writer begins a new one, under a random id, unless a majority of
-//   the
-//        keepers can vouch that nothing of the present one has been forgotten.
+//        the keepers can vouch that nothing of the present one has been forgotten.
 //   LI2. So a timeline never uses a position twice, and a TimelinePoint names all of the log before it.
 //   LI3. Whatever is made from the log bears such a point, and is used only with a log that includes it.
+//   LI4. A timeline that has been forgotten cannot be told from another history's, and is taken for one.
 #pragma once
 
 #include <tuple>
@@ -28,7 +28,9 @@ struct TimelinePoint {
 };
 
 struct Lineage {
-  static constexpr size_t max_timelines = 256;
+  // That is a start of the whole cluster every ten minutes for over a year, and takes 1 MiB.
+  static constexpr size_t max_timelines = 65'536;
+  static constexpr size_t max_recent_timelines = 256;
 
   struct Timeline {
     TimelineId id{};
@@ -58,6 +60,9 @@ struct Lineage {
   bool includes(const TimelinePoint& point) const;
   // How far the two logs are the same, where both are durable.
   Lsn agreement_with(const Lineage& other) const;
+
+  // Only its last timelines, for messages that are frequent.
+  Lineage recent() const;
 
   // The lineage of a writer that continues this log at `end`. It begins `fresh` unless it `is_vouched_for`.
   Lineage continued(Lsn end, TimelineId fresh, bool is_vouched_for) const;

@@ -1,6 +1,5 @@
 #include "log/protocol/lineage.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spillway::log {
@@ -40,23 +39,32 @@ TEST(Lineage, AFailoverStaysOnItsTimelineUnlessThereIsNoneToStayOn) {
   EXPECT_EQ(first.continued(Lsn{0}, TimelineId{2}, true), Lineage().continued(Lsn{0}, TimelineId{2}, true));
 }
 
-TEST(Lineage, StaysSmallAndStillKnowsItsOwnPast) {
+TEST(Lineage, StillKnowsItsOwnPastAfterManyStarts) {
   Lineage lineage = restarted({}, 0, 1);
   const TimelinePoint early = lineage.point_at(Lsn{8});
   for (uint64_t start = 1; start < 1000; ++start) lineage = restarted(lineage, 8 * start, start + 1);
-  EXPECT_EQ(lineage.timelines.size(), Lineage::max_timelines);
   EXPECT_TRUE(lineage.includes(early));
   EXPECT_FALSE(lineage.includes(restarted({}, 0, 5000).point_at(Lsn{8})));
+  EXPECT_EQ(lineage.recent().timelines.size(), Lineage::max_recent_timelines);
+  EXPECT_EQ(restarted(lineage, 9000, 5000).agreement_with(lineage.recent()), Lsn{9000});
 }
 
 TEST(Lineage, DoesNotIncludeWhatFollowedACopyHoweverLongAgoThatWasPutBack) {
   const Lineage original = restarted({}, 0, 1);
   Lineage lineage = restarted(original, 700, 2);
-  for (uint64_t start = 1; start <= Lineage::max_timelines; ++start)
-    lineage = restarted(lineage, 1000 + 8 * start, start + 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})))
-                              << "known bug: forgotten timelines",
-                          "known bug");
+  uint64_t starts = 2;
+  const auto start_again = [&](size_t times) {
+    for (; times > 0; --times, ++starts) lineage = restarted(lineage, 1000 + 8 * starts, starts + 1);
+  };
+  start_again(300);
+  EXPECT_TRUE(lineage.includes(original.point_at(Lsn{700})));
+  EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})));
+
+  for (; lineage.timelines.size() < Lineage::max_timelines; ++starts)
+    lineage.timelines.push_back({TimelineId{starts + 1}, Lsn{1000 + 8 * starts}});
+  start_again(10);
+  EXPECT_EQ(lineage.timelines.size(), Lineage::max_timelines);
+  EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})));
 }
 
 }  // namespace

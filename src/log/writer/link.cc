@@ -175,7 +175,7 @@ bool Link::relay(PeerClient& peers) {
     const size_t wanted = std::min<size_t>(until - from, std::max(batch_bytes, first_group_size(groups)));
     if (groups.size() >= wanted) return false;
     const Fetch request{context_.mandate.epoch(), tracker.durable(), from + groups.size(), from + wanted,
-                        context_.mandate.lineage};
+                        context_.mandate.lineage.recent()};
     const std::string bytes = peers.fetch(others, request).bytes;
     if (bytes.empty()) return false;
     groups += bytes;

@@ -45,7 +45,6 @@ Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination
 }
 
 // An incremental backup goes by versions, and in another history the same version is another page.
-// So a timeline that the log has forgotten does not get the benefit of the doubt.
 bool can_be_base(const log::TimelinePoint& backup, const LogEnd& end) {
   return backup.position <= std::min(end.lineage.end_of(backup.timeline), end.synced);
 }

@@ -26,8 +26,9 @@ Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& 
 
 void Relay::serve(io::ChannelServer& server) {
   const auto handler = [this](io::Channel& channel) {
+    Session session{channel};
     Status status;
-    while (status.ok()) status = answer_next(channel);
+    while (status.ok()) status = answer_next(session);
     if (status.is(Code::invalid_argument)) {
       spdlog::warn("closing the connection from {}: {}", channel.peer(), status);
     }
@@ -82,20 +83,20 @@ void Relay::tell_keeper() {
   feed_.report(tracker_.progress(feed_.oldest()));
 }
 
-Status Relay::answer_next(io::Channel& channel) {
+Status Relay::answer_next(Session& session) {
   // Unbounded: an idle caller holds only its connection, and a dead one is noticed by the socket.
-  ASSIGN_OR_RETURN(const io::Message request, channel.receive(io::no_deadline));
-  ASSIGN_OR_RETURN(const std::string reply, answer(channel, request));
-  return channel.send({request.type, reply}, io::after(longest_send));
+  ASSIGN_OR_RETURN(const io::Message request, session.channel.receive(io::no_deadline));
+  ASSIGN_OR_RETURN(const std::string reply, answer(session, request));
+  return session.channel.send({request.type, reply}, io::after(longest_send));
 }
 
-Result<std::string> Relay::answer(const io::Channel& channel, const io::Message& request) {
+Result<std::string> Relay::answer(Session& session, const io::Message& request) {
   switch (static_cast<FleetMessage>(request.type)) {
     case FleetMessage::fetch_redo: {
       ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
       const Lsn checkpoint = tracker_.checkpoint();
       return io::run_task(environment_, options_.first_worker + 1,
-                          [&] { return log::encode(fetch_redo(wanted, checkpoint)); });
+                          [&] { return log::encode(fetch_redo(session, wanted, checkpoint)); });
     }
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
@@ -105,7 +106,7 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
                      report.store.zone.size());
       // A store's report lets log be freed. That of a backup only has it kept.
       if (report.store.role != StoreRole::backup)
-        RETURN_IF_ERROR(channel.require(io::Right::report_as_store));
+        RETURN_IF_ERROR(session.channel.require(io::Right::report_as_store));
       tracker_.on_report(report, io::now());
       tell_keeper();
       return KeeperList{feed_.peers()}.encode();
@@ -119,13 +120,15 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
   return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
 }
 
-RedoReply Relay::fetch_redo(const RedoRequest& request, Lsn checkpoint) {
+RedoReply Relay::fetch_redo(Session& session, const RedoRequest& request, Lsn checkpoint) {
   RedoReply reply = excerpts_.fetch(request, io::after(longest_wait_for_redo));
   reply.oldest = feed_.oldest();
   reply.checkpoint = checkpoint;
   reply.is_led = feed_.is_led();
   reply.is_admitted = feed_.admitted();
   reply.lineage = feed_.lineage();  // Last, so that it covers all the rest.
+  if (std::exchange(session.told_of, reply.lineage.current()) == reply.lineage.current())
+    reply.lineage = reply.lineage.recent();
   return reply;
 }
 

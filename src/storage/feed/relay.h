@@ -32,9 +32,14 @@ class Relay final : public RedoSource {
   void report(MetricsVisitor& visitor) const { excerpts_.report(visitor); }
 
  private:
-  Status answer_next(io::Channel& channel);
-  Result<std::string> answer(const io::Channel& channel, const io::Message& request);
-  RedoReply fetch_redo(const RedoRequest& request, Lsn checkpoint);
+  struct Session {
+    io::Channel& channel;
+    std::optional<log::TimelineId> told_of;  // The other end has the whole lineage that ends with this one.
+  };
+
+  Status answer_next(Session& session);
+  Result<std::string> answer(Session& session, const io::Message& request);
+  RedoReply fetch_redo(Session& session, const RedoRequest& request, Lsn checkpoint);
   Status follow_keeper();
   void tell_keeper();
 

@@ -43,8 +43,14 @@ Result<FleetView> FleetView::decode(Bytes bytes) {
 }
 
 Result<RedoReply> KeeperLink::fetch_redo(const RedoRequest& request, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::fetch_redo, log::encode(request), deadline));
-  return log::decode<RedoReply>(reply, "excerpt of the log");
+  ASSIGN_OR_RETURN(const Bytes bytes, call(FleetMessage::fetch_redo, log::encode(request), deadline));
+  ASSIGN_OR_RETURN(RedoReply reply, log::decode<RedoReply>(bytes, "excerpt of the log"));
+  if (reply.lineage == lineage_.recent()) {
+    reply.lineage = lineage_;
+  } else {
+    lineage_ = reply.lineage;
+  }
+  return reply;
 }
 
 Result<KeeperList> KeeperLink::report(const StoreReport& report, io::Deadline deadline) {

@@ -83,6 +83,8 @@ class KeeperLink {
   const ClusterId cluster_;
   const io::Address address_;
   std::unique_ptr<io::Channel> channel_;
+  // A keeper tells it in full once on each connection, and then only its recent() part.
+  log::Lineage lineage_;
 };
 
 }  // namespace spillway::storage
