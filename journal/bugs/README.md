@@ -49,6 +49,7 @@ among the README's [known issues](../../README.md#known-issues).
 | store 7 | [`status` said Healthy while a store could not write a byte](store-07-healthy-with-a-full-disk.md) |
 | store 8 | [The repairer could miss its wake-up](store-08-missed-wake-up.md) |
 | store 9 | [A drain outlived its store, and another was called done before its store had joined](store-09-drain-outlived-its-store.md) |
+|  | [A store that was cut off from the keepers went on saying that it was well](store-healthy-while-cut-off.md) |
 |  | [Writes stay refused when drains and losses leave only one store, and that is as it should be](store-one-store-left.md) |
 |  | [A pause of the primary's machine made a read fail with "no storage node can be reached"](store-pause-taken-for-outage.md) |
 

@@ -20,13 +20,17 @@ That left two ways to stop short. A replay took its first small batch for the en
 comes next. It now ends only after two in a row, beyond where the log ended at its start. And a page that is busy for a whole batch left all that
 redo in the buffer beside its image, which can be twenty times what the first life needed. A replay that runs out of room now compacts its buffers.
 
+A store that was restarted with a much smaller `--buffer` still stopped short. It now keeps the size under which it made its promises in the file
+`buffer-size`, and a replay goes by that until the checkpoint has passed them.
+
 ## Tests
 
 `test/storage/test_restart_on_full_disk.py`, `test/log/test_restart_on_full_disks.py`, and
 `PageStore.AfterARestartWithItsFlusherStalledItAppliesAllThatItHadBefore`, which has a small batch early on.
 `PageStore.AReplayWithoutFlushesFitsHoweverBusyThePagesWere` replays 66 MiB with a buffer of 4 MiB.
+`PageStore.AReplayWithoutFlushesFitsAfterTheBufferWasLowered` replays 72 MiB with one of 1 MiB.
 
 ## Cost
 
 A store that restarts and cannot flush may use three times its `--buffer`, and for a moment a copy of one extent's buffer.
-It is held to the `--buffer` that it is started with, so one that was lowered meanwhile may be too small.
+If `--buffer` was lowered meanwhile, that is three times the earlier size, until it has flushed what it had then.

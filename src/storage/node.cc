@@ -13,6 +13,7 @@ namespace spillway::storage {
 namespace {
 
 constexpr size_t keeper_worker = 0;
+constexpr size_t store_worker = 1;
 
 log::KeeperOptions keeper_options(const NodeOptions& options) {
   return {.cluster = options.cluster,
@@ -31,7 +32,7 @@ StoreOptions store_options(const NodeOptions& options) {
           .log_limit_bytes = options.log_limit_bytes,
           .buffer_bytes = options.store_buffer_bytes,
           .slow_pages_per_second = options.slow_pages_per_second,
-          .first_worker = keeper_worker + 1,
+          .first_worker = store_worker,
           .report_interval = 2 * options.timing.heartbeat,
           .layout = options.layout};
 }
@@ -121,6 +122,16 @@ std::string Node::archive_trouble() const { return parts_->archiver ? parts_->ar
 io::Address Node::address() const { return parts_->server->address(); }
 io::ChannelServer& Node::server() const { return *parts_->server; }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
+
+bool Node::lacks_a_led_keeper() const {
+  return parts_->remote &&
+         io::run_task(environment_, store_worker, [&] { return parts_->remote->lacks_a_led_keeper(); });
+}
+
+void Node::try_keepers(const std::vector<io::Address>& candidates) {
+  if (parts_->remote)
+    io::run_task(environment_, store_worker, [&] { parts_->remote->try_keepers(candidates); });
+}
 
 void Node::report(MetricsVisitor& visitor) const {
   if (parts_->keeper) parts_->keeper->report(visitor);

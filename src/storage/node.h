@@ -79,6 +79,10 @@ class Node {
   // Why the log cannot be archived. Empty if it can, or need not be.
   std::string archive_trouble() const;
   void report(MetricsVisitor& visitor) const;
+  // For a node without a log. None of the keepers that it knows has lately had a primary.
+  bool lacks_a_led_keeper() const;
+  // Suspends. It takes up those that turn out to be keepers of its log, so nobody need vouch for them.
+  void try_keepers(const std::vector<io::Address>& candidates);
   // For drills: what a stalled disk does to the flusher.
   void set_flusher_paused(bool paused);
 

@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 PRIMARY, STORES = 11, (7, 8, 9)
@@ -44,9 +43,8 @@ def test_a_power_cut_after_the_keepers_were_replaced(replaced):
         assert rig.sql_somewhere([PRIMARY], "SELECT id FROM t") == [(1,)]
 
 
-@known_bug("log 12")
 def test_a_store_that_has_lost_its_disk_finds_the_new_keepers():
-    """It has no placement to go by, and does not ask etcd."""
+    """It has no placement to go by, so it looks for them in etcd."""
     with Rig() as rig:
         start_and_replace(rig, (1, 2, 3))
         rig.kill(7)

@@ -86,12 +86,12 @@ Status run_storage(const StorageFlags& flags) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
     process.self.zone = options.zone;
-    return run_node(
-        process,
-        [&](io::Environment& environment, const NodeSettings&) -> Result<std::unique_ptr<cluster::Role>> {
-          RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), options.directory));
-          return cluster::start_storage_role(environment, options);
-        });
+    return run_node(process,
+                    [&](io::Environment& environment,
+                        const NodeSettings& settings) -> Result<std::unique_ptr<cluster::Role>> {
+                      RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), options.directory));
+                      return cluster::start_storage_role(environment, settings, options);
+                    });
   }
   io::RealEnvironment environment;
   RETURN_IF_ERROR(

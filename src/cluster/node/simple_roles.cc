@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/readings.h"
+#include "cluster/registry/registry.h"
 #include "memory/node.h"
 
 namespace spillway::cluster {
 namespace {
+
+constexpr io::Duration time_between_searches = std::chrono::seconds(2);
 
 class MemoryRole final : public Role {
  public:
@@ -31,7 +34,10 @@ std::string trouble_of(const storage::Node& node) {
 
 class StorageRole final : public Role {
  public:
-  explicit StorageRole(std::unique_ptr<storage::Node> node) : node_(std::move(node)) {}
+  StorageRole(io::Environment& environment, const NodeSettings& settings, std::unique_ptr<storage::Node> node)
+      : node_(std::move(node)), registry_(environment, settings.etcd, settings.cluster), tasks_(environment) {
+    if (!settings.etcd.empty() && !settings.self.keeps_log) tasks_.spawn([this] { search_for_keepers(); });
+  }
 
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
@@ -46,7 +52,23 @@ class StorageRole final : public Role {
   }
 
  private:
+  // Every keeper in the settings may have been replaced while this node was down, or before it lost its disk.
+  void search_for_keepers() {
+    while (io::sleep_for(time_between_searches).ok()) {
+      if (!node_->lacks_a_led_keeper()) continue;
+      const Result<Roster> roster = registry_.read_roster();
+      if (!roster.ok()) continue;
+      std::vector<io::Address> keepers;
+      for (const NodeRecord& node : roster->nodes(NodeKind::storage)) {
+        if (node.is_keeper()) keepers.push_back(node.address);
+      }
+      node_->try_keepers(keepers);
+    }
+  }
+
   const std::unique_ptr<storage::Node> node_;
+  Registry registry_;
+  io::TaskGroup tasks_;
 };
 
 }  // namespace
@@ -65,6 +87,7 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
            "pages";
   }
   if (store.cannot_write) return "cannot write its pages; look at its disk, which may be full";
+  if (store.is_cut_off) return "reaches too few of the keepers, and may be falling behind the log";
   if (store.has_damaged_manifest) return "has a damaged manifest to write again";
   if (store.doubtful_extents != 0) {
     return fmt::format("has {} extents to check, of shards that were not whole when it stopped",
@@ -92,10 +115,10 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
   return std::make_unique<MemoryRole>(std::move(node));
 }
 
-Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));
-  return std::make_unique<StorageRole>(std::move(node));
+  return std::make_unique<StorageRole>(environment, settings, std::move(node));
 }
 
 }  // namespace spillway::cluster

@@ -12,7 +12,7 @@ namespace spillway::cluster {
 std::string trouble_of_store(const storage::StoreFigures& store);
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings);
-Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment,
+Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options);
 
 }  // namespace spillway::cluster

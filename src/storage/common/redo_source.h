@@ -52,6 +52,8 @@ class RedoSource {
   virtual Lsn oldest() const = 0;
   // How far the log has come, by the word of nodes that would know. Any failure passes.
   virtual Result<Lsn> find_end() = 0;
+  // Whether it has lately heard nobody who would know if the log went on.
+  virtual bool is_cut_off() const { return false; }
 
   // `placement` is as of `report.applied` or later; null while the store does not know it.
   virtual void report(const StoreReport& report, const SharedPlacement& placement) = 0;

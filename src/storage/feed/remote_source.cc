@@ -1,5 +1,7 @@
 #include "storage/feed/remote_source.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace spillway::storage {
@@ -12,6 +14,8 @@ constexpr io::Duration turn_length = 1s;
 constexpr io::Duration min_patience = 200ms;
 constexpr io::Duration max_patience = 5s;
 constexpr io::Duration longest_question = 1s;
+// Longer than a failover takes.
+constexpr io::Duration longest_silence = 5s;
 
 }  // namespace
 
@@ -50,7 +54,10 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
     if (reply.ok()) {
       Status checked = check_history(*reply);
       if (checked.is(Code::conflict)) return checked;
-      if (checked.ok() && reply->is_led) provenance().advance_to(from);  // A backup begins in mid-log.
+      if (checked.ok() && reply->is_led) {
+        provenance().advance_to(from);  // A backup begins in mid-log.
+        led_at_ = io::now();
+      }
       if (!checked.ok()) reply = checked;
     }
     if (reply.ok() && reply->end > from) {
@@ -88,6 +95,28 @@ Result<Lsn> RemoteSource::find_end() {
   if (answers < std::clamp<size_t>(addresses.size(), 1, 2))
     return error(Code::unavailable, "too few keepers answer");
   return end;
+}
+
+bool RemoteSource::lacks_a_led_keeper() const { return io::now() - led_at_ > longest_silence; }
+
+// A majority that have no primary show that the log stands still. One alone may be cut off together with us.
+bool RemoteSource::is_cut_off() const {
+  return lacks_a_led_keeper() && !reporter_.has_heard_majority_within(longest_silence);
+}
+
+void RemoteSource::try_keepers(const std::vector<io::Address>& candidates) {
+  io::TaskGroup questions(environment_);
+  for (const io::Address& candidate : candidates) {
+    if (std::ranges::count(keepers(), candidate) + std::ranges::count(seeds_, candidate) > 0) continue;
+    questions.spawn([&] {
+      const Result<RedoReply> reply =
+          KeeperLink(environment_, options_.cluster, candidate).fetch_redo({}, io::after(longest_question));
+      if (!reply.ok() || !reply->is_led || !reply->lineage.includes(provenance().point())) return;  // G3.
+      spdlog::info("{} is a keeper now; put it into --keepers", candidate);
+      seeds_.push_back(candidate);
+    });
+  }
+  questions.join();
 }
 
 Status RemoteSource::check_history(const RedoReply& reply) {

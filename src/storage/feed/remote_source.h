@@ -3,6 +3,8 @@
 //   G1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
 //   G2. It enters a timeline only on the word of an admitted keeper. Any other may be left over from an
 //       earlier restore to the same position, whose log continues these pages just as well.
+//   G3. It takes up a keeper that nobody has named to it only if that has a primary, and a log that includes
+//       these pages. Any other may be a spare, one that was replaced, or one of another history.
 #pragma once
 
 #include <map>
@@ -19,11 +21,15 @@ class RemoteSource final : public RedoSource {
   Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
   Lsn oldest() const override { return oldest_; }
   Result<Lsn> find_end() override;
+  bool is_cut_off() const override;
   void report(const StoreReport& report, const SharedPlacement& placement) override;
   // Each request names the version or the position that its answer must have, so nothing depends on
   // this store's own word that it is up to date.
   bool admitted() const override { return true; }
   std::vector<io::Address> keepers() const override { return reporter_.keepers(); }
+
+  bool lacks_a_led_keeper() const;
+  void try_keepers(const std::vector<io::Address>& candidates);
 
  private:
   Result<RedoReply> fetch(const io::Address& keeper, const RedoRequest& request);
@@ -31,11 +37,12 @@ class RemoteSource final : public RedoSource {
 
   io::Environment& environment_;
   const StoreOptions options_;
-  const std::vector<io::Address> seeds_;
+  std::vector<io::Address> seeds_;
   std::map<io::Address, KeeperLink> links_;
   io::Duration patience_;
   uint64_t turn_;
   io::Instant turn_ends_at_;
+  io::Instant led_at_ = io::now();  // When a keeper that has a primary last answered.
   Lsn oldest_{};
   Reporter reporter_;
 };

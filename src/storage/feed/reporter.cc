@@ -29,6 +29,20 @@ std::vector<io::Address> Reporter::responsive_keepers() const {
   return responsive.empty() ? keepers() : responsive;
 }
 
+bool Reporter::has_heard_majority_within(io::Duration time) const {
+  const auto is_heard = [&](const io::Address& keeper) {
+    const auto contact = contacts_.find(keeper);
+    return contact != contacts_.end() && contact->second.has_answered &&
+           io::now() - contact->second.answered_at < time;
+  };
+  return std::ranges::any_of(contacts_, [&](const auto& entry) {
+    const std::vector<io::Address>& peers = entry.second.named;
+    const bool is_member = !peers.empty() || contacts_.size() == 1;  // One with an empty disk names nobody.
+    return is_member && is_heard(entry.first) &&
+           2 * (1 + std::ranges::count_if(peers, is_heard)) > 1 + std::ssize(peers);
+  });
+}
+
 void Reporter::start_reporting() {
   for (const io::Address& keeper : keepers()) {
     if (!contacts_.try_emplace(keeper).second) continue;
@@ -41,7 +55,7 @@ void Reporter::keep_reporting(const io::Address& keeper) {
   while (std::ranges::count(keepers(), keeper) > 0) {
     // A keeper that is silent keeps its say, so that the others are not forgotten with it.
     if (Result<KeeperList> named = link.report(report_, io::after(longest_call)); named.ok()) {
-      contacts_[keeper] = {.named = std::move(named->keepers)};
+      contacts_[keeper] = {.named = std::move(named->keepers), .has_answered = true};
       start_reporting();
     }
     if (!io::sleep_for(options_.report_interval).ok()) return;

@@ -21,10 +21,13 @@ class Reporter {
   std::vector<io::Address> keepers() const;
   // Less those that are late with their answer, unless all are.
   std::vector<io::Address> responsive_keepers() const;
+  // Whether some keeper has answered, and with it a majority of itself and those that it names.
+  bool has_heard_majority_within(io::Duration time) const;
 
  private:
   struct Contact {
     std::vector<io::Address> named;
+    bool has_answered = false;
     io::Instant answered_at = io::now();
   };
 

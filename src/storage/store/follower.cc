@@ -51,8 +51,9 @@ Status Follower::follow_log() {
 
 bool Follower::has_room() const {
   if (table_.applied() < checkpointer_.last_report().can_apply_until + log_beyond_promise_bytes) return true;
-  const uint64_t most_bytes = std::min(replay_memory_factor * (buffer_bytes_ + page::max_group_bytes),
-                                       StoreOptions::max_buffer_bytes);
+  const uint64_t most_bytes =
+      std::min(replay_memory_factor * (buffer_record_.largest_bytes() + page::max_group_bytes),
+               StoreOptions::max_buffer_bytes);
   return is_replaying_ && (flusher_.is_failing() || flusher_.is_stalled()) &&
          table_.buffered_bytes() < most_bytes;  // W3.
 }

@@ -4,20 +4,23 @@
 //   W3. What an earlier life promised to apply, and the writer has therefore written, a replay applies
 //       too, even if nothing can be flushed. It sheds the redo that its images have replaced. A busy page may
 //       still be in two buffers, one of a flush that failed, so a replay has three times the memory.
+//       That is reckoned from the buffer of that earlier life, if it was larger.
 #pragma once
 
 #include "storage/common/redo_source.h"
 #include "storage/extents/page_reader.h"
 #include "storage/flush/checkpointer.h"
 #include "storage/flush/flusher.h"
+#include "storage/store/buffer_record.h"
 
 namespace spillway::storage {
 
 class Follower {
  public:
   Follower(const StoreOptions& options, ExtentTable& table, PageReader& reader, Checkpointer& checkpointer,
-           const Flusher& flusher, RedoSource& source)
+           const Flusher& flusher, RedoSource& source, const BufferRecord& buffer_record)
       : buffer_bytes_(options.buffer_bytes),
+        buffer_record_(buffer_record),
         table_(table),
         reader_(reader),
         checkpointer_(checkpointer),
@@ -38,6 +41,7 @@ class Follower {
   Status condense(PageId id);
 
   const uint64_t buffer_bytes_;
+  const BufferRecord& buffer_record_;
   ExtentTable& table_;
   PageReader& reader_;
   Checkpointer& checkpointer_;

@@ -1,6 +1,4 @@
 // S5, R14: what a store says of itself, at every moment at which somebody might ask.
-#include <gtest/gtest-spi.h>
-
 #include "storage/testing/store_story.h"
 
 namespace spillway::storage {
@@ -55,7 +53,35 @@ TEST(StoreHealth, NorIsOneWellThatIsCutOffFromThemLater) {
     pass(60s);
     const StoreFigures figures = fleet.node(store).store_figures();
     ASSERT_LT(figures.applied, fleet.model().end());
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_well(figures)) << "known bug: cut-off store", "known bug");
+    EXPECT_FALSE(is_well(figures));
+    EXPECT_TRUE(figures.is_cut_off);
+
+    simulation.network().heal();
+    for (int look = 0; look < 30'000 && !is_well(fleet.node(store).store_figures()); ++look) pass(1ms);
+    EXPECT_TRUE(is_well(fleet.node(store).store_figures()));
+    EXPECT_GE(fleet.node(store).store_figures().checkpoint, fleet.model().end());
+  });
+}
+
+TEST(StoreHealth, NorOneThatReachesOnlyAKeeperWhichIsCutOffItself) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const size_t store = fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    pass(20s);
+    const std::string& own = fleet.address(store).host;
+    for (const size_t keeper : {0, 1}) simulation.network().cut(fleet.address(keeper).host, own);
+    pass(20s);
+    EXPECT_TRUE(is_well(fleet.node(store).store_figures())) << "one keeper that has a primary is enough";
+
+    simulation.network().cut(fleet.address(2).host, fmt::format("primary-{}", fleet.options(0).cluster));
+    pass(20s);
+    EXPECT_FALSE(is_well(fleet.node(store).store_figures()));
+
+    simulation.network().heal();
+    for (const io::Address& keeper : fleet.keepers())
+      simulation.network().cut(keeper.host, fmt::format("primary-{}", fleet.options(0).cluster));
+    pass(20s);
+    EXPECT_TRUE(is_well(fleet.node(store).store_figures())) << "without a primary nobody falls behind";
   });
 }
 

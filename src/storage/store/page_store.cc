@@ -58,27 +58,30 @@ Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environ
   source.provenance().resume_from(manifests.found().point);
   ASSIGN_OR_RETURN(auto file, BlockFile::open(environment, options.directory, options.layout.block_bytes));
   if (options.self.role == StoreRole::beside_keeper) file->share_disk_with_log();
+  BufferRecord buffer_record = BufferRecord::open(environment.disk(), options);
   RETURN_IF_ERROR(environment.disk().sync_directory(options.directory));
   auto table =
       std::make_unique<ExtentTable>(manifests.found(), manifests.take_found_extents(), options.self, *file);
   load_indexes(environment, *table, io::after(time_for_indexes_at_start));
 
-  std::unique_ptr<PageStore> store(
-      new PageStore(environment, options, std::move(file), std::move(table), std::move(manifests), source));
+  std::unique_ptr<PageStore> store(new PageStore(environment, options, std::move(file), std::move(table),
+                                                 std::move(manifests), std::move(buffer_record), source));
   store->start(source);
   return store;
 }
 
 PageStore::PageStore(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file,
-                     std::unique_ptr<ExtentTable> table, ManifestFiles manifests, RedoSource& source)
+                     std::unique_ptr<ExtentTable> table, ManifestFiles manifests, BufferRecord buffer_record,
+                     RedoSource& source)
     : environment_(environment),
       options_(std::move(options)),
       file_(std::move(file)),
       table_(std::move(table)),
+      buffer_record_(std::move(buffer_record)),
       reader_(*table_, *file_),
       checkpointer_(options_, *table_, *file_, std::move(manifests), source),
       flusher_(environment, options_, *table_, *file_),
-      follower_(options_, *table_, reader_, checkpointer_, flusher_, source),
+      follower_(options_, *table_, reader_, checkpointer_, flusher_, source, buffer_record_),
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source,
@@ -108,7 +111,8 @@ void PageStore::start(RedoSource& source) {
     scrub_continually(*table_, reader_, *file_, checkpointer_, source, environment_.random());
   });
   tasks_.spawn([this] { scrub_doubtful_extents(*table_, reader_); });
-  tasks_.spawn([this, &source] { learn_end_of_log(source); });
+  tasks_.spawn([this, &source] { learn_end_after_each_outage(source); });
+  tasks_.spawn([this] { outlive_earlier_promises(); });
   tasks_.spawn([this] { keep_figures_fresh(); });
 }
 
@@ -134,10 +138,31 @@ void PageStore::learn_end_of_log(RedoSource& source) {
   } while (io::sleep_for(rest).ok());
 }
 
+void PageStore::learn_end_after_each_outage(RedoSource& source) {
+  learn_end_of_log(source);
+  while (io::sleep_for(figures_interval).ok()) {
+    if (!source.is_cut_off()) continue;
+    is_cut_off_ = true;
+    // Two keepers of five may tell of an end, and be cut off together with us.
+    while (source.is_cut_off()) {
+      if (!io::sleep_for(figures_interval).ok()) return;
+    }
+    learn_end_of_log(source);
+    is_cut_off_ = false;
+  }
+}
+
+void PageStore::outlive_earlier_promises() {
+  while (buffer_record_.largest_bytes() > options_.buffer_bytes && io::sleep_for(figures_interval).ok()) {
+    if (figures().has_caught_up) buffer_record_.forget_earlier_lives();
+  }
+}
+
 StoreFigures PageStore::take_figures() const {
   const Lsn checkpoint = checkpointer_.last_report().replay_from;
   StoreFigures figures{
-      .has_caught_up = checkpoint >= table_->target().value_or(max_lsn),
+      .has_caught_up = !is_cut_off_ && checkpoint >= table_->target().value_or(max_lsn),
+      .is_cut_off = is_cut_off_,
       .cannot_write = flusher_.is_stalled() || checkpointer_.is_stalled(),
       .is_checkpoint_overdue =
           table_->applied() - checkpoint > options_.log_limit_bytes / 100 * overdue_lag_percent,

@@ -3,7 +3,8 @@
 //   S2. It builds any page in at most 16 disk reads, from a bounded amount of redo (R7).
 //   S3. The checkpoint that it reports survives a power cut, and a restart replays only from there.
 //   S4. What it finds damaged or missing it copies from its peers, and meanwhile refuses to serve.
-//   S5. Its figures say that it has caught up only once it has shown that, since its start (R14).
+//   S5. Its figures say that it has caught up only once it has shown that, since its start or since it was
+//       last cut off from the keepers (R14).
 // It is made and destroyed in a task on any worker. Stop the server before destroying it.
 #pragma once
 
@@ -39,12 +40,15 @@ class PageStore {
 
  private:
   PageStore(io::Environment& environment, StoreOptions options, std::unique_ptr<BlockFile> file,
-            std::unique_ptr<ExtentTable> table, ManifestFiles manifests, RedoSource& source);
+            std::unique_ptr<ExtentTable> table, ManifestFiles manifests, BufferRecord buffer_record,
+            RedoSource& source);
 
   static Result<std::unique_ptr<PageStore>> open_here(io::Environment& environment,
                                                       const StoreOptions& options, RedoSource& source);
   void start(RedoSource& source);
   void learn_end_of_log(RedoSource& source);
+  void learn_end_after_each_outage(RedoSource& source);
+  void outlive_earlier_promises();
   StoreFigures take_figures() const;
   void keep_figures_fresh();
 
@@ -52,6 +56,7 @@ class PageStore {
   const StoreOptions options_;
   const std::unique_ptr<BlockFile> file_;
   const std::unique_ptr<ExtentTable> table_;
+  BufferRecord buffer_record_;
   PageReader reader_;
   Checkpointer checkpointer_;
   Flusher flusher_;
@@ -59,6 +64,8 @@ class PageStore {
   Repairer repairer_;
   ExtentCopier copier_;
   PageService service_;
+
+  bool is_cut_off_ = false;  // From the keepers, and has not learnt since how far the log has come.
 
   mutable Latch figures_latch_;
   StoreFigures figures_;

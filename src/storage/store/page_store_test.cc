@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "storage/testing/store_story.h"
 
 namespace spillway::storage {
@@ -323,9 +321,16 @@ TEST(PageStore, AReplayWithoutFlushesFitsAfterTheBufferWasLowered) {
     stores.options().buffer_bytes = 1 * MiB;
     ASSERT_OK(restart_without_flusher(stores));
     pass(60s);
-    const Lsn applied = stores.store(0).figures().applied;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(applied, stores.model().end()) << "known bug: lowered buffer",
-                            "known bug");
+    EXPECT_EQ(stores.store(0).figures().applied, stores.model().end());
+    ASSERT_OK(restart_without_flusher(stores));
+    pass(60s);
+    EXPECT_EQ(stores.store(0).figures().applied, stores.model().end());
+
+    // Once that redo is on the disk, it is held to the new size.
+    stores.store(0).set_flusher_paused(false);
+    ASSERT_TRUE(stores.await_checkpoint(0));
+    pass(5s);
+    EXPECT_EQ(BufferRecord::open(stores.machine(0).disk(), stores.options()).largest_bytes(), 1 * MiB);
   };
   with_stores(story, options);
 }

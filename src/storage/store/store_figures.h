@@ -10,6 +10,7 @@ namespace spillway::storage {
 struct StoreFigures {
   // In this life it has learnt how far the log had come, has all that on disk, and has read its indexes.
   bool has_caught_up = false;
+  bool is_cut_off = false;             // From the keepers, so the log may have gone on without it.
   bool cannot_write = false;           // Its flushes or checkpoints fail or hang.
   bool is_checkpoint_overdue = false;  // The log may soon be freed beyond it.
   bool has_damaged_manifest = false;

@@ -114,7 +114,7 @@ NodeMachine& Cluster::add_storage_node(const std::vector<io::Address>& keepers_t
     storage::NodeOptions options = storage_options(settings.self.address);
     options.keepers = keepers_to_follow;
     if (keepers_to_follow.empty()) options.archive = archive();
-    return cluster::start_storage_role(machine, options);
+    return cluster::start_storage_role(machine, settings, options);
   };
   return add_node({.kind = NodeKind::storage, .keeps_log = keepers_to_follow.empty()},
                   1 + simulation_.random().below(3), start);
