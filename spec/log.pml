@@ -8,6 +8,7 @@
  *
  * A log is a sequence of entries, each of which is just the epoch that wrote it. A writer's first entry
  * is its marker. With REUSE, a writer may instead make the marker at the end of the chosen log its own.
+ * With SKIP, a writer may tell a keeper to go on from a checkpoint, without sending it the log before that.
  */
 
 #ifndef EPOCHS
@@ -51,6 +52,12 @@
 #endif
 #ifndef CAUGHT_UP
 #define CAUGHT_UP(k) (SIZE(log[k]) >= OWES(epoch, k))
+#endif
+#ifndef MAY_SKIP
+#define MAY_SKIP(k, size) (SIZE(log[k]) < (size))
+#endif
+#ifndef IS_CHECKPOINT
+#define IS_CHECKPOINT(size) IS_DURABLE(size)
 #endif
 
 byte promised[KEEPERS];
@@ -118,6 +125,16 @@ inline advance_durable() {
   commit(PREFIX(mine, size))
 }
 
+#ifdef SKIP
+/* The checkpoint is any durable position, since the message may be late. Entries that a keeper has skipped can
+ * be had from nobody, so they must be committed. It answers for them as if it had them. */
+inline skip_ahead(k, checkpoint) {
+  promised[k] == epoch && EXTENDS(mine, log[k]) && IS_CHECKPOINT(checkpoint) && MAY_SKIP(k, checkpoint) ->
+  log[k] = PREFIX(mine, checkpoint);
+  assert(EXTENDS(committed, log[k]))
+}
+#endif
+
 inline admit(k) {
   HAS(known[epoch - 1] & ~admitted, k) && promised[k] == epoch && CLEARED(k) && CAUGHT_UP(k) ->
   admitted = admitted | ONLY(k);
@@ -160,6 +177,17 @@ proctype writer(byte epoch) {
   :: d_step { admit(0) }
   :: d_step { admit(1) }
   :: d_step { admit(2) }
+#ifdef SKIP
+  :: d_step { skip_ahead(0, 1) }
+  :: d_step { skip_ahead(0, 2) }
+  :: d_step { skip_ahead(0, 3) }
+  :: d_step { skip_ahead(1, 1) }
+  :: d_step { skip_ahead(1, 2) }
+  :: d_step { skip_ahead(1, 3) }
+  :: d_step { skip_ahead(2, 1) }
+  :: d_step { skip_ahead(2, 2) }
+  :: d_step { skip_ahead(2, 3) }
+#endif
   :: d_step { SIZE(mine) < LENGTH -> mine = APPEND }
   od
 }

@@ -16,6 +16,7 @@ LOG_SIZES = {
     "reused markers and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, REUSE=1),
     "reused markers and three writers": dict(EPOCHS=3, RESTARTS=0, LENGTH=3, REUSE=1),
     "reused markers and four writers": dict(EPOCHS=4, RESTARTS=0, LENGTH=2, REUSE=1),
+    "skips and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, SKIP=1),
 }
 
 REPLACEMENT_SIZES = {
@@ -38,6 +39,8 @@ BROKEN_RULES = {
     "one round of votes": ("a restart or a lost disk", "AFTER_NEWCOMER(k)=(heard|ONLY(k))"),
     "admission without a proof": ("a restart or a lost disk", "CLEARED(k)=true"),
     "admission without catching up": ("a restart or a lost disk", "CAUGHT_UP(k)=true"),
+    "a late skip shortens a log": ("skips and a lost disk", "MAY_SKIP(k,size)=true"),
+    "a skip beyond the durable log": ("skips and a lost disk", "IS_CHECKPOINT(size)=((size)<=SIZE(mine))"),
     "an empty newcomer votes": ("a replacement and a lost disk", "MAY_VOTE=true"),
     "no joint stage": ("a replacement and a rival", "QUORUM(stage,set)=((stage)<JOINT->OF_OLD(set):OF_NEW(set))"),
     "a step before the last is committed": ("a replacement and a rival", "IS_COMMITTED=true"),

@@ -20,6 +20,7 @@ among the README's [known issues](../../README.md#known-issues).
 | log 10 | [A standby that reached one keeper of three passed for one that could lead](log-10-standby-with-a-minority.md) |
 | log 11 | [`status` said Healthy while the primary was cut off from the page stores, or the log was full](log-11-status-blind.md) |
 | log 12 | [Nodes without a log lost the keepers once all of those had been replaced](log-12-stores-lost-the-keepers.md) |
+|  | [Reads waited while a large commit crossed a slow link](log-reads-on-a-slow-link.md) |
 |  | [A keeper halted when it ran out of descriptors](log-out-of-descriptors.md) |
 |  | [Commits were given room that the keepers' disks lacked, and full disks deposed the primary every second](log-room-that-the-disks-lack.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |

@@ -20,5 +20,5 @@ puts them together, so its log still holds only whole groups.
 
 ## Cost
 
-Such a group is copied once more on each side; that was not measured. Append has a new field. The rounds of the lease still
-queue behind the pieces, so on a slow link reads wait while a large group is sent.
+Such a group is copied once more on each side; that was not measured. Append has a new field.
+The rounds of the lease still queued behind the pieces, which was [mended later](log-reads-on-a-slow-link.md).

@@ -13,13 +13,19 @@ Log that the writer does not have in memory came only from a keeper's peers.
 While commits wait, and a keeper that should be fetching gets nowhere, the writer fetches that log and sends it on (L5).
 That covers inherited log, and also log that has left the memory of a running primary.
 
-Still open: a keeper that lacks log which its peer has freed needs that peer's pages, and the writer does not bring those.
-`Rejoin.AlsoIfItsPeerHasFreedWhatItLacks` shows it, as an expected failure.
+If the peer has freed that log, the writer tells the keeper to skip to the checkpoint, on the same evidence on which the keeper would do so
+itself (M4). Nor does the writer need a commit that waits, once no majority is left without that keeper: one that is far behind has no room,
+so commits were refused before any could wait.
+
+Still open: after a skip, the keeper's store needs its peer's pages, and the writer does not bring those. Commits go on until the log or that
+store's buffer is full, and are then refused, since to free log with one copy of the pages would break R9. What is missing is a tunnel between
+two storage nodes through a database node. `KeepersApart.CommitsGoOnAlthoughOneLacksPages` shows it, as an expected failure.
 
 ## Tests
 
-`test/log/test_keepers_apart.py`, and `Rejoin.AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter`.
+`test/log/test_keepers_apart.py`, `Rejoin.AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter` and `Rejoin.AlsoIfItsPeerHasFreedWhatItLacks`.
+`spec/log.pml` has the skip.
 
 ## Cost
 
-A database node's keys may now read the log. They could already read every page, and all redo.
+A database node's keys may now read the log. They could already read every page, and all redo. The log has a new message, Skip.

@@ -23,16 +23,21 @@ Status send(io::Channel& channel, const T& message, io::Deadline deadline) {
   return channel.send({io::type_of(T::kind), encode(message)}, deadline);
 }
 
-// The next message, which must be a T. A Refusal becomes an error: a conflict if the histories differ.
+// The message must be a T. A Refusal becomes an error: a conflict if the histories differ.
 template <typename T>
-Result<T> receive(io::Channel& channel, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
+Result<T> expect(const io::Message& message) {
   if (message.type == io::type_of(T::kind)) return decode<T>(message.payload, "log message");
   if (message.type != io::type_of(Refusal::kind)) {
     return error(Code::invalid_argument, "unexpected log message of type {}", message.type);
   }
   ASSIGN_OR_RETURN(const Refusal refusal, decode<Refusal>(message.payload, "refusal"));
   return error(refusal.is_other_history ? Code::conflict : Code::not_permitted, "{}", refusal.reason);
+}
+
+template <typename T>
+Result<T> receive(io::Channel& channel, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
+  return expect<T>(message);
 }
 
 }  // namespace spillway::log

@@ -15,11 +15,12 @@ void send_all(Bytes input, log::SimulatedKeepers& keepers) {
   std::map<io::Service, std::unique_ptr<io::Channel>> channels;
   Lsn durable{};
   for (Decoder in(input); !in.at_end();) {
-    const auto kind = static_cast<log::MessageKind>(in.get<uint8_t>() % 12);
+    const auto kind = static_cast<log::MessageKind>(1 + (in.get<uint8_t>() + 11) % 12);
     const Bytes payload = in.get_raw(in.get<uint16_t>());
     const std::string group =
         kind == log::MessageKind::append ? log::group_of(std::string(in.get<uint8_t>() * 16, 'g')) : "";
-    const io::Service service = kind >= log::MessageKind::fetch ? io::Service::log_peer : io::Service::log;
+    const bool is_for_peer = kind == log::MessageKind::fetch || kind == log::MessageKind::fetched;
+    const io::Service service = is_for_peer ? io::Service::log_peer : io::Service::log;
 
     std::unique_ptr<io::Channel>& channel = channels[service];
     if (channel == nullptr || !channel->is_open()) channel = keepers.connect(0, service);

@@ -122,6 +122,12 @@ Status Keeper::dispatch(Session& session, const io::Message& message) {
       ASSIGN_OR_RETURN(const Append append, decode_message<Append>(message));
       return on_append(session, append, message.attachment);
     }
+    case MessageKind::echo:
+      return send(session.channel, Echo(), io::after(timing_.silence));
+    case MessageKind::skip: {
+      ASSIGN_OR_RETURN(const Skip skip, decode_message<Skip>(message));
+      return replica_->skip(skip);
+    }
     case MessageKind::admit: {
       ASSIGN_OR_RETURN(const Admit admit, decode_message<Admit>(message));
       return replica_->admit(admit);

@@ -1,6 +1,5 @@
 // Nodes that come back, and nodes that are replaced (P5).
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ostream_sink.h>
 
 #include <sstream>
@@ -175,22 +174,24 @@ TEST_F(Rejoin, AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter) {
 }
 
 TEST_F(Rejoin, AlsoIfItsPeerHasFreedWhatItLacks) {
-  run([&](SimulatedKeepers& keepers) {
-    SimulatedPrimary& primary = keepers.elect();
-    keepers.set_checkpointing(true);
-    keepers.cut(primary, {1});
-    ASSERT_OK(primary.commit_bytes(3 * MiB));
-    keepers.crash(2);
-    network().heal();
-    network().cut(keepers.node(0).machine.name(), keepers.node(1).machine.name());
-    pass(30s);
-    const bool commits = primary.commit("paid").ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits) << "known bug: log 6b", "known bug");
+  for (const bool fails_over : {false, true})
+    run([&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& first = keepers.elect();
+      keepers.set_checkpointing(true);
+      keepers.cut(first, {1});
+      ASSERT_OK(first.commit_bytes(3 * MiB));
+      keepers.crash(2);
+      if (fails_over) first.crash();
+      network().heal();
+      network().cut(keepers.node(0).machine.name(), keepers.node(1).machine.name());
+      SimulatedPrimary& primary = fails_over ? keepers.elect() : first;
+      pass(30s);
+      EXPECT_OK(primary.commit("paid"));
 
-    network().heal();
-    pass(30s);
-    EXPECT_OK(primary.commit("healed"));
-  });
+      network().heal();
+      pass(30s);
+      EXPECT_OK(primary.commit("healed"));
+    });
 }
 
 TEST_F(Rejoin, EachKeeperMayHaveAnotherBlockThatCannotBeRead) {

@@ -148,6 +148,17 @@ Status Replica::heed(const Append& append) {
   return {};
 }
 
+Status Replica::skip(const Skip& skip) {
+  RETURN_IF_ERROR(check_follows(skip.epoch));
+  if (skip.checkpoint > guidance_.checkpoint) {
+    return error(Code::invalid_argument, "a skip beyond the checkpoint");  // R9.
+  }
+  if (skip.checkpoint <= received()) return {};
+  spdlog::info("the writer finds that the log at {} is freed: going on from {}, with the peers' pages",
+               received(), skip.checkpoint);
+  return free_before(skip.checkpoint);
+}
+
 Status Replica::admit(const Admit& admit) {
   const std::lock_guard guard(stepping_);
   if (!acceptor_.accepts(admit) || acceptor_.standing() == Standing::admitted) return {};

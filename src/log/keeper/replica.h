@@ -54,6 +54,7 @@ class Replica {
   Status promise(const Vote& vote);
   Status adopt(const Elected& elected);
   Status heed(const Append& append);
+  Status skip(const Skip& skip);
   Status admit(const Admit& admit);
   void on_hang_up(Epoch epoch) { acceptor_.on_hang_up(epoch, io::now()); }
   void on_resign(const Resign& resign) { acceptor_.on_resign(resign); }

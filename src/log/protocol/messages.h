@@ -32,7 +32,9 @@ enum class MessageKind : uint16_t {
   report,
   refusal,
   fetch,
-  fetched
+  fetched,
+  echo,
+  skip
 };
 
 // How far a keeper's word can be trusted.
@@ -151,6 +153,24 @@ struct Append {
     return std::tie(m.epoch, m.round, m.start, m.durable, m.checkpoint, m.slowest, m.fetch_until,
                     m.wanted_end, m.is_cut_off, m.is_unfinished);
   }
+};
+
+// Writer to keeper, and back: all that was sent before it has arrived.
+struct Echo {
+  static constexpr MessageKind kind = MessageKind::echo;
+
+  static auto fields(auto& /*m*/) { return std::tie(); }
+};
+
+// Writer to keeper: a peer has freed the log that you lack, and its own reaches this checkpoint. Go on from
+// there.
+struct Skip {
+  static constexpr MessageKind kind = MessageKind::skip;
+
+  Epoch epoch{};
+  Lsn checkpoint{};
+
+  static auto fields(auto& m) { return std::tie(m.epoch, m.checkpoint); }
 };
 
 // Writer to keeper: you have caught up with whatever you may have forgotten.

@@ -42,8 +42,14 @@ Status Link::converse() {
                                         io::after(options.timing.silence), channel_limits));
   send_elected();
   for (;;) {
-    ASSIGN_OR_RETURN(const Report report,
-                     receive<Report>(*connection_.channel, io::after(options.timing.silence)));
+    ASSIGN_OR_RETURN(const io::Message message,
+                     connection_.channel->receive(io::after(options.timing.silence)));
+    if (message.type == io::type_of(Echo::kind)) {
+      connection_.window.on_echo(io::now());
+      ship();
+      continue;
+    }
+    ASSIGN_OR_RETURN(const Report report, expect<Report>(message));
     RETURN_IF_ERROR(io::check_epoch_ceiling(report.promised));
     connection_.has_reported = true;
     connection_.next = std::max(connection_.next, report.received);
@@ -83,10 +89,12 @@ bool Link::send_log() {
   const Lsn durable = context_.tracker.durable();
   backlog_pace_.on_durable(durable, now);
   for (;;) {
-    if (!finish_large_group()) return false;
+    if (!send_pieces() || !send_echo_if_needed()) return false;
+    const size_t room = connection_.window.room(now);
+    if (room == 0 || !connection_.large_group.empty()) return true;
     const bool is_backlog = connection_.next < durable;
     if (is_backlog && !backlog_pace_.allows_piece(now)) return true;
-    const Bytes groups = next_groups(is_backlog ? BacklogPace::piece_bytes : batch_bytes);
+    const Bytes groups = next_groups(std::min(room, is_backlog ? BacklogPace::piece_bytes : batch_bytes));
     if (groups.empty()) return true;
     if (!send_groups(groups)) return false;
     if (is_backlog) backlog_pace_.count(groups.size());
@@ -99,7 +107,7 @@ void Link::announce_durable() {
 
 bool Link::send_groups(Bytes groups) {
   CHECK(connection_.large_group.empty());
-  if (groups.size() > batch_bytes) {
+  if (groups.size() > std::min(batch_bytes, connection_.window.room(io::now()))) {
     connection_.large_group = groups;  // L4.
     connection_.large_group_start = connection_.next;
   } else if (!send_append(connection_.next, groups)) {
@@ -109,16 +117,27 @@ bool Link::send_groups(Bytes groups) {
   return true;
 }
 
-bool Link::finish_large_group() {
+// As many of the large group as the window allows. False if the channel has no room.
+bool Link::send_pieces() {
   while (!connection_.large_group.empty()) {
+    if (!send_echo_if_needed()) return false;
+    const size_t room = connection_.window.room(io::now());
+    if (room == 0) return true;
     const Bytes rest = Bytes(connection_.large_group).substr(connection_.large_group_sent);
-    const Bytes piece = rest.substr(0, group_piece_bytes);
+    const Bytes piece = rest.substr(0, std::min(room, group_piece_bytes));
     if (!send_append(connection_.large_group_start, piece, piece.size() < rest.size())) return false;
     connection_.large_group_sent += piece.size();
     if (piece.size() < rest.size()) continue;
     std::string().swap(connection_.large_group);
     connection_.large_group_sent = 0;
   }
+  return true;
+}
+
+bool Link::send_echo_if_needed() {
+  if (!connection_.window.needs_echo()) return true;
+  if (!try_send(*connection_.channel, Echo())) return false;
+  connection_.window.on_echo_sent(io::now());
   return true;
 }
 
@@ -137,6 +156,7 @@ bool Link::send_append(Lsn start, Bytes bytes, bool is_unfinished) {
                       .is_cut_off = io::now() > tracker.proof_heard_at() + context_.options.timing.silence,
                       .is_unfinished = is_unfinished};
   if (!try_send(*connection_.channel, append, bytes)) return false;
+  connection_.window.on_sent(bytes.size());
   connection_.round = append.round;
   connection_.durable = append.durable;
   connection_.wanted_end = append.wanted_end;
@@ -150,16 +170,23 @@ void Link::relay_while_needed() {
     if (connection_.next != seen || !holds_up_commits()) continue;
     PeerClient peers(context_.environment, {.cluster = options.cluster, .timing = options.timing});
     while (holds_up_commits() && relay(peers)) {
+      while (!connection_.large_group.empty()) {  // It is sent, or else it ends with the connection.
+        if (!io::sleep_for(options.timing.heartbeat / 10).ok()) return;
+      }
     }
   }
 }
 
 bool Link::holds_up_commits() const {
   const CommitTracker& tracker = context_.tracker;
+  if (!connection_.has_reported || fetch_until() <= connection_.next) return false;
+  if (!tracker.membership().has_vote(keeper_)) return false;
+  // There may be no commit to wait: a keeper that is far behind has no room, so they are refused at once.
+  const bool is_needed = !tracker.membership().majority([&](const io::Address& node) {
+    return tracker.is_voting(node) && tracker.report_of(node).synced >= tracker.durable();
+  });
   const io::Instant now = io::now();
-  return connection_.has_reported && fetch_until() > connection_.next &&
-         tracker.membership().has_vote(keeper_) &&
-         now - tracker.waiting_since().value_or(now) > context_.options.timing.silence / 4;
+  return is_needed || now - tracker.waiting_since().value_or(now) > context_.options.timing.silence / 4;
 }
 
 // False if the peers have nothing to give, or the keeper cannot take it now.
@@ -176,16 +203,26 @@ bool Link::relay(PeerClient& peers) {
     if (groups.size() >= wanted) return false;
     const Fetch request{context_.mandate.epoch(), tracker.durable(), from + groups.size(), from + wanted,
                         context_.mandate.lineage.recent()};
-    const std::string bytes = peers.fetch(others, request).bytes;
-    if (bytes.empty()) return false;
-    groups += bytes;
+    const Lsn checkpoint = tracker.checkpoint();
+    const PeerClient::Answer answer = peers.fetch(others, request);
+    if (answer.some_freed && answer.furthest >= checkpoint) send_skip(checkpoint);
+    if (answer.bytes.empty()) return false;
+    groups += answer.bytes;
   }
   groups.resize(whole_groups_size(groups));
   const Report& report = tracker.report_of(keeper_);
   const bool can_take_it = connection_.has_reported && connection_.next == from &&
                            from + groups.size() <= report.room &&
                            from < report.synced + max_unacknowledged_bytes;
-  return can_take_it && finish_large_group() && send_groups(groups);
+  if (!can_take_it || !connection_.large_group.empty() || !send_groups(groups)) return false;
+  ship();
+  return true;
+}
+
+void Link::send_skip(Lsn checkpoint) {
+  if (!connection_.has_reported || connection_.next >= checkpoint) return;
+  // The heartbeat tells it of that checkpoint.
+  if (send_heartbeat()) try_send(*connection_.channel, Skip{context_.mandate.epoch(), checkpoint});
 }
 
 Lsn Link::fetch_until() const {

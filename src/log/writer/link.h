@@ -2,9 +2,10 @@
 //   L1. Sending never waits. What a keeper cannot take now it is sent later, or fetches from its peers.
 //   L2. It sends whole groups, without a gap, and no further than the keeper has room for.
 //   L3. Log that is durable already is sent at the pace of BacklogPace.
-//   L4. A large group travels in pieces, each of which is answered. So a slow link is not taken for a dead
-//   one. L5. While commits wait for a keeper that gets nothing from its peers, the log is brought from them
-//   to it.
+//   L4. A large group travels in pieces, each of which is answered, so a slow link is not taken for dead.
+//   L5. While commits wait for a keeper that gets nothing from its peers, the log is brought from them to it.
+//       If they have freed that log, it is told to skip it, as it would if it could ask them itself (M4).
+//   L6. It keeps the queue before the keeper short enough for the lease: see FlightWindow.
 #pragma once
 
 #include <functional>
@@ -15,6 +16,7 @@
 #include "log/keeper/peer_client.h"
 #include "log/protocol/commit_tracker.h"
 #include "log/writer/backlog_pace.h"
+#include "log/writer/flight_window.h"
 #include "log/writer/writer.h"
 
 namespace spillway::log {
@@ -54,6 +56,7 @@ class Link {
     Round round{};
     Lsn durable{};
     Lsn wanted_end{};
+    FlightWindow window;
     std::string large_group;  // While it is being sent. `next` is beyond it already.
     Lsn large_group_start{};
     size_t large_group_sent = 0;
@@ -64,12 +67,14 @@ class Link {
   void send_elected();
   bool send_log();
   bool send_groups(Bytes groups);
-  bool finish_large_group();
+  bool send_pieces();
+  bool send_echo_if_needed();
   bool send_heartbeat() { return send_append(connection_.next, {}); }
   bool send_append(Lsn start, Bytes bytes, bool is_unfinished = false);
   void relay_while_needed();
   bool holds_up_commits() const;
   bool relay(PeerClient& peers);
+  void send_skip(Lsn checkpoint);
   Bytes next_groups(size_t most_bytes);
   Lsn fetch_until() const;
 

@@ -1,6 +1,5 @@
 // Commits, failover and leases, told as stories of real keepers on simulated machines.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "log/testing/keeper_story.h"
 #include "log/vacancy.h"
@@ -192,7 +191,39 @@ TEST_F(Lease, IsKeptWhileALargeGroupIsSentOnASlowLink) {
     size_t waits = 0;
     for (int read = 0; read < 600 && primary.writer().tail().durable() < end; ++read, pass(50ms))
       waits += !primary.confirm_read(400ms).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waits, 0) << "known bug: reads on a slow link", "known bug");
+    EXPECT_EQ(waits, 0);
+  });
+}
+
+TEST_F(Lease, AndWhileGroupsOfAnySizeFillANarrowOne) {
+  for (const size_t group_bytes : {12 * MiB, 768 * KiB, 16 * KiB}) {
+    run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& primary = keepers.elect();
+      network().limit_bandwidth(primary.machine().name(), 2 * MiB);
+      pass(1s);
+      const io::Instant began = io::now();
+      Lsn end{};
+      for (size_t bytes = 0; bytes < 12 * MiB; bytes += group_bytes)
+        end = must(primary.append(std::string(group_bytes, 'l')));
+      for (; primary.writer().tail().durable() < end; pass(10ms)) {
+        ASSERT_OK(primary.confirm_read(1ms));
+        ASSERT_LT(io::now() - began, 7s) << "the link was not kept full";
+      }
+    });
+  }
+}
+
+TEST_F(Lease, AndALinkThatIsOnlyLongIsFilledAllTheSame) {
+  run({.limit_bytes = 256 * MiB, .tail_bytes = 128 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    network().set_delay({125ms, 125ms});
+    const io::Instant began = io::now();
+    Lsn end{};
+    for (int group = 0; group < 24; ++group) end = must(primary.append(std::string(1 * MiB, 'l')));
+    while (primary.writer().tail().durable() < end) {
+      ASSERT_LT(io::now() - began, 6s);
+      pass(10ms);
+    }
   });
 }
 

@@ -1,0 +1,35 @@
+// One keeper is down, and the primary reaches the other two, which cannot reach each other.
+#include <gtest/gtest-spi.h>
+
+#include "storage/testing/store_story.h"
+
+namespace spillway::storage {
+namespace {
+
+TEST(KeepersApart, CommitsGoOnAlthoughOneLacksPages) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    const auto outlast_the_log = [&] {
+      const Lsn far_enough = fleet.model().end() + 2 * fleet.options(0).log_limit_bytes;
+      return fleet.write_until([&] { return fleet.model().end() > far_enough; });
+    };
+    pass(1s);
+    simulation.network().cut(fleet.address(1).host, fmt::format("primary-{}", fleet.options(0).cluster));
+    ASSERT_TRUE(outlast_the_log());
+    fleet.crash(2);
+    simulation.network().heal();
+    simulation.network().cut(fleet.address(0).host, fleet.address(1).host);
+    pass(10s);
+    EXPECT_OK(fleet.write(100));
+    EXPECT_OK(fleet.check_all_pages());
+    const bool goes_on = outlast_the_log();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on) << "known bug: log 6b", "known bug");
+
+    simulation.network().heal();
+    pass(30s);
+    EXPECT_TRUE(outlast_the_log());
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+}  // namespace
+}  // namespace spillway::storage
