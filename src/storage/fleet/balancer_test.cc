@@ -61,6 +61,20 @@ TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainSoThatTwoMoreMayFail) {
   });
 }
 
+// Two nodes without a log that are most of some shard's holders. Which do depends on how they joined.
+std::array<size_t, 2> two_that_share_a_shard(SimulatedFleet& fleet) {
+  const SharedPlacement placement = fleet.balancer().placement();
+  for (const std::array<size_t, 2> nodes : {std::array<size_t, 2>{3, 4}, {3, 5}, {4, 5}}) {
+    const auto has_both = [&](const Placement::Holders& holders) {
+      const std::vector<io::Address> addresses = placement->addresses(holders.current);
+      return std::ranges::all_of(
+          nodes, [&](size_t node) { return std::ranges::count(addresses, fleet.address(node)) > 0; });
+    };
+    if (std::ranges::any_of(placement->shards, has_both)) return nodes;
+  }
+  CHECK(false);
+}
+
 // With the smallest commits, so that not even a placement would fit into what is left.
 void fill_log(SimulatedFleet& fleet) {
   EXPECT_CODE(fleet.write(100'000), Code::overloaded);
@@ -79,9 +93,10 @@ TEST(Spreading, TheCopiesOfTwoLostNodesAreMadeAgainThoughTheLogHasFilledMeanwhil
   for (const bool keepers_restart : {false, true}) {
     with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
       spread_over_six(fleet);
-      for (const size_t node : {3, 4}) fleet.node(node).set_flusher_paused(true);
+      const std::array<size_t, 2> two = two_that_share_a_shard(fleet);
+      for (const size_t node : two) fleet.node(node).set_flusher_paused(true);
       fill_log(fleet);
-      for (const size_t node : {3, 4}) fleet.crash(node);
+      for (const size_t node : two) fleet.crash(node);
       if (keepers_restart) {
         for (size_t keeper = 0; keeper < 3; ++keeper) {
           fleet.crash(keeper);
@@ -102,13 +117,14 @@ TEST(Spreading, TheCopiesOfTwoLostNodesAreMadeAgainThoughTheLogHasFilledMeanwhil
 TEST(Spreading, TheCopiesOfALostNodeAreMadeAgainThoughTheLogHasFilledBesideOneThatCannotWrite) {
   with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);
-    for (const size_t node : {3, 4}) fleet.node(node).set_flusher_paused(true);
+    const std::array<size_t, 2> two = two_that_share_a_shard(fleet);
+    for (const size_t node : two) fleet.node(node).set_flusher_paused(true);
     fill_log(fleet);
-    fleet.crash(4);
+    fleet.crash(two[1]);
 
     pass(1min);
     ASSERT_OK(fleet.write(100));
-    fleet.node(3).set_flusher_paused(false);
+    fleet.node(two[0]).set_flusher_paused(false);
     EXPECT_TRUE(fleet.settle_on(5));
     EXPECT_OK(fleet.check_all_pages());
   });
