@@ -49,6 +49,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A store or a keeper is of another history | It is not used, until it is emptied or restored again |
 | A backup was continued in two ways, or a clock was slow | A restore refuses until the operator moves one side's files away |
 | A build cannot keep up with its table's writers | They are slowed, bulk ones first |
+| A build falls ever further behind the log | Its table's writers pause within seconds. With all jobs at once on a starved machine, payments fell to 2,000 a second for a minute |
 | A writer that is slowed for a build cuts its wait short | Later waits begin before the commit, with locks held. Writers with as short a timeout get `57014` |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | Writers move many rows out of an overlay | Until its fold ends, a scan of those keys passes the emptied leaves, which also keep their room in the memory nodes |

@@ -77,6 +77,7 @@ class ChangeFeed {
     // It ends a lap: the feed has taken in all that was committed before the lap's first step began. A lap
     // has one step, unless the feed has fallen far behind.
     bool reaches_present;
+    uint64_t bytes_behind;  // Of log, from the step's beginning to the present.
   };
 
   ChangeFeed(ChangeFeed&&) noexcept;

@@ -97,7 +97,8 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   }
   RETURN_IF_ERROR(cut_into_parts(wanted_parts));
   return ChangeFeed::Step{.parts = step_.bounds.size() - 1,
-                          .reaches_present = step_.after.position >= lap_end_};
+                          .reaches_present = step_.after.position >= lap_end_,
+                          .bytes_behind = end - step_.before.position};
 }
 
 Status LogFollower::compare_layouts() {

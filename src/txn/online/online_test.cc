@@ -86,6 +86,33 @@ TEST_F(Online, StepsTellExactlyWhatSmallAndLargeCommitsHaveChanged) {
   });
 }
 
+// No leaf has seen enough edits for one lookup to be dear. The history is on disk, where each read takes a
+// millisecond, so the time counts the reads.
+TEST_F(Online, AStepFarBehindGoesBackOnEachLeafAFewTimesAndNotForEachRow) {
+  constexpr uint64_t row_count = 3000;
+  tell({.tail_bytes = 4 * MiB, .limits = {.write_set_bytes = 16 * KiB}}, [&] {
+    const TreeId elsewhere = commit_new_tree();
+    Rows rows = numbered_rows(0, row_count);
+    commit_rows(rows);
+    Client owner = client();
+    ChangeFeed feed = must(owner.start().follow_tree(first_tree));
+    for (auto& [key, value] : rows) value.back() = '!';
+    for (const auto& row : rows) commit_rows({row});
+    const ChangeFeed::Step step = must(feed.begin_step(1));
+    EXPECT_GT(step.bytes_behind, row_count);
+    for (const auto& [key, value] : rows) commit_rows({{key, '?' + value.substr(1)}});
+    for (uint64_t batch = 0; batch < 500; ++batch)
+      commit_rows(numbered_rows(batch * 10, 10, 1000), elsewhere);
+
+    machine().disk().set_delay({1ms, 1ms});
+    const io::Instant start = io::now();
+    Rows followed = numbered_rows(0, row_count);
+    apply(feed.changes(0), followed);
+    EXPECT_TRUE(followed == rows);
+    EXPECT_THAT((io::now() - start) / 1ms / row_count, testing::AllOf(testing::Ge(1), testing::Lt(10)));
+  });
+}
+
 TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
   tell([&] {
     const TreeId tree = commit_new_tree();

@@ -22,7 +22,8 @@ class StepReader {
   // One end of the step, and the row in hand as it was there.
   struct End : LogFollower::End {
     End(const LogFollower::End& end, Engine& engine)
-        : LogFollower::End(end), past(engine.forest(), engine.memory(), engine.cache_space()) {}
+        : LogFollower::End(end),
+          past(engine.forest(), engine.memory(), engine.cache_space(), PastRows::Lookups::ascending) {}
 
     // Writers may have moved all the rows out of an overlay since. Without this, each lookup would walk back
     // through the moves of all its leaf's rows.

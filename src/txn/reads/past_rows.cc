@@ -33,12 +33,38 @@ Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::s
   }
   ASSIGN_OR_RETURN(const btree::Lookup lookup,
                    forest_.get(root, key, position, value, deadline, leaf_hint, &gaps_));
+  if (lookups_ == Lookups::ascending && lookup.edits_passed > 0) {
+    RETURN_IF_ERROR(note_ascending_lookup(root, key, position, lookup, deadline));
+    return lookup;
+  }
   if (lookup.edits_passed < edits_worth_remembering) [[likely]] {
     return lookup;
   }
   // One dear lookup is no sign of a second.
   if (!move_to(position) && has_room()) RETURN_IF_ERROR(learn_around(root, key, deadline));
   return lookup;
+}
+
+Status PastRows::note_ascending_lookup(RootId root, Bytes key, Lsn position, const btree::Lookup& lookup,
+                                       io::Deadline deadline) {
+  move_to(position);
+  const Blocks::key_type first(root, key.substr(0, 1));
+  Visit& visit = visits_[first];
+  const bool is_new_leaf = visit.leaf != lookup.leaf;
+  if (is_new_leaf) visit = {lookup.leaf};
+  visit.edits_passed += lookup.edits_passed;
+  // One dear lookup is no sign of a second.
+  if (is_new_leaf || visit.edits_passed < edits_worth_remembering) return {};
+
+  // No block has the key, so those that begin before it have been passed.
+  const auto next = blocks_.upper_bound({root, std::string(key)});
+  for (auto passed = blocks_.lower_bound(first); passed != next; passed = blocks_.erase(passed)) {
+    memory_bytes_ -= memory_bytes_of(passed->first.second, passed->second);
+  }
+  share_.resize(memory_bytes_);
+  if (!has_room()) return {};
+  const Bytes upper = next != blocks_.end() && next->first.first == root ? next->first.second : Bytes();
+  return learn(root, {key, upper}, btree::Order::ascending, deadline);
 }
 
 Result<PastRows::Batch> PastRows::next(btree::RangeReader& reader, size_t wanted, Copy& copy,
@@ -174,6 +200,10 @@ Status PastRows::learn(RootId root, page::KeySpan keys, btree::Order order, io::
   return {};
 }
 
+size_t PastRows::memory_bytes_of(Bytes lower, const Block& block) {
+  return bytes_around_a_block + lower.size() + block.upper.size() + block.rows.size();
+}
+
 void PastRows::keep(RootId root, Bytes lower, Block block) {
   if (block.rows.empty() && widen_a_neighbour(root, lower, block)) return;
   if (memory_bytes_ + block.rows.size() > max_bytes_with_rows && !block.rows.empty()) {
@@ -184,7 +214,7 @@ void PastRows::keep(RootId root, Bytes lower, Block block) {
     block.file_bytes = std::exchange(block.rows, {}).size();
   }
   block.rows.shrink_to_fit();
-  memory_bytes_ += bytes_around_a_block + lower.size() + block.upper.size() + block.rows.size();
+  memory_bytes_ += memory_bytes_of(lower, block);
   share_.resize(memory_bytes_);
   blocks_.emplace(std::pair(root, std::string(lower)), std::move(block));
 }
@@ -215,6 +245,7 @@ void PastRows::clear() {
   position_ = no_lsn;
   reader_.reset();
   dear_scans_.clear();
+  visits_.clear();
   blocks_.clear();
   memory_bytes_ = 0;
   share_.resize(0);

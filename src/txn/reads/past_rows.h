@@ -4,6 +4,9 @@
 // might never end.
 //   PR1. It is only a cache. Its first few megabytes are in memory and the rest in a file. When there is no
 //        room in either, it stays as it is.
+//   PR2. Whoever looks keys up in ascending order comes to each leaf once, for many keys in a row. So for
+//   such a
+//        user the walks on one leaf count together, and what it has passed is forgotten.
 #pragma once
 
 #include <map>
@@ -29,8 +32,11 @@ class PastRows {
     Lsn leaf_version = no_lsn;  // The entries depend on no later record.
   };
 
-  PastRows(btree::Forest& forest, MemoryBudget& budget, CacheSpace& space)
-      : forest_(forest), share_(budget), file_(space) {}
+  enum class Lookups : uint8_t { in_any_order, ascending };
+
+  PastRows(btree::Forest& forest, MemoryBudget& budget, CacheSpace& space,
+           Lookups lookups = Lookups::in_any_order)
+      : forest_(forest), lookups_(lookups), share_(budget), file_(space) {}
 
   // As Forest::get(), but it may leave out where the row is now.
   Result<btree::Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
@@ -49,7 +55,14 @@ class PastRows {
     size_t file_bytes = 0;
   };
   using Blocks = std::map<std::pair<RootId, std::string>, Block>;  // By their lower bounds.
+  // Of the latest lookups among the rows of a tree, or among its chunks (PR2).
+  struct Visit {
+    PageId leaf = btree::no_hint;
+    size_t edits_passed = 0;
+  };
 
+  Status note_ascending_lookup(RootId root, Bytes key, Lsn position, const btree::Lookup& lookup,
+                               io::Deadline deadline);
   Blocks::const_iterator find(RootId root, Bytes key) const;
   Blocks::const_iterator find_just_before(RootId root, Bytes key) const;
   Result<btree::Lookup> look_up(const Block& block, Bytes key, std::string& value);
@@ -58,14 +71,17 @@ class PastRows {
   bool has_room() const;
   Status learn_around(RootId root, Bytes key, io::Deadline deadline);
   Status learn(RootId root, page::KeySpan keys, btree::Order order, io::Deadline deadline);
+  static size_t memory_bytes_of(Bytes lower, const Block& block);
   void keep(RootId root, Bytes lower, Block block);
   bool widen_a_neighbour(RootId root, Bytes lower, const Block& empty);
 
   btree::Forest& forest_;
+  const Lookups lookups_;
   Lsn position_ = no_lsn;
   btree::EditGaps gaps_;
   std::optional<btree::RangeReader> reader_;
   std::map<RootId, size_t> dear_scans_;
+  std::map<Blocks::key_type, Visit> visits_;  // By the first byte of the keys.
   Blocks blocks_;
   size_t memory_bytes_ = 0;
   MemoryShare share_;

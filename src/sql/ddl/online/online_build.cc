@@ -172,6 +172,7 @@ class OnlineBuild {
     const io::Instant start = io::now();
     for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
       step = or_fail(feed_.begin_step(parts_of_a_step));
+      throttle_.note_step(step.bytes_behind);
       ++step_;
       while (recorders_.size() < step.parts) recorders_.emplace_back(derivation_);
       const auto record = [this](size_t part) {

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration longest_short_lap = 250ms;
 // A feed that lags reads each row as of a moment long past, and so gets slower the more it lags.
 constexpr io::Duration longest_lap_beside_bulk_work = 1s;
+constexpr io::Duration shortest_stretch = 1s;
 constexpr io::Duration longest_wait_for_folds = 1s;
 // One setback may be a memory node that has frozen for a moment.
 constexpr int setbacks_to_hold_bulk_writers = 2;
@@ -29,8 +30,20 @@ void WriterThrottle::begin_lap() {
   if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work);
 }
 
+void WriterThrottle::note_step(uint64_t bytes_behind) {
+  const std::lock_guard guard(latch_);
+  if (stretch_) {
+    const io::Duration time = io::now() - stretch_->start;
+    if (time < shortest_stretch) return;
+    judge(stretches_, time, bytes_behind >= stretch_->bytes_behind);  // WT5.
+  }
+  stretch_ = {io::now(), bytes_behind};
+}
+
 void WriterThrottle::end_lap(io::Duration time) {
   const std::lock_guard guard(latch_);
+  stretch_.reset();
+  if (time <= longest_short_lap) stretches_.setbacks = stretches_.setbacks_without_bulk_work = 0;
   if (time >= longest_lap_beside_bulk_work) hold_bulk_writers();
   judge(laps_, time);
   if (time <= longest_short_lap && !is_about_to_end()) {  // WT1, WT4.
@@ -75,6 +88,11 @@ void WriterThrottle::hold_bulk_writers() {
 }
 
 void WriterThrottle::judge(Trend& trend, io::Duration time) {
+  const io::Duration previous = std::exchange(trend.previous, time);
+  judge(trend, time, time > longest_short_lap && time > previous - previous / 8);
+}
+
+void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   const Result<bool> is_folding = feed_.is_busy();
   const uint64_t bulk_commits = feed_.bulk_commits();
   const bool sees_bulk_work =
@@ -83,8 +101,6 @@ void WriterThrottle::judge(Trend& trend, io::Duration time) {
   constexpr int laps_with_its_traces = 3;
   trend.since_bulk_work = sees_bulk_work ? 0 : std::min(trend.since_bulk_work + 1, laps_with_its_traces);
 
-  const io::Duration previous = std::exchange(trend.previous, time);
-  const bool is_setback = time > longest_short_lap && time > previous - previous / 8;
   const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces;
   trend.setbacks = is_setback ? trend.setbacks + 1 : 0;
   trend.setbacks_without_bulk_work =

@@ -6,6 +6,8 @@
 //   WT3. Others are made to pause only if the build loses ground several times with no bulk work in sight.
 //   WT4. Nobody is slowed for long while the build waits for its lock. It may be waiting for an idle
 //        transaction, and even for one whose client is waiting for the commit that is being held.
+//   WT5. A long lap is judged while it runs, by whether the feed falls further behind. A feed that lags gets
+//        slower the more it lags, so the lap might never end, and the writers would never be slowed.
 #pragma once
 
 #include <optional>
@@ -21,6 +23,7 @@ class WriterThrottle {
   explicit WriterThrottle(ChangeFeed& feed) : feed_(feed) {}
 
   void begin_lap();
+  void note_step(uint64_t bytes_behind);
   void end_lap(io::Duration time);
 
   // From here on only the writers stand between the build and its end.
@@ -31,7 +34,7 @@ class WriterThrottle {
   void note_failed_attempt();
 
  private:
-  // Of the laps, or of the rounds.
+  // Of the laps, of the stretches of long laps, or of the rounds.
   struct Trend {
     io::Duration previous{};
     uint64_t bulk_commits = 0;
@@ -40,15 +43,24 @@ class WriterThrottle {
     int setbacks_without_bulk_work = 0;
   };
 
+  // Of a lap.
+  struct Stretch {
+    io::Instant start;
+    uint64_t bytes_behind;
+  };
+
   // These need the latch.
   void hold_bulk_writers();
   void judge(Trend& trend, io::Duration time);
+  void judge(Trend& trend, io::Duration time, bool is_setback);
   bool is_about_to_end() const { return io::now() < about_to_end_until_; }
 
   ChangeFeed& feed_;
   Latch latch_;
   Trend laps_;
+  Trend stretches_;
   Trend rounds_;
+  std::optional<Stretch> stretch_;
   bool holds_bulk_writers_ = false;
   io::Duration pause_for_a_row_{};
   io::Deadline about_to_end_until_ = io::Instant::min();

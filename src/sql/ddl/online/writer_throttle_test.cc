@@ -1,3 +1,5 @@
+#include "sql/ddl/online/writer_throttle.h"
+
 #include <deque>
 
 #include "sql/testing/test_engine.h"
@@ -97,6 +99,31 @@ TEST(WriterThrottle, ABuildEndsBesideSmallCommitsThatOutrunIt) {
     ddl.must("SET statement_timeout = '300s'");
     EXPECT_EQ(ddl(check_that_takes("0.03")), "ALTER TABLE");
     EXPECT_GT(inserter.longest_commit, 1ms);
+  });
+}
+
+class LongLap : public txn::Story {
+ protected:
+  // The lap does not end. It takes a step each second.
+  io::Duration payment_after_half_a_minute(int64_t growth_of_lag_bytes) {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    throttle.begin_lap();
+    for (int second = 0; second < 30; ++second) {
+      throttle.note_step(1 * GiB + second * growth_of_lag_bytes);
+      CHECK_OK(io::sleep_for(1s));
+    }
+    const io::Instant start = io::now();
+    commit_rows({{"payment", std::to_string(growth_of_lag_bytes)}});
+    return io::now() - start;
+  }
+};
+
+TEST_F(LongLap, PaymentsPauseBeforeItEndsButOnlyIfTheFeedFallsFurtherBehind) {
+  tell([&] {
+    EXPECT_GT(payment_after_half_a_minute(1000), 100ms);
+    EXPECT_LT(payment_after_half_a_minute(-1000), 1ms);
   });
 }
 
