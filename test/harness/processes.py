@@ -1,5 +1,10 @@
+import contextlib
+import ctypes
+import fcntl
+import os
 import re
 import resource
+import signal
 from pathlib import Path
 
 
@@ -26,3 +31,20 @@ def peak_resident_bytes(pid):
 
 def _status_bytes(pid, field):
     return int(re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+
+def is_frozen(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
+
+@contextlib.contextmanager
+def freeze_at_next_write(pid, path):
+    """The kernel sends the SIGSTOP, once, so it does not matter how late the test gets to run."""
+    in_modify, in_oneshot = 0x2, 0x80000000
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:
+        fcntl.fcntl(events, fcntl.F_SETFL, os.O_ASYNC)
+        fcntl.fcntl(events, fcntl.F_SETOWN, pid)
+        fcntl.fcntl(events, fcntl.F_SETSIG, signal.SIGSTOP)
+        assert libc.inotify_add_watch(events.fileno(), bytes(path), ctypes.c_uint32(in_modify | in_oneshot)) >= 0
+        yield

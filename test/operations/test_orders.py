@@ -7,9 +7,11 @@ import signal
 import subprocess
 import time
 import urllib.request
+from pathlib import Path
 
 import pytest
 from harness import SPILLWAY, Writers, eventually, load_cold_table
+from harness.processes import freeze_at_next_write, is_frozen
 
 
 @contextlib.contextmanager
@@ -49,14 +51,26 @@ def resume_flushers(cluster, *nodes):
         cluster.signal(name, signal.SIGUSR2)
 
 
+def start_newcomer(cluster):
+    """Without a primary, the command starts storage-3 and cannot give its order."""
+    for name in "database-1", "database-0":
+        cluster.kill(name)
+    with running(cluster, "replace-storage", "storage-2"):
+        eventually(lambda: "storage-3 info: version" in cluster.logs())
+    cluster.up()
+
+
 @contextlib.contextmanager
 def replacement_that_is_copying(cluster):
-    """storage-3 is to replace storage-2, and has been frozen before it has got the pages."""
+    """storage-3 is to replace storage-2, and has been frozen as it wrote its first pages."""
     load_cold_table(cluster, 150_000)  # More than the log holds, and over half a second of copying at the fastest pace.
-    with running(cluster, "replace-storage", "storage-2") as command:
+    newcomer = cluster.node("storage-3")
+    blocks, = Path(newcomer["data_dir"]).rglob("blocks")
+    with (freeze_at_next_write(newcomer["pid"], blocks),
+          running(cluster, "replace-storage", "storage-2", "--with", "storage-3") as command):
         eventually(lambda: "replacing storage node" in cluster.logs())
-        cluster.signal("storage-3", signal.SIGSTOP)
-        assert "has caught up" not in orders(cluster)[0]["progress"], "the newcomer was too fast for this test"
+        eventually(lambda: is_frozen(newcomer["pid"]))
+        assert "has caught up" not in orders(cluster)[0]["progress"]
         try:
             yield command
         finally:
@@ -66,6 +80,7 @@ def replacement_that_is_copying(cluster):
 
 def test_a_replacement_survives_the_death_and_then_the_wiping_of_another_keeper(start_cluster):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    start_newcomer(cluster)
     with Writers(cluster) as writers, replacement_that_is_copying(cluster) as command:
         cluster.kill("storage-0")
         writers.make_progress()
@@ -87,6 +102,7 @@ def test_a_replacement_survives_the_death_and_then_the_wiping_of_another_keeper(
 
 def test_a_replacement_by_a_node_that_has_died_is_shown_and_aborted(start_cluster):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    start_newcomer(cluster)
     with replacement_that_is_copying(cluster) as command:
         cluster.kill("storage-3")
         shown = "Order 1 (replace-storage storage-2 --with storage-3) is running: storage-3 does not answer"
