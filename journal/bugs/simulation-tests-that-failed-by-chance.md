@@ -23,7 +23,7 @@ No limit, workload or seed was changed.
 |---|---|---|
 | 3 | `chaos/test_short_form.py` | Nothing. Real interleavings are its purpose, and it judges answers, not speed |
 | 4 | Those that assert that no failover happened | Nothing. After a stall of a second a failover is right, and a test that allowed one would miss a needless one. They still need a machine that does not stall |
-| 5 | `replacement_that_is_copying` | Nothing. The command itself starts the newcomer, so there is no earlier moment at which to hold it. If it is too fast, the test says so |
+| 5 | `replacement_that_is_copying` | The newcomer is started before the order, and the kernel freezes it at its first write of pages. Both tests pass although they are made to sleep for 8 s at that moment |
 | 6 | `differential/test_isolation.py` | `blocks_on` waits until `pg_blocking_pids` names a blocker, and then asks for the 0.3 s of silence as before |
 | 7 | `test_refill.py` | Nothing. It already waits until what the nodes hold has settled |
 | 8 | A switchover to a standby without storage | Nothing. The standby asks the keepers anew, and the refusal was the same at once and 2, 5 and 14 s after the freeze |
