@@ -22,13 +22,13 @@ No limit, workload or seed was changed.
 | Row | Test | What was done |
 |---|---|---|
 | 3 | `chaos/test_short_form.py` | Nothing. Real interleavings are its purpose, and it judges answers, not speed |
-| 4 | Those that assert that no failover happened | Nothing. After a stall of a second a failover is right, and a test that allowed one would miss a needless one. They still need a machine that does not stall |
+| 4 | Those that assert that no failover happened | Nothing. Freezing all nodes together for 1.2 or 2.5 s caused no failover and no error, in 10 runs of each. After 6 s, commits under way fail. If the primary alone stalls for a second a failover is right, and a test that allowed one would miss a needless one |
 | 5 | `replacement_that_is_copying` | The newcomer is started before the order, and the kernel freezes it at its first write of pages. Both tests pass although they are made to sleep for 8 s at that moment |
 | 6 | `differential/test_isolation.py` | `blocks_on` waits until `pg_blocking_pids` names a blocker, and then asks for the 0.3 s of silence as before |
 | 7 | `test_refill.py` | Nothing. It already waits until what the nodes hold has settled |
 | 8 | A switchover to a standby without storage | Nothing. The standby asks the keepers anew, and the refusal was the same at once and 2, 5 and 14 s after the freeze |
 | 9 | Damage to the archive | It waits for the folders of all three keepers |
-| 10 | The crowd of regular expressions; remote reads in `test_main_job.py` | Nothing. The order and the ratio are what they check. The first has its input ready before the server runs |
+| 10 | The crowd of regular expressions; remote reads in `test_main_job.py` | Nothing. The order and the ratio are what they check. The first has its input ready before the server runs. In three runs at a load of 100, none of the crowd went ahead where 14 may, and remote reads were over 2,000 times those from storage |
 | 11 | The memory budget, greedy clients | Nothing. Who is refused is what they check, and there is no state to wait for |
 | 12 | Unit tests on real threads | Nothing more. CTest now has a timeout. A build that starves is a bug of the system (txn 9) |
 | 13 | `test_packages.py` | Nothing. If the day's lists break it, they break `make demo` too |
@@ -40,7 +40,7 @@ No limit, workload or seed was changed.
 | Backup tests that slept 2 or 5 s for the archive | They wait until each keeper's metrics say that it has archived up to the primary's position or, in an outage, that it cannot |
 | `test_nodes_restored_differently.py` | It gave the stores 5 s to stop. Now it waits until they have, and nothing else passes |
 | `test_false_corruption.py` | It gave a restarted keeper 2 s before killing the next. Now it waits for its vote. The other pauses set the order of events, and stay |
-| `test_verify_hangs.py` | It looked for the call with `ss`, which took 0.57 s under load, of a check that took 1 s. Now it reads the primary's count of checked pages. A race remains, of one poll against the rest of the check |
+| `test_verify_hangs.py` | It looked for the call with `ss`, which took 0.57 s under load, of a check that took 1 s. Now it reads the primary's count of checked pages. A race remains, of one poll against the rest of the check. A relay cannot hold the verdict back, since nodes refuse relayed calls |
 | `test_overload_deposes_primary.py` | Nothing: see row 4 |
 | `test_commit_starves.py` | Nothing. If its 4 s are too short for the load to build up, it passes |
 | A multiple assignment ends within 2 s | Nothing. That is the limit that it checks. Under a load of 100 it took at most 0.48 s, even without a timeout |
