@@ -25,4 +25,4 @@ shows that a distant keeper is not starved.
 ## Cost
 
 The log has a new message, Echo. After a pause, a commit of over 128 KiB takes a further round trip for each doubling of its size. If the round
-trip rises beyond 0.18 s in the life of a connection, the window no longer fills the link: at 0.28 s it allows 1.3 MB a second, by calculation.
+trip rises beyond 0.18 s in the life of a connection, the window may grow more slowly: in a simulation at 0.25 s, 24 MiB then took 5.6 s instead of 4.3.

@@ -221,7 +221,7 @@ TEST_F(Lease, AndALinkThatIsOnlyLongIsFilledAllTheSame) {
     Lsn end{};
     for (int group = 0; group < 24; ++group) end = must(primary.append(std::string(1 * MiB, 'l')));
     while (primary.writer().tail().durable() < end) {
-      ASSERT_LT(io::now() - began, 6s);
+      ASSERT_LT(io::now() - began, 5s);
       pass(10ms);
     }
   });
