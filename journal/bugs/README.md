@@ -86,6 +86,7 @@ among the README's [known issues](../../README.md#known-issues).
 | pool 2 | [The COMMIT of a batch never ended if one of its rows lay in a leaf that kept splitting](pool-02-commit-lost-every-race.md) |
 | pool 3 | [A small cache deadlocked for good under a crowd of clients](pool-03-cache-deadlock.md) |
 | pool 4 | [Sound data was reported as corrupt when a memory node was late](pool-04-false-corruption.md) |
+|  | [Races against storage kept a full link full, and failed reads](pool-races-keep-a-link-full.md) |
 
 ## Transactions and schema changes
 
