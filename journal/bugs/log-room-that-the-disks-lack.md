@@ -19,9 +19,12 @@ log that needed it had its place, and could neither be refused nor become durabl
 M6 in `admission.h`. A keeper also reports how far its files reach, and the writer grants no byte beyond where those of a majority do.
 A commit that needs more waits, the next heartbeat asks for it, and the keepers either make the segments or say that their disks are full.
 
+A keeper that is far behind is taken to have files for all its room. At first there was no such bound, and the simulation found that one which a
+full disk had left behind then made up the majority.
+
 ## Tests
 
-`Rejoin.RoomThatADiskTurnsOutToLackIsGivenToNoCommit`, and L4 of `cluster_simulation`.
+`Rejoin.RoomThatADiskTurnsOutToLackIsGivenToNoCommit`, `Rejoin.AKeeperThatAFullDiskHasLeftBehindHasNoFilesToOffer`, and L4 of `cluster_simulation`.
 
 ## Cost
 

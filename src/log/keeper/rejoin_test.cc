@@ -84,6 +84,23 @@ TEST_F(Rejoin, RoomThatADiskTurnsOutToLackIsGivenToNoCommit) {
   });
 }
 
+TEST_F(Rejoin, AKeeperThatAFullDiskHasLeftBehindHasNoFilesToOffer) {
+  run({.tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    const auto fill = [&](size_t index) {
+      pass(1s);
+      io::SimulatedDisk& disk = keepers.node(index).machine.disk();
+      disk.set_capacity(disk.used_bytes());
+    };
+    fill(0);
+    ASSERT_OK(first.commit_bytes(200 * KiB));
+    fill(1);
+    keepers.node(1).machine.disk().set_delay({100ms, 100ms});  // It is the last to answer.
+    EXPECT_CODE(first.append(std::string(200 * KiB, 'x')).status(), Code::disk_full);
+    EXPECT_OK(first.commit("paid"));
+  });
+}
+
 TEST_F(Rejoin, TheRoomOfAKeeperWhoseDiskHangsDoesNotCount) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();

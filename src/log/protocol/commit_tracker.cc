@@ -182,9 +182,10 @@ CommitTracker::Space CommitTracker::space(io::Instant now) const {
   const Lsn room = membership_.majority(
       [&](const io::Address& node) { return counts(node) ? report_of(node).room : Lsn{}; });
   // One that is far behind has files only for its next steps. If commits need it, they wait for it as it is.
+  // But a full disk may be why it is behind, and then its room ends with its files.
   const Lsn prepared = membership_.majority([&](const io::Address& node) {
-    const Lsn its_end = report_of(node).prepared;
-    return !counts(node) ? Lsn{} : its_end < durable_ ? max_lsn : its_end;
+    const Report& report = report_of(node);
+    return !counts(node) ? Lsn{} : report.prepared < durable_ ? report.room : report.prepared;
   });
   return {refuse_from, shortage, back_from(room, room_kept_for_markers),
           back_from(prepared, room_kept_for_markers)};
