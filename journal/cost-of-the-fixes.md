@@ -60,6 +60,9 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, no primary starts until there is room to seal them |
 | Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |
 | A copy of the storage nodes' directories is put back, or a restore is repeated under the same id | Users and orders that were changed in the abandoned history do not count until a database node is started with `--adopt-users` |
+| The row of orders is lost, as in a repeated restore or when a storage node spoils its seal | The memory nodes and stores that it had removed are listed again, and have to be drained again |
+| A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
+| `drain-storage` | It first asks all nodes how they are, which takes up to a second |
 | A restore | It opens every image, which takes a little more of the processor |
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |

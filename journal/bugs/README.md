@@ -205,3 +205,6 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`backup` waited for a hung local disk for ever, and a keeper did not start beside one](waits-hung-local-disk.md) |
 |  | [A statement that spilled to a hung disk could not be ended, and kept its locks](waits-hung-spill.md) |
 |  | [A build never ended beside writers whose timeout cut every wait short](waits-impatient-writers.md) |
+|  | [A new machine with an old name was a hidden store, or kept a dead keeper from being replaced](roster-name-at-another-address.md) |
+|  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |
+|  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |

@@ -1,4 +1,5 @@
 """Separate nodes and three backup servers, set up as docs/backup.md tells. Each node has an address of its own."""
+import json
 import os
 import socket
 import subprocess
@@ -65,6 +66,13 @@ class Machines:
     def start(self, role, number, *flags):
         self._start(number, [SPILLWAY, *self._words(role, number, flags)])
 
+    def start_memory_node(self, number):
+        self._start(number, [SPILLWAY, "memory", "--config", self.config, "--secret-file", self.key("memory"),
+                             "--listen", self.address(number), "--capacity", "64MiB"])
+
+    def start_database_node(self, number):
+        self.start("database", number, "--clients", self.address(number, 2))
+
     def start_cluster(self, stores):
         for number in KEEPERS + stores:
             self.start("storage", number, *(["--keepers", self.addresses(KEEPERS)] if number in stores else []))
@@ -77,6 +85,12 @@ class Machines:
 
     def operate(self, command, *flags, check=True):
         return run_spillway(command, "--config", self.config, *flags, check=check)
+
+    def status(self):
+        return json.loads(self.operate("status", "--json", check=False).stdout)
+
+    def wait_until_healthy_with(self, nodes):
+        eventually(lambda: (status := self.status())["health"] == "healthy" and len(status["nodes"]) == nodes, tolerate=ValueError)
 
     def metrics(self, number):
         return read_metrics(f"http://{self.address(number, 1)}/metrics")

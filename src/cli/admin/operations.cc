@@ -10,6 +10,19 @@ using cluster::NodeRecord;
 using cluster::Order;
 using cluster::OrderKind;
 
+namespace {
+
+// Like a memory node it holds nothing but copies. No order could keep it from leading if it came back.
+Status forget_database_node(Target& target, const NodeRecord& node) {
+  ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+  const cluster::Finding* const found = survey.find(node.name);
+  if (found != nullptr && found->status.state != cluster::NodeState::down)
+    return error(Code::invalid_argument, "{} is a database node, and runs; stop it first", node.name);
+  return target.strike_off(node);
+}
+
+}  // namespace
+
 Status switch_over(Target& target, const std::string& successor) {
   // Unbounded: the primary limits each step of it, and one that falls silent is given up.
   ASSIGN_OR_RETURN(
@@ -34,7 +47,12 @@ Status add_memory_node(Target& target, uint64_t capacity_bytes) {
 }
 
 Status drain_memory_node(Target& target, const std::string& name) {
-  ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::memory));
+  const Result<NodeRecord> found = target.find(name, NodeKind::memory);
+  if (found.status().is(Code::not_found) && target.local() == nullptr) {
+    if (const Result<NodeRecord> database = target.find(name, NodeKind::database); database.ok())
+      return forget_database_node(target, *database);
+  }
+  ASSIGN_OR_RETURN(const NodeRecord node, found);
   ASSIGN_OR_RETURN(const Order order,
                    give_order(target, {.kind = OrderKind::drain_memory, .node = as_ordered(node)}));
   RETURN_IF_ERROR(await_order(target, order).status());

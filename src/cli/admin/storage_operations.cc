@@ -1,5 +1,7 @@
 #include "cli/admin/storage_operations.h"
 
+#include <algorithm>
+
 #include "cli/admin/orders.h"
 
 namespace spillway::cli {
@@ -47,6 +49,35 @@ Result<Order> order_replacement(Target& target, const NodeRecord& leaving, const
       {.kind = OrderKind::replace_storage, .node = as_ordered(leaving), .successor = as_ordered(node)});
 }
 
+// By its name, or by its address if a node elsewhere has taken that name.
+Result<NodeRecord> find_keeper(Target& target, const std::string& name) {
+  Result<NodeRecord> named = target.find(name, NodeKind::storage);
+  const Result<io::Address> address = io::Address::parse(name);
+  if (!named.status().is(Code::not_found) || !address.ok() || target.local() != nullptr) return named;
+  ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+  for (const cluster::Finding& node : survey.nodes) {
+    if (node.record.is_keeper() && node.record.address == *address) return node.record;
+  }
+  return NodeRecord{.name = name, .kind = NodeKind::storage, .address = *address};
+}
+
+// Then an order about this record would hit a node that the operator has not named.
+bool has_another_name_now(const cluster::Survey& survey, const NodeRecord& node) {
+  return std::ranges::any_of(survey.nodes, [&](const cluster::Finding& other) {
+    return other.record.address == node.address && other.record.name != node.name &&
+           other.status.state != cluster::NodeState::down;
+  });
+}
+
+// It was started to replace a keeper, and no order has made use of it.
+bool is_unused_keeper(const cluster::NodeStatus& primary, const NodeRecord& node) {
+  const auto brings_it = [&](const Order& order) { return order.successor.address == node.address; };
+  return node.keeps_log &&
+         std::ranges::count(primary.log_links, node.address, &cluster::LogLink::address) == 0 &&
+         std::ranges::count(primary.store_links, node.address, &cluster::StoreLink::address) == 0 &&
+         std::ranges::none_of(primary.orders, brings_it);
+}
+
 }  // namespace
 
 Status add_storage_node(Target& target, const std::string& zone) {
@@ -63,6 +94,13 @@ Status add_storage_node(Target& target, const std::string& zone) {
 
 Status drain_storage_node(Target& target, const std::string& name) {
   ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::storage));
+  ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+  if (survey.find(name) != nullptr && has_another_name_now(survey, node)) return target.strike_off(node);
+  if (survey.primary() != nullptr && is_unused_keeper(survey.primary()->status, node)) {
+    RETURN_IF_ERROR(target.dismiss_node(name));
+    fmt::print("{} had no part in the log or the pages, and has left the cluster.\n", name);
+    return {};
+  }
   ASSIGN_OR_RETURN(const Order order,
                    give_order(target, {.kind = OrderKind::drain_storage, .node = as_ordered(node)}));
   RETURN_IF_ERROR(await_order(target, order).status());
@@ -75,7 +113,7 @@ Status drain_storage_node(Target& target, const std::string& name) {
 }
 
 Status replace_storage_node(Target& target, const std::string& leaving, const std::string& joining) {
-  ASSIGN_OR_RETURN(const NodeRecord node, target.find(leaving, NodeKind::storage));
+  ASSIGN_OR_RETURN(const NodeRecord node, find_keeper(target, leaving));
   if (!node.keeps_log) {
     return error(Code::invalid_argument, "{} keeps no log; use add-storage and drain-storage", leaving);
   }

@@ -153,17 +153,34 @@ Status Target::drop_local_node(const std::string& name) {
 Status Target::dismiss_node(const std::string& name) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, databases());
   for (const NodeRecord& database : all) {
-    if (const Status told = tell_of_removal(database, name); !told.ok()) {
-      fmt::print(stderr, "{} could not be told, and will learn it when it leads: {}\n", database.name,
-                 told.message());
+    if (const Status told = tell(database, {.kind = cluster::ControlKind::forget, .removed = name});
+        !told.ok()) {
+      fmt::print(stderr, "{} could not be told. If it lists {} when it leads, repeat this: {}\n",
+                 database.name, name, told.message());
     }
   }
   return local() == nullptr ? Status() : drop_local_node(name);
 }
 
-Status Target::tell_of_removal(const NodeRecord& database, const std::string& name) {
+// All are told first, since any that was not would put the record back.
+Status Target::strike_off(const NodeRecord& node) {
+  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, databases());
+  for (const NodeRecord& database : all) {
+    if (database.name == node.name) continue;
+    const Status told = tell(database, {.kind = cluster::ControlKind::let_lapse, .removed = node.name});
+    if (told.is(Code::not_permitted) || told.is(Code::invalid_argument)) return told;
+    if (!told.ok()) {
+      fmt::print(stderr, "{} could not be told, and may list {} again; repeat this then: {}\n", database.name,
+                 node.name, told.message());
+    }
+  }
+  RETURN_IF_ERROR(registry_.withdraw(node));
+  fmt::print("{} is no longer listed.\n", node.name);
+  return {};
+}
+
+Status Target::tell(const NodeRecord& database, const cluster::ControlRequest& request) {
   ASSIGN_OR_RETURN(const auto channel, cluster::open_control(environment_, cluster_, database.address));
-  const cluster::ControlRequest request{.kind = cluster::ControlKind::forget, .removed = name};
   return cluster::send_request(*channel, request, io::after(usual_patience)).status();
 }
 

@@ -47,6 +47,8 @@ class Target {
   Status drop_local_node(const std::string& name);
   // For a node that is no member: tells each database node that answers, and drops it if it is local.
   Status dismiss_node(const std::string& name);
+  // For a record that no node stands behind any more. A node of that name is listed again if it starts.
+  Status strike_off(const cluster::NodeRecord& node);
 
  private:
   Target(io::Environment& environment, const Access& access, std::optional<Manifest> manifest)
@@ -58,7 +60,7 @@ class Target {
 
   Result<std::vector<cluster::NodeRecord>> nodes(io::Duration patience = usual_patience);
   Result<std::vector<cluster::NodeRecord>> databases();
-  Status tell_of_removal(const cluster::NodeRecord& database, const std::string& name);
+  Status tell(const cluster::NodeRecord& database, const cluster::ControlRequest& request);
   Status change_manifest(const std::function<Status(Manifest&)>& change);
 
   io::Environment& environment_;

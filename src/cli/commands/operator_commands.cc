@@ -45,12 +45,12 @@ void add_memory_commands(Commands& commands) {
   add_size(add, "--capacity", *capacity, "By default as much as the others have");
 
   const auto name = std::make_shared<std::string>();
-  CLI::App& drain =
-      commands.add_for_target({operator_group,
-                               "drain-memory",
-                               "Move a memory node's pages to the others, and remove it",
-                               {"spillway drain-memory --dir /var/tmp/ledger memory-3"}},
-                              [name](Target& target) { return drain_memory_node(target, *name); });
+  CLI::App& drain = commands.add_for_target(
+      {operator_group,
+       "drain-memory",
+       "Move a memory node's pages to the others, and remove it; or forget a dead database node",
+       {"spillway drain-memory --dir /var/tmp/ledger memory-3"}},
+      [name](Target& target) { return drain_memory_node(target, *name); });
   drain.add_option("node", *name, "Its name")->required()->type_name("");
 }
 
@@ -88,7 +88,9 @@ void add_replace_storage(Commands& commands) {
         "spillway replace-storage --config /etc/spillway/spillway.toml storage-10.0.0.2 --with "
         "storage-10.0.0.4"}},
       [flags](Target& target) { return replace_storage_node(target, flags->leaving, flags->joining); });
-  command.add_option("node", flags->leaving, "The name of the one that leaves")->required()->type_name("");
+  command.add_option("node", flags->leaving, "The name of the one that leaves, or its address")
+      ->required()
+      ->type_name("");
   command
       .add_option("--with", flags->joining,
                   "A running storage node with an empty directory; with --dir, a new one by default")

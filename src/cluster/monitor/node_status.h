@@ -75,6 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, inco
 
 struct NodeStatus {
   std::string name;
+  ClusterId cluster{};  // Older versions do not tell it.
   NodeState state = NodeState::down;
   std::string trouble;  // What keeps it from its work although it runs, and what to look at.
   std::string version;
@@ -99,9 +100,10 @@ struct NodeStatus {
   std::vector<Order> orders;           // Those that are outstanding.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, trouble, version, pid, uptime_s,
-                                                resident_bytes, held_bytes, epoch, counters, commit_p99_ms,
-                                                outlined_pages, verified_pages, memory_links, log_links,
-                                                store_links, removed_nodes, roster_size, orders, locks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state, trouble, version, pid,
+                                                uptime_s, resident_bytes, held_bytes, epoch, counters,
+                                                commit_p99_ms, outlined_pages, verified_pages, memory_links,
+                                                log_links, store_links, removed_nodes, roster_size, orders,
+                                                locks)
 
 }  // namespace spillway::cluster

@@ -33,8 +33,8 @@ Result<NodeStatus> parse_status(const NodeRecord& node, std::string_view text) {
   return status;
 }
 
-Result<NodeStatus> ask_over_http(io::Environment& environment, const NodeRecord& node,
-                                 io::Deadline deadline) {
+Result<NodeStatus> ask_over_http(io::Environment& environment, std::optional<ClusterId> cluster,
+                                 const NodeRecord& node, io::Deadline deadline) {
   if (node.kind == NodeKind::etcd) {
     const std::optional<io::TlsContext>& tls = environment.credentials().tls;
     RETURN_IF_ERROR(fetch(environment,
@@ -49,7 +49,10 @@ Result<NodeStatus> ask_over_http(io::Environment& environment, const NodeRecord&
   const HttpRequest request{
       .server = node.monitor, .target = "/status", .max_answer_bytes = max_bytes_from(node)};
   ASSIGN_OR_RETURN(const std::string text, fetch(environment, request, deadline));
-  return parse_status(node, text);
+  ASSIGN_OR_RETURN(NodeStatus status, parse_status(node, text));
+  if (cluster && status.cluster != ClusterId{} && status.cluster != *cluster)
+    return error(Code::not_found, "a node of another cluster answers for {}", node.name);
+  return status;
 }
 
 Result<NodeStatus> ask_over_channel(io::Environment& environment, ClusterId cluster, const NodeRecord& node,
@@ -68,7 +71,7 @@ void ask(io::Environment& environment, std::optional<ClusterId> cluster, Finding
   io::TaskGroup over_http(environment);
   io::TaskGroup over_channel(environment);
   over_http.spawn([&] {
-    if (Result<NodeStatus> status = ask_over_http(environment, node.record, deadline); status.ok()) {
+    if (Result<NodeStatus> status = ask_over_http(environment, cluster, node.record, deadline); status.ok()) {
       node.status = *std::move(status);
       over_channel.cancel();
     }

@@ -22,6 +22,7 @@ enum class ControlKind : uint8_t {
   show_order,   // Only the id of `order` counts,
   abort_order,  // and here too.
   forget,       // To any database node: note on its disk that `removed` has left the cluster.
+  let_lapse,    // To any database node, too: do not put the record of `removed` back into etcd.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
@@ -32,7 +33,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
                                            {ControlKind::give_order, "give-order"},
                                            {ControlKind::show_order, "show-order"},
                                            {ControlKind::abort_order, "abort-order"},
-                                           {ControlKind::forget, "forget"}})
+                                           {ControlKind::forget, "forget"},
+                                           {ControlKind::let_lapse, "let-lapse"}})
 
 struct ControlRequest {
   ControlKind kind = ControlKind::unknown;

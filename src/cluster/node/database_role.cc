@@ -124,9 +124,12 @@ class DatabaseRole final : public Role {
 
   // Before anybody asks the new primary, too: as a standby it may have missed that a node has come back.
   void exchange_with_orders() {
-    watcher_.note_intents(primary_->orders().intents());
-    primary_->orders().set_memory_nodes(watcher_.roster().memory_members());
-    primary_->orders().set_storage_nodes(watcher_.roster().nodes(NodeKind::storage));
+    OrderBook& orders = primary_->orders();
+    // The intents depend on where the stores are, and which keepers count depends on the intents.
+    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
+    watcher_.follow_orders(orders.intents());
+    orders.set_memory_nodes(watcher_.roster().memory_members());
+    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
   }
 
   // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:
@@ -156,6 +159,10 @@ class DatabaseRole final : public Role {
     if (request.kind == ControlKind::forget) {
       RETURN_IF_ERROR(watcher_.note_removal(request.removed));
       return fmt::format("{} has forgotten {}", node_.self.name, request.removed);
+    }
+    if (request.kind == ControlKind::let_lapse) {
+      watcher_.let_lapse(request.removed);
+      return fmt::format("{} will forget {}", node_.self.name, request.removed);
     }
     if (!primary_) return not_the_primary(node_.self.name);
     return request.kind == ControlKind::hand_over ? hand_over(request.successor)

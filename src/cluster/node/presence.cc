@@ -68,8 +68,10 @@ void Presence::stay_registered() {
 void Presence::warn_if_removed() {
   const Result<bool> is_removed = registry_.has_removal_notice(self_.name);
   if (!is_removed.ok() || !*is_removed) return;
-  spdlog::warn("{} was removed from the cluster, and is not used. To join again, give it another --name{}",
-               self_.name, self_.is_keeper() ? ", or name it in replace-storage" : "");
+  const bool is_store = self_.kind == NodeKind::storage && !self_.keeps_log;
+  spdlog::warn("{} was removed from the cluster, and is not used{}. To join again, give it another --name{}",
+               self_.name, is_store ? " at the address that it had" : "",
+               self_.is_keeper() ? ", or name it in replace-storage" : "");
 }
 
 // A survey has a task for each node, and anybody may ask for one. So one runs at a time, and it answers all
@@ -106,6 +108,7 @@ HttpResponse Presence::answer(std::string_view path) {
 NodeStatus Presence::status() const {
   NodeStatus status = role_.status();
   status.name = self_.name;
+  status.cluster = cluster_;
   status.version = version;
   const io::ProcessFigures process = environment_.process();
   status.pid = process.id;

@@ -170,7 +170,7 @@ Status OrderBook::check(const Order& order) {
 void OrderBook::run() {
   io::LogThrottle complaints(complaint_interval);
   const auto has_work = [this] {
-    return is_in_doubt_ || std::ranges::any_of(orders_, &Order::is_outstanding);
+    return is_in_doubt_ || row_is_of_another_cluster_ || std::ranges::any_of(orders_, &Order::is_outstanding);
   };
   // Unbounded: it waits for work.
   while (changed_.wait_until(io::no_deadline, has_work).ok()) {
@@ -184,6 +184,7 @@ void OrderBook::run() {
 Status OrderBook::advance() {
   const std::lock_guard guard(changing_);
   RETURN_IF_ERROR(load_if_in_doubt());
+  if (row_is_of_another_cluster_) return write({});
   std::vector<Order> changed;
   for (Order& order : orders_) {
     if (!order.is_outstanding()) continue;
@@ -239,7 +240,20 @@ std::map<std::string, Intent> OrderBook::intents() const {
     if (order.kind == OrderKind::replace_storage) intents[order.successor.name] = Intent::serve;
     if (const std::optional<OrderedNode> node = order.removed_node()) intents[node->name] = Intent::remove;
   }
+  for (const NodeRecord& node : known_storage_nodes_) {
+    const auto intent = intents.find(node.name);
+    if (intent != intents.end() && !node.keeps_log && !has_removed(node)) intent->second = Intent::serve;
+  }
   return intents;
+}
+
+// A store joins by its address, perhaps before its name is known. So one with the name of a removed node and
+// another address is a new node, which must be shown, and can be drained.
+bool OrderBook::has_removed(const NodeRecord& store) const {
+  return std::ranges::any_of(orders_, [&](const Order& order) {
+    const std::optional<OrderedNode> removed = order.removed_node();
+    return removed && removed->name == store.name && removed->address == store.address;
+  });
 }
 
 void OrderBook::set_memory_nodes(std::vector<memory::Member> known) {
@@ -283,6 +297,7 @@ Status OrderBook::load_if_in_doubt() {
   std::string text;
   ASSIGN_OR_RETURN(const bool found, seal_.get_for_update(transaction, orders_key, text));
   ASSIGN_OR_RETURN(OrdersRow row, parse_json<OrdersRow>(found ? text : "{}", "row of orders"));
+  row_is_of_another_cluster_ = row.cluster != cluster_ && !row.orders.empty();
   orders_ = row.cluster == cluster_ ? std::move(row.orders) : std::vector<Order>();
   is_in_doubt_ = false;
   apply_memory_nodes();
@@ -293,18 +308,24 @@ Status OrderBook::load_if_in_doubt() {
 // Adds the order, or changes the one with its id.
 Status OrderBook::save(const Order& order) {
   CHECK(!is_in_doubt_);
-  OrdersRow row{cluster_, orders_};
-  if (const auto old = std::ranges::find(row.orders, order.id, &Order::id); old != row.orders.end()) {
+  std::vector<Order> orders = orders_;
+  if (const auto old = std::ranges::find(orders, order.id, &Order::id); old != orders.end()) {
     CHECK(old->is_outstanding() && old->asks_the_same_as(order));  // OB4.
     *old = order;
   } else {
-    std::erase_if(row.orders, [&](const Order& other) {
+    std::erase_if(orders, [&](const Order& other) {
       CHECK(!other.is_outstanding() || !other.shares_a_node_with(order));  // OB3.
       return !other.is_outstanding() && !other.removed_node() && other.id + orders_remembered < order.id;
     });
-    row.orders.push_back(order);
+    orders.push_back(order);
   }
+  RETURN_IF_ERROR(write(std::move(orders)));
+  spdlog::info("order {} ({}) is {}", order.id, order.command(), Json(order.state).get<std::string>());
+  return {};
+}
 
+Status OrderBook::write(std::vector<Order> orders) {
+  OrdersRow row{cluster_, std::move(orders)};
   Transaction transaction(database_);
   RETURN_IF_ERROR(begin(transaction));
   RETURN_IF_ERROR(seal_.put(transaction, orders_key, to_text(row)));
@@ -313,7 +334,7 @@ Status OrderBook::save(const Order& order) {
   changed_.notify();
   RETURN_IF_ERROR(committed);
   orders_ = std::move(row.orders);
-  spdlog::info("order {} ({}) is {}", order.id, order.command(), Json(order.state).get<std::string>());
+  row_is_of_another_cluster_ = false;
   apply_memory_nodes();
   bar_stores();
   return {};

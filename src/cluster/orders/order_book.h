@@ -49,7 +49,8 @@ class OrderBook {
 
   // Passes them on to the database, less those that were removed, and with those marked that are draining.
   void set_memory_nodes(std::vector<memory::Member> known);
-  // A page store that was removed cannot join again. These say whose address has gone to another node.
+  // A page store that was removed cannot join again. These say whose address or name has gone to another
+  // node.
   void set_storage_nodes(std::vector<NodeRecord> known);
 
  private:
@@ -59,6 +60,7 @@ class OrderBook {
   uint64_t overtaker_of(const Order& order) const;
   bool answers_a_repetition(const Order& order) const;
   bool has_another_node_at(const io::Address& address) const;
+  bool has_removed(const NodeRecord& store) const;
   Status check(const Order& order);
   void run();
   Status advance();
@@ -69,6 +71,7 @@ class OrderBook {
 
   Status load_if_in_doubt();
   Status save(const Order& order);
+  Status write(std::vector<Order> orders);
 
   io::Environment& environment_;
   const ClusterId cluster_;
@@ -78,6 +81,8 @@ class OrderBook {
   io::Mutex changing_;  // Held from reading the orders until what follows from them is durable.
   std::vector<Order> orders_;
   bool is_in_doubt_ = true;  // The row may differ from orders_, as it may after a commit that failed.
+  // Those are wiped out, or a cluster that is restored from this one under the former id would obey them.
+  bool row_is_of_another_cluster_ = false;
   io::Signal changed_;
 
   std::vector<memory::Member> known_memory_nodes_;

@@ -180,6 +180,16 @@ TEST_F(Orders, AClusterThatIsRestoredFromABackupIgnoresThoseInIt) {
   });
 }
 
+TEST_F(Orders, NorDoTheyComeBackWithTheFormerClusterId) {
+  run([&] {
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    fail_over(ClusterId{8});
+    ASSERT_OK(io::sleep_for(1s));
+    fail_over();
+    EXPECT_TRUE(book_->orders().empty());
+  });
+}
+
 TEST_F(Orders, OneThatAStorageNodeHasAlteredIsNotCarriedOut) {
   run([&] {
     give_a_secret();

@@ -97,6 +97,12 @@ StepOutcome call_off_replacement(Database& database, const Order& order) {
 Status check_replacement(io::Environment& environment, ClusterId cluster, const Database& database,
                          const Order& order, std::span<const Order> outstanding) {
   if (!is_keeper(database, order.node)) {
+    if (order.node.keeps_log) {
+      return error(
+          Code::invalid_argument,
+          "the log is kept at {}, and not at {}. Give the address of a keeper that has lost its name",
+          fmt::join(database.storage_nodes(), ", "), order.node.address);
+    }
     return error(Code::invalid_argument, "{} keeps no log; use add-storage and drain-storage",
                  order.node.name);
   }
@@ -119,6 +125,8 @@ Status check_storage_addition(const Database& database, const Order& order) {
 }
 
 Status check_storage_drain(const Database& database, const Order& order, std::span<const Order> outstanding) {
+  if (!order.node.keeps_log && !is_keeper(database, order.node) && !find_store(database, order.node))
+    return {};
   const auto remains = [&](const StoreStatus& store) {
     const auto drains_it = [&](const Order& other) {
       return other.kind == OrderKind::drain_storage && other.node.address == store.identity.address;

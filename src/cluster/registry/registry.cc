@@ -47,6 +47,8 @@ Status Registry::remember(const NodeRecord& node) {
       .status();
 }
 
+Status Registry::withdraw(const NodeRecord& node) { return etcd_.put(key_of(node), "withdrawn"); }
+
 // A bad value is no error: one of them must not hide all the other nodes.
 std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
   if (entry.value.size() > max_value_bytes) return std::nullopt;

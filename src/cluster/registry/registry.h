@@ -34,6 +34,8 @@ class Registry {
   Status announce(const NodeRecord& node);
   // Writes only if etcd says nothing that counts, since the node's own word is newer.
   Status remember(const NodeRecord& node);
+  // A database node puts the record back, unless it was told to let it lapse.
+  Status withdraw(const NodeRecord& node);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 

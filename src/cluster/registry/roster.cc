@@ -12,6 +12,26 @@ int rank_of(NodeKind kind) { return kind == NodeKind::database ? 2 : kind == Nod
 
 }  // namespace
 
+void Roster::move_to(ClusterId own) {
+  const ClusterId former = cluster != ClusterId{} ? cluster : sealing.cluster;
+  if (former != ClusterId{} && former != own) *this = {.sealing = sealing};
+  cluster = own;
+}
+
+// A removal that the orders do not know is from a history that a restore has abandoned. Only a keeper is
+// ever removed without an order, and the keepers themselves say which of them are back (returns_among).
+void Roster::follow_orders(const std::map<std::string, Intent>& ordered) {
+  for (auto& [name, intent] : intents) {
+    const auto record = records.find(name);
+    if (record != records.end() && !record->second.is_keeper()) intent = Intent::serve;
+  }
+  for (const auto& [name, intent] : ordered) {
+    // One that has taken a removed name may lead all the same, so it must not be hidden.
+    const bool is_database = records.contains(name) && records.at(name).kind == NodeKind::database;
+    if (!is_database && intent_for(name) != intent) intents[name] = intent;
+  }
+}
+
 void Roster::merge(const Roster& news) {
   size_t memory_nodes = nodes(NodeKind::memory).size();
   for (const auto& [name, record] : news.records) {
@@ -44,6 +64,15 @@ std::vector<memory::Member> Roster::memory_members() const {
     members.push_back({.name = node.name, .address = node.address, .capacity_bytes = node.capacity_bytes});
   }
   return members;
+}
+
+std::vector<NodeRecord> Roster::storage_nodes_for_orders() const {
+  std::vector<NodeRecord> found;
+  for (const auto& [name, record] : records) {
+    if (record.kind == NodeKind::storage && (!record.keeps_log || intent_for(name) != Intent::remove))
+      found.push_back(record);
+  }
+  return found;
 }
 
 std::vector<std::string> Roster::removed_names() const {

@@ -7,6 +7,7 @@
 //       registering under its name.
 //   O4. It takes in no more memory nodes than a primary can use, and those that it knows keep their places.
 //       Whoever has a memory node's keys can sign any number of records, and by O1 each would stay.
+//   O5. It is about one cluster. The directory that it is saved in may go on to serve a restored one.
 #pragma once
 
 #include <map>
@@ -38,15 +39,21 @@ struct Roster {
   std::map<std::string, Intent> intents;
   Sealing sealing;
   sql::SealFloors seal_floors;
-  ClusterId cluster_of_floors{};  // The directory may go on to serve a restored cluster.
+  ClusterId cluster{};  // O5. Older versions did not save it.
 
+  // Empties it if it was another cluster's, but for the sealing, which says whose it is.
+  void move_to(ClusterId own);
   void merge(const Roster& news);
+  // Takes the primary's word (OrderBook::intents) on all but those keepers that no order names.
+  void follow_orders(const std::map<std::string, Intent>& ordered);
 
   // None of these lists a node that was removed.
   std::vector<NodeRecord> nodes() const;
   std::vector<NodeRecord> nodes(NodeKind kind) const;
   std::vector<memory::Member> memory_members() const;
 
+  // With the stores that count as removed, since a new one may have the name of one of those.
+  std::vector<NodeRecord> storage_nodes_for_orders() const;
   std::vector<std::string> removed_names() const;
   // The keepers that count as removed here, and yet vote at an address that no other node has.
   std::map<std::string, Intent> returns_among(const std::vector<io::Address>& voters) const;
@@ -54,7 +61,6 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing, seal_floors,
-                                                cluster_of_floors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing, seal_floors, cluster)
 
 }  // namespace spillway::cluster

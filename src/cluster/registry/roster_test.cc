@@ -37,5 +37,36 @@ TEST(Roster, AMemoryNodeCannotTakeTheNameOfAStorageNode) {
   EXPECT_EQ(roster, honest);
 }
 
+TEST(Roster, NothingOfAnotherClusterIsKept) {
+  const Roster saved_by_the_oldest = one_memory_node(Intent::remove);
+  Roster saved_by_an_older = saved_by_the_oldest;
+  saved_by_an_older.sealing.cluster = ClusterId{1};
+  for (Roster roster : {saved_by_the_oldest, saved_by_an_older}) {
+    roster.move_to(ClusterId{1});
+    EXPECT_EQ(roster.records.size() + roster.intents.size(), 2U);
+    roster.move_to(ClusterId{2});
+    EXPECT_EQ(roster.records.size() + roster.intents.size(), 0U);
+  }
+  saved_by_an_older.move_to(ClusterId{2});
+  EXPECT_TRUE(saved_by_an_older.records.empty());
+}
+
+TEST(Roster, OnlyAKeeperStaysRemovedWithoutAnOrder) {
+  Roster roster = one_memory_node(Intent::remove);
+  roster.records["keeper"] = {.name = "keeper", .kind = NodeKind::storage};
+  roster.intents["keeper"] = Intent::remove;
+  roster.follow_orders({{"memory-0", Intent::remove}});
+  EXPECT_TRUE(roster.nodes().empty());
+  roster.follow_orders({});
+  EXPECT_EQ(roster.removed_names(), std::vector<std::string>{"keeper"});
+}
+
+TEST(Roster, ADatabaseNodeWithTheNameOfARemovedNodeIsListed) {
+  Roster roster = one_memory_node(Intent::remove);
+  roster.merge({.records = {{"memory-0", {.name = "memory-0", .kind = NodeKind::database}}}});
+  roster.follow_orders({{"memory-0", Intent::remove}});
+  EXPECT_EQ(roster.nodes().size(), 1U);
+}
+
 }  // namespace
 }  // namespace spillway::cluster

@@ -30,8 +30,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
       roster_(load_roster(environment.disk(), roster_path_)),
       saved_roster_(roster_),
       tasks_(environment) {
-  if (std::exchange(roster_.cluster_of_floors, own_sealing_.cluster) != own_sealing_.cluster)
-    roster_.seal_floors = {};
+  roster_.move_to(own_sealing_.cluster);
   tasks_.spawn([this] { keep_saving(); });
   look();
   save_within(longest_save).ignore();
@@ -119,6 +118,11 @@ Status Watcher::post_notices() {
 
 Status Watcher::refresh_roster() {
   ASSIGN_OR_RETURN(const Roster news, registry_.read_roster());
+  for (const std::string& name : std::set(lapsing_)) {
+    if (news.records.contains(name)) continue;
+    roster_.records.erase(name);
+    lapsing_.erase(name);
+  }
   const Roster before = roster_;
   roster_.merge(news);
   // A node that is down cannot put its own record back, and the operator needs its name to replace it.

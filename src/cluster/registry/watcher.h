@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/registry/registry.h"
@@ -35,6 +36,10 @@ class Watcher {
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
+  void follow_orders(const std::map<std::string, Intent>& ordered) { roster_.follow_orders(ordered); }
+  // Once etcd has lost this record, it is forgotten and not put back. Unlike a removal, that bars nobody: a
+  // node of this name may register again.
+  void let_lapse(const std::string& name) { lapsing_.insert(name); }
   // Saves it at once, or fails within seconds.
   Status note_removal(const std::string& name);
 
@@ -60,6 +65,7 @@ class Watcher {
   io::Signal saving_;
   io::LogThrottle complaints_{std::chrono::minutes(1)};
   std::map<std::string, Intent> posted_notices_;
+  std::set<std::string> lapsing_;
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;

@@ -1,0 +1,108 @@
+"""Names that are used again at another address, and names whose node is gone for good (O1, O3, S1, S2)."""
+import contextlib
+import json
+import urllib.request
+
+import pytest
+
+from harness import eventually
+from harness.machines import DATABASE, KEEPERS, Machines, create_cluster
+
+STANDBY, OTHER_STANDBY = 41, 42
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield Machines(tmp_path, cleanup)
+
+
+def shards_of(machines, number):
+    with urllib.request.urlopen(f"http://{machines.address(DATABASE, 1)}/status", timeout=30) as answer:
+        return sum(link["shards"] for link in json.load(answer)["store_links"] if link["address"] == machines.address(number))
+
+
+def roster_of(machines, database=DATABASE):
+    return json.loads((machines.disk(database) / "roster.json").read_text())["records"]
+
+
+def wait_until_known(machines, name, number, database=DATABASE):
+    eventually(lambda: roster_of(machines, database)[name]["address"] == machines.address(number), tolerate=(OSError, KeyError))
+
+
+def insist(machines, *words):
+    """A command is refused, and changes nothing, while a node that it has to see is late to answer."""
+    eventually(lambda: machines.operate(*words, check=False).returncode == 0)
+
+
+def start_store(machines, number, *flags):
+    machines.start("storage", number, "--keepers", machines.addresses(KEEPERS), *flags)
+
+
+def test_a_new_store_with_the_name_of_a_removed_one_is_shown_and_can_be_drained(machines):
+    create_cluster(machines)
+    for number in 4, 5:
+        start_store(machines, number, "--name", "store-d")
+        eventually(lambda: shards_of(machines, number) > 0)
+        machines.wait_until_healthy_with(5)
+        machines.operate("drain-storage", "store-d")
+        assert shards_of(machines, number) == 0
+        machines.wait_until_healthy_with(4)
+        machines.kill(number)
+
+
+@pytest.mark.parametrize("last_name", ["storage-127.0.2.3", "new"])
+def test_a_dead_keeper_is_replaced_although_its_successor_has_taken_its_name(machines, last_name):
+    taken = "storage-127.0.2.3"
+    create_cluster(machines)
+    machines.wait_until_healthy_with(4)
+    machines.kill(3)
+    machines.start("storage", 4, "--name", taken)
+    wait_until_known(machines, taken, 4)
+    machines.kill(4)
+    machines.start("storage", 4, "--name", last_name)
+    wait_until_known(machines, last_name, 4)
+    assert "Give the address" in machines.operate("replace-storage", taken, "--with", last_name, check=False).stderr
+    insist(machines, "replace-storage", machines.address(3), "--with", last_name)
+    if last_name != taken:
+        insist(machines, "drain-storage", taken)
+    machines.wait_until_healthy_with(4)
+
+
+def test_the_former_name_of_a_keeper_is_struck_off_and_the_keeper_stays(machines):
+    create_cluster(machines)
+    machines.wait_until_healthy_with(4)
+    machines.kill(3)
+    machines.start("storage", 3, "--name", "renamed")
+    insist(machines, "drain-storage", "storage-127.0.2.3")
+    machines.wait_until_healthy_with(4)
+
+
+def test_a_dead_standby_is_forgotten_and_counts_again_if_it_comes_back(machines):
+    name = f"database-127.0.2.{STANDBY}"
+    create_cluster(machines)
+    for number in STANDBY, OTHER_STANDBY:
+        machines.start_database_node(number)
+    machines.wait_until_healthy_with(6)
+    for number in DATABASE, OTHER_STANDBY:
+        wait_until_known(machines, name, STANDBY, number)
+    eventually(lambda: "stop it first" in machines.operate("drain-memory", name, check=False).stderr)
+
+    machines.kill(STANDBY)
+    machines.operate("drain-memory", name)
+    eventually(lambda: all(name not in roster_of(machines, number) for number in (DATABASE, OTHER_STANDBY)))
+    machines.wait_until_healthy_with(5)
+
+    machines.start_database_node(STANDBY)
+    machines.wait_until_healthy_with(6)
+    machines.operate("switchover", "--to", name)
+
+
+@pytest.mark.parametrize("keeps_log", [True, False])
+def test_a_storage_node_that_died_before_it_had_a_part_is_removed(machines, keeps_log):
+    create_cluster(machines)
+    machines.start("storage", 4, *([] if keeps_log else ["--keepers", machines.address(9)]))  # Nobody is there.
+    wait_until_known(machines, "storage-127.0.2.4", 4)
+    machines.kill(4)
+    insist(machines, "drain-storage", "storage-127.0.2.4")
+    machines.wait_until_healthy_with(4)
