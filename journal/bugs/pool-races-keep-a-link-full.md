@@ -24,7 +24,8 @@ whether it is. One run each, on a busy machine:
 | The refill had ended after | 12 s | 28 s | 8 s | not in 32 s |
 
 Still open: misses that only storage can serve fail in the same way. Up to 192 are under way at once, each is repeated at other stores, and each has 4 s
-even while others are answered. Their number should follow what the link carries. `test/log/test_many_misses_on_a_narrow_link.py` shows it, as an expected failure.
+even while others are answered. Their number should follow what the link carries. On a narrower link the keepers' answers queue behind the pages, so the
+lease lapses, and the error is "no majority of the storage nodes". `test/log/test_many_misses_on_a_narrow_link.py` shows that, as an expected failure.
 
 ## Tests
 

@@ -4,19 +4,19 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.marks import known_bug, needs_root
 from harness.rig import Rig, private_network
 
-PRIMARY, CLIENTS, ROWS = 11, 200, 60_000
+KEEPERS, PRIMARY, CLIENTS, ROWS = [2, 3, 4], 11, 200, 60_000
 
 
 @needs_root
 @known_bug("misses on a narrow link", strict=False)
 def test_a_crowd_of_misses_waits_for_stores_that_answer():
     with private_network(), Rig() as rig:
-        rig.add_keepers([1, 2, 3])
+        rig.add_keepers(KEEPERS)
         rig.add_database(PRIMARY)
         rig.sql_somewhere([PRIMARY], "CREATE TABLE t (id int PRIMARY KEY, memo text);"
                                      f"INSERT INTO t SELECT id, repeat('x', 500) FROM generate_series(1, {ROWS}) id")
         connections = [rig.connect(PRIMARY) for _ in range(CLIENTS)]
-        rig.limit_rate([1, 2, 3], 2)
+        rig.limit_rate(KEEPERS, 2)
 
         def read(client):
             with connections[client] as connection:
