@@ -63,6 +63,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | The row of orders is lost, as in a repeated restore or when a storage node spoils its seal | The memory nodes and stores that it had removed are listed again, and have to be drained again |
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
 | `drain-storage` | It first asks all nodes how they are, which takes up to a second |
+| A database node that missed a whole secret leads first under the next | Users cannot log in, and `status` says so, until a node that knew that secret has started. The primary then takes over anew |
 | A restore | It opens every image, which takes a little more of the processor |
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |

@@ -7,7 +7,7 @@ Found by the fixer of security 10, by reading. An order that had been aborted wa
 A signature says who wrote a row, but not that it is the latest. All that could say so lay on the storage nodes.
 
 ## Fix
-Each seal has a stamp, and the database nodes keep a floor for each key that has been changed (`sql/catalog/seal_floors.h`), in their directories
+Each seal has a stamp, and the database nodes keep a floor for each key that has been changed (`sql/catalog/seal_memory.h`), in their directories
 and in etcd. [security.md](../../docs/security.md#old-seals-stop-counting) has the rule. A task of the primary raises a floor once it can lock the row and
 has confirmed what it reads there. So rollbacks, savepoints and commits that a crash takes back need no code of their own, and never lock out a true user.
 
@@ -25,9 +25,9 @@ and that both may be replaced by empty ones. A `DROP USER` that waited for them 
 still be forgotten when they are replaced. Surviving one liar without them takes four keepers.
 
 ## Tests
-`test_it_cannot_bring_back_a_dropped_user_or_an_old_password` and the test after it in `test/security/test_storage_node_forgeries.py`,
+`test_it_cannot_bring_back_a_dropped_user_or_an_old_password` in `test/security/test_storage_node_forgeries.py`,
 `src/sql/catalog/seal_test.cc`, and `Orders.OneThatWasAbortedCannotBeBroughtBackWithItsSeal`. `Orders.NorIfThePrimaryDiesBeforeItHasToldAnybody` is expected to fail.
 
 ## Cost
-A copy that an operator puts back looks like the attack, so the users and orders that were changed since need `--adopt-users`.
-Each database node asks etcd for one more key at each look, of up to 190 KiB. A change of a user checks two more signatures.
+A copy that an operator put back looked like the attack at first, which [was a bug](users-vanish-after-going-back.md).
+Each database node asks etcd for one more key at each look, of up to 560 KiB. A change of a user checks two more signatures.

@@ -16,12 +16,16 @@ CREATED = "b" * 33
 FORGED = "".join("bc"[0x11EDC6F41 >> bit & 1] for bit in range(32, -1, -1))
 
 
+def await_sealing(cluster):
+    for roster in cluster.directory.glob("database-?/roster.json"):
+        eventually(lambda: '"former"' in roster.read_text())
+
+
 def stop_and_forge(cluster):
     """Each storage node is given the forgery, since the primary may ask any of them. The seal is moved along with the record."""
     cluster.sql(f"CREATE USER {CREATED} PASSWORD 'a' IN ROLE pg_write_all_data; CREATE USER till PASSWORD 'a'")
     wait_for_checkpoint(cluster, [f"storage-{i}" for i in range(3)])
-    for node in cluster.directory.glob("**/database-*/roster.json"):
-        eventually(lambda: '"seal": ""' not in node.read_text())
+    await_sealing(cluster)
     cluster.run("down")
     for path in cluster.directory.glob("**/storage-*/**/*"):
         if path.is_file() and CREATED.encode() in (content := path.read_bytes()):
@@ -80,21 +84,47 @@ def test_the_operator_can_have_unsealed_users_adopted(start_cluster):
     assert logs_in(cluster, FORGED)
 
 
-def stop_and_replay(cluster, tmp_path):
-    """All storage nodes go back to the time before one user was dropped, and another's password was changed."""
-    cluster.sql("".join(f"CREATE USER {user} PASSWORD 'a';" for user in ("dropped", "changed", "till")))
-    cluster.run("down")
-    directories = [cluster.directory / f"storage-{i}" for i in range(3)]
+def copy_of(directories, tmp_path):
     for directory in directories:
         shutil.copytree(directory, tmp_path / directory.name)
-    cluster.up()
+
+    def put_back():
+        for directory in directories:
+            shutil.rmtree(directory)
+            shutil.move(tmp_path / directory.name, directory)
+    return put_back
+
+
+def await_floors(cluster):
+    for roster in cluster.directory.glob("database-?/roster.json"):
+        eventually(lambda: len(json.loads(roster.read_text())["seal_memory"]["floors"]) == 2)
+    return json.loads(roster.read_text())["seal_memory"]
+
+
+def change_users(cluster):
     cluster.sql("DROP USER dropped; ALTER USER changed PASSWORD 'b'")
-    for roster in cluster.directory.glob("**/database-*/roster.json"):
-        eventually(lambda: len(json.loads(roster.read_text()).get("seal_floors", {}).get("by_digest", [])) == 2)
+    return await_floors(cluster)
+
+
+def stop_and_replay(cluster, tmp_path):
+    """The pages go back to the time before one user was dropped, and another's password was changed, but the log does not.
+    A checksum is in the way of patching them, so the whole cluster goes back, and is told that those changes lie in its past."""
+    cluster.sql("".join(f"CREATE USER {user} PASSWORD 'a';" for user in ("dropped", "changed", "till")))
+    await_sealing(cluster)
     cluster.run("down")
-    for directory in directories:
-        shutil.rmtree(directory)
-        shutil.move(tmp_path / directory.name, directory)
+    directories = [path for kind in ("storage", "etcd", "database") for path in cluster.directory.glob(f"{kind}-?")]
+    put_back = copy_of(directories, tmp_path)
+    cluster.up()
+    memory = change_users(cluster)
+    cluster.run("down")
+    put_back()
+    [sealing] = memory["sealings"]
+    memory["floors"] = [[digest, [floor[0], sealing["timeline"], sealing["position"]]] for digest, floor in memory["floors"]]
+    roster = cluster.directory / "database-0/roster.json"
+    roster.write_text(json.dumps(json.loads(roster.read_text()) | {"seal_memory": memory}))
+    cluster.up()
+    await_floors(cluster)
+    cluster.run("down")
 
 
 @after_anything
@@ -111,14 +141,33 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     assert logs_in(cluster, "dropped")
 
 
-def test_the_operator_who_has_put_a_copy_back_can_have_its_users_adopted(start_cluster, tmp_path):
-    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
-    stop_and_replay(cluster, tmp_path)
+@pytest.mark.parametrize("changes_secret", [False, True])
+def test_a_copy_that_is_put_back_has_its_users(start_cluster, tmp_path, changes_secret):
+    cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    cluster.sql("".join(f"CREATE USER {user} PASSWORD 'a';" for user in ("dropped", "changed", "till")))
+    await_sealing(cluster)
+    cluster.run("down")
+    put_back = copy_of(list(cluster.directory.glob("storage-?")), tmp_path)
+    if changes_secret:
+        change_secret(cluster)
     cluster.up()
-    command = command_of(cluster, "database-0")
-    cluster.kill("database-0")
-    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
-    assert logs_in(cluster, "dropped") and logs_in(cluster, "changed")
+    change_users(cluster)
+    cluster.run("down")
+    put_back()
+    cluster.up()
+    for _ in range(2):
+        assert all(logs_in(cluster, user) for user in ("dropped", "changed", "till"))
+        cluster.run("switchover")
+
+
+def test_status_names_a_user_that_is_ignored(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    stop_and_forge(cluster)
+    cluster.up()
+    eventually(lambda: f'ignores user "{FORGED}"' in cluster.run("status", check=False).stdout)
+    assert cluster.status()["health"] == "degraded"
+    cluster.sql(f"CREATE USER {FORGED} PASSWORD 'a'; DROP USER {FORGED}")
+    eventually(lambda: cluster.status()["health"] == "healthy")
 
 
 def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):

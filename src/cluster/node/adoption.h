@@ -1,18 +1,21 @@
 // Users and orders lack this cluster's seal after an upgrade, a restore or a change of the secret. So do
-// those that a storage node has forged, and nothing that storage nodes say can tell the two apart. The
-// database nodes therefore remember by themselves which seal the rows bear (Watcher), and adopt others once.
+// those that a storage node has forged, and nothing in the pages can tell the two apart. The database nodes
+// therefore remember by themselves at which point of the log the rows were sealed, and adopt others once.
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "io/credentials.h"
 #include "spillway/database.h"
-#include "sql/catalog/seal_floors.h"
+#include "sql/catalog/seal.h"
 
 namespace spillway::cluster {
 
-// Before any of them is read. `former_seal` is the one that they are known to bear, or empty.
-Status adopt_users_and_orders(Database& database, const io::Credentials& credentials,
-                              std::string_view former_seal, const sql::SealFloors& floors);
+// Before any of them is read. It adds to `memory` what it has done. `trusts_all` is the operator's word.
+Status adopt_users_and_orders(Database& database, const io::Credentials& credentials, bool trusts_all,
+                              sql::SealMemory& memory);
+
+// For people: the users and orders that are there and do not count. Empty if there are none.
+Result<std::string> describe_ignored_rows(Database& database, const sql::Seal& seal);
 
 }  // namespace spillway::cluster

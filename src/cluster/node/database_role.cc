@@ -27,8 +27,7 @@ class DatabaseRole final : public Role {
         node_(node),
         settings_(settings),
         registry_(environment, node.etcd, node.cluster),
-        watcher_(environment, registry_, settings.directory + "/roster.json",
-                 {node.cluster, sql::Seal::name_for(environment.credentials())}),
+        watcher_(environment, registry_, settings.directory + "/roster.json", node.cluster),
         election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
         clients_(std::move(clients)),
         control_(std::move(control)),
@@ -93,11 +92,11 @@ class DatabaseRole final : public Role {
                                   .temporary_directory = settings_.directory,
                                   .bars_all_page_stores_at_first = true,
                                   .guards_first_tree = true};
-    const std::string former_seal = settings_.adopts_users && takeovers_ == 0 ? "" : watcher_.known_seal();
+    const bool adopts_all = settings_.adopts_users && takeovers_ == 0;
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
-                                   former_seal, watcher_.roster().seal_floors, start + take_over_time_limit));
-    watcher_.note_sealed();
+                                   adopts_all, watcher_.roster().seal_memory, start + take_over_time_limit));
+    exchange_with_seal();
     exchange_with_orders();
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
@@ -118,8 +117,15 @@ class DatabaseRole final : public Role {
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database));
       exchange_with_orders();
-      watcher_.note_floors(primary_->engine().seal().exchange_floors(watcher_.roster().seal_floors));
+      exchange_with_seal();
+      if (!primary_->engine().seal().former_seals().empty())
+        return {Code::unavailable,
+                "it has heard of a secret that it missed, and must adopt users and orders"};
     }
+  }
+
+  void exchange_with_seal() {
+    watcher_.note_seals(primary_->engine().seal().exchange_memory(watcher_.roster().seal_memory));
   }
 
   // Before anybody asks the new primary, too: as a standby it may have missed that a node has come back.

@@ -30,17 +30,17 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               std::string_view former_seal,
-                                               const sql::SealFloors& seal_floors, io::Deadline deadline) {
+                                               bool adopts_all, sql::SealMemory seal_memory,
+                                               io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
-  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), former_seal, seal_floors)
+  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), adopts_all, seal_memory)
                       .with_context("sealing users and orders"));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
                    sql::Engine::open(environment, *database,
                                      {.temporary_directory = options.temporary_directory,
                                       .temporary_file_bytes = temporary_file_bytes,
-                                      .seal_floors = seal_floors}));
+                                      .seal_memory = seal_memory}));
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
                                                                       engine->seal(), options.memory_nodes));
   return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));
@@ -54,6 +54,7 @@ Primary::Primary(io::Environment& environment, std::unique_ptr<Database> databas
       orders_(std::move(orders)),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
+  tasks_.spawn([this] { watch_for_ignored_rows(); }, io::StackSize::large);
   tasks_.spawn(
       [this] {
         while (io::sleep_for(interval_of_floors).ok()) engine_->seal().raise_floors(*database_);
@@ -137,9 +138,22 @@ std::string Primary::trouble(Readings& readings) const {
     return "refuses commits: the log is full";
   if (io::now() < damaged_until_)
     return "fails statements: a page does not fit its parent; run `spillway verify`";
+  if (!ignored_rows_.empty())
+    return fmt::format("ignores {} for want of a valid seal; see docs/security.md", ignored_rows_);
   if (!database_->knows_page_stores()) return "is finding out which storage nodes hold the pages";
   // Stores that have much log to apply slow commits too, however much room the log has.
   return io::now() < throttling_until_ ? "slows commits: storage is not keeping up with the log" : "";
+}
+
+// It looks once, and goes on looking only if there have been some.
+void Primary::watch_for_ignored_rows() {
+  bool has_looked = false;
+  do {
+    if (has_looked && !engine_->seal().has_ignored_any()) continue;
+    const Result<std::string> found = describe_ignored_rows(*database_, engine_->seal());
+    if (found.ok()) ignored_rows_ = *found;
+    has_looked = found.ok();
+  } while (io::sleep_for(1s).ok());
 }
 
 void Primary::sample_commits() {

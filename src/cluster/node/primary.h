@@ -23,11 +23,11 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
 
 class Primary {
  public:
-  // See adoption.h for `former_seal`.
+  // See adoption.h for `adopts_all` and `seal_memory`.
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               std::string_view former_seal,
-                                               const sql::SealFloors& seal_floors, io::Deadline deadline);
+                                               bool adopts_all, sql::SealMemory seal_memory,
+                                               io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
           std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);
@@ -46,6 +46,7 @@ class Primary {
   Result<std::string> execute(const ControlRequest& request);
   std::string trouble(Readings& readings) const;
   void sample_commits();
+  void watch_for_ignored_rows();
 
   io::Environment& environment_;
   const std::unique_ptr<Database> database_;
@@ -56,6 +57,7 @@ class Primary {
   io::Instant refusing_until_;
   io::Instant throttling_until_;
   io::Instant damaged_until_;
+  std::string ignored_rows_;
   io::TaskGroup tasks_;
 };
 

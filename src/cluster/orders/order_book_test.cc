@@ -81,17 +81,17 @@ class Orders : public testing::Test {
   // As the primary and its watcher do, several times a second.
   void share_floors() {
     seal_->raise_floors(**database_);
-    floors_ = seal_->exchange_floors(floors_);
+    floors_ = seal_->exchange_memory(floors_);
   }
 
-  sql::SealFloors floors_;
+  sql::SealMemory floors_;
   std::optional<sql::Seal> seal_;
   std::unique_ptr<OrderBook> book_;
   std::optional<txn::TestDatabase> database_;
 
  private:
   void open(ClusterId cluster) {
-    seal_.emplace(simulation_.environment().credentials(), floors_);
+    seal_.emplace(simulation_.environment().credentials(), log::Lineage(), floors_);
     book_ = must(OrderBook::open(simulation_.environment(), cluster, **database_, *seal_, members_));
   }
 

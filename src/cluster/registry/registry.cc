@@ -11,7 +11,7 @@ constexpr int32_t steps_of_a_signature = 1000;
 constexpr size_t max_record_bytes = 2 * KiB;
 // With its signature. Anybody may have written a value, so a longer one is not even parsed.
 constexpr size_t max_value_bytes = 2 * max_record_bytes;
-constexpr size_t max_floors_bytes = max_value_bytes + 48 * sql::SealFloors::max_keys;
+constexpr size_t max_seals_bytes = 200 * KiB + 90 * sql::SealMemory::max_keys;  // A thousand sealings, too.
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
 
@@ -25,7 +25,7 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
       notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))),
-      floors_key_(fmt::format("/spillway/{:016x}/floors", raw(cluster))) {}
+      seals_key_(fmt::format("/spillway/{:016x}/seals", raw(cluster))) {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
@@ -91,35 +91,32 @@ Result<Claim> Registry::read_claim() {
     return Claim{.revision = entry->revision};
   }
   const Result<Claim> claim = read_json(entry->value, "claim", [&](const Json& json) {
-    return Claim{.holder = json.at("holder"),
-                 .epoch = json.at("epoch"),
-                 .revision = entry->revision,
-                 .is_sealed = json.value("sealed", false)};
+    return Claim{.holder = json.at("holder"), .epoch = json.at("epoch"), .revision = entry->revision};
   });
   return claim.ok() ? *claim : Claim{.revision = entry->revision};
 }
 
 Result<bool> Registry::replace_claim(const Claim& previous, const std::string& holder, Epoch epoch) {
-  const Json claim{{"holder", holder}, {"epoch", epoch}, {"sealed", previous.is_sealed || epoch != Epoch{}}};
+  const Json claim{{"holder", holder}, {"epoch", epoch}};
   return etcd_.put_if_unchanged(leader_key_, signed_values_.sign(leader_key_, claim), previous.revision);
 }
 
-Result<std::optional<sql::SealFloors>> Registry::read_floors() {
-  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(floors_key_));
-  if (!entry) return std::optional(sql::SealFloors());
-  if (entry->value.size() > max_floors_bytes ||
+Result<std::optional<sql::SealMemory>> Registry::read_seals() {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(seals_key_));
+  if (!entry) return std::optional(sql::SealMemory());
+  if (entry->value.size() > max_seals_bytes ||
       !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
-    return std::optional<sql::SealFloors>();
+    return std::optional<sql::SealMemory>();
   }
-  if (entry->value != floors_text_) {
-    ASSIGN_OR_RETURN(floors_, parse_json<sql::SealFloors>(entry->value, "floors of seals"));
-    floors_text_ = entry->value;
+  if (entry->value != seals_text_) {
+    ASSIGN_OR_RETURN(seals_, parse_json<sql::SealMemory>(entry->value, "memory of seals"));
+    seals_text_ = entry->value;
   }
-  return std::optional(floors_);
+  return std::optional(seals_);
 }
 
-Status Registry::post_floors(const sql::SealFloors& floors) {
-  return etcd_.put(floors_key_, signed_values_.sign(floors_key_, floors));
+Status Registry::post_seals(const sql::SealMemory& memory) {
+  return etcd_.put(seals_key_, signed_values_.sign(seals_key_, memory));
 }
 
 }  // namespace spillway::cluster

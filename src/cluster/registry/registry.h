@@ -23,7 +23,6 @@ struct Claim {
   std::string holder;  // Empty if there is no claim.
   Epoch epoch{};       // Zero while the holder is still taking over.
   Revision revision{};
-  bool is_sealed = false;  // A primary with this secret has sealed the users and orders.
 };
 
 class Registry {
@@ -43,12 +42,12 @@ class Registry {
   Result<bool> has_removal_notice(const std::string& name);
 
   Result<Claim> read_claim();
-  // False if somebody else has made a claim since `previous` was read. Whoever has an epoch has sealed.
+  // False if somebody else has made a claim since `previous` was read.
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
 
   // None if the value is forged. An old one does no harm, since floors are only ever merged.
-  Result<std::optional<sql::SealFloors>> read_floors();
-  Status post_floors(const sql::SealFloors& floors);
+  Result<std::optional<sql::SealMemory>> read_seals();
+  Status post_seals(const sql::SealMemory& memory);
 
  private:
   std::string key_of(const NodeRecord& node) const;
@@ -59,9 +58,9 @@ class Registry {
   const std::string roster_prefix_;
   const std::string leader_key_;
   const std::string notices_prefix_;
-  const std::string floors_key_;
-  std::string floors_text_;  // The last that was read, so that it is parsed only once.
-  sql::SealFloors floors_;
+  const std::string seals_key_;
+  std::string seals_text_;  // The last that was read, so that it is parsed only once.
+  sql::SealMemory seals_;
 };
 
 }  // namespace spillway::cluster

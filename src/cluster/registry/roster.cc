@@ -13,8 +13,7 @@ int rank_of(NodeKind kind) { return kind == NodeKind::database ? 2 : kind == Nod
 }  // namespace
 
 void Roster::move_to(ClusterId own) {
-  const ClusterId former = cluster != ClusterId{} ? cluster : sealing.cluster;
-  if (former != ClusterId{} && former != own) *this = {.sealing = sealing};
+  if (cluster != ClusterId{} && cluster != own) *this = {};
   cluster = own;
 }
 

@@ -16,32 +16,32 @@
 
 #include "cluster/registry/node_record.h"
 #include "memory/member.h"
-#include "sql/catalog/seal_floors.h"
+#include "sql/catalog/seal_memory.h"
 
 namespace spillway::sql {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealFloors, by_digest)
+
+// An array, since there are thousands.
+inline void to_json(nlohmann::json& json, const SealFloor& floor) {
+  json = {floor.stamp, floor.timeline, floor.position};
+}
+inline void from_json(const nlohmann::json& json, SealFloor& floor) {
+  floor = {json.at(0), json.at(1), json.at(2)};
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, position, timeline, former, seal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealMemory, sealings, floors)
+
+}  // namespace spillway::sql
+
 namespace spillway::cluster {
-
-// Which seal a cluster's users and orders bear (sql::Seal).
-struct Sealing {
-  ClusterId cluster{};
-  std::string seal;
-
-  bool operator==(const Sealing&) const = default;
-};
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, cluster, seal)
 
 struct Roster {
   std::map<std::string, NodeRecord> records;
   std::map<std::string, Intent> intents;
-  Sealing sealing;
-  sql::SealFloors seal_floors;
+  sql::SealMemory seal_memory;
   ClusterId cluster{};  // O5. Older versions did not save it.
 
-  // Empties it if it was another cluster's, but for the sealing, which says whose it is.
+  // Empties it if it was another cluster's.
   void move_to(ClusterId own);
   void merge(const Roster& news);
   // Takes the primary's word (OrderBook::intents) on all but those keepers that no order names.
@@ -61,6 +61,6 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, sealing, seal_floors, cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster)
 
 }  // namespace spillway::cluster

@@ -38,17 +38,14 @@ TEST(Roster, AMemoryNodeCannotTakeTheNameOfAStorageNode) {
 }
 
 TEST(Roster, NothingOfAnotherClusterIsKept) {
-  const Roster saved_by_the_oldest = one_memory_node(Intent::remove);
-  Roster saved_by_an_older = saved_by_the_oldest;
-  saved_by_an_older.sealing.cluster = ClusterId{1};
-  for (Roster roster : {saved_by_the_oldest, saved_by_an_older}) {
+  Roster roster = one_memory_node(Intent::remove);  // As an older version has saved it.
+  roster.seal_memory.sealings.insert({.seal = "a"});
+  for (int start = 0; start < 2; ++start) {
     roster.move_to(ClusterId{1});
     EXPECT_EQ(roster.records.size() + roster.intents.size(), 2U);
-    roster.move_to(ClusterId{2});
-    EXPECT_EQ(roster.records.size() + roster.intents.size(), 0U);
   }
-  saved_by_an_older.move_to(ClusterId{2});
-  EXPECT_TRUE(saved_by_an_older.records.empty());
+  roster.move_to(ClusterId{2});
+  EXPECT_EQ(roster, Roster{.cluster = ClusterId{2}});
 }
 
 TEST(Roster, OnlyAKeeperStaysRemovedWithoutAnOrder) {

@@ -21,16 +21,14 @@ Roster load_roster(io::Disk& disk, const std::string& path) {
 
 }  // namespace
 
-Watcher::Watcher(io::Environment& environment, Registry& registry, std::string roster_path,
-                 Sealing own_sealing)
+Watcher::Watcher(io::Environment& environment, Registry& registry, std::string roster_path, ClusterId cluster)
     : environment_(environment),
       registry_(registry),
       roster_path_(std::move(roster_path)),
-      own_sealing_(std::move(own_sealing)),
       roster_(load_roster(environment.disk(), roster_path_)),
       saved_roster_(roster_),
       tasks_(environment) {
-  roster_.move_to(own_sealing_.cluster);
+  roster_.move_to(cluster);
   tasks_.spawn([this] { keep_saving(); });
   look();
   save_within(longest_save).ignore();
@@ -41,7 +39,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
-  if (claim_ && !own_sealing_.seal.empty()) refresh_floors().ignore();
+  if (claim_ && environment_.credentials().keyring) refresh_seals().ignore();
   if (roster_ != saved_roster_) save_soon();
   if (claim_) post_notices().ignore();
 }
@@ -49,19 +47,19 @@ void Watcher::look() {
 Status Watcher::refresh_claim() {
   ASSIGN_OR_RETURN(const Claim claim, registry_.read_claim());
   claim_ = claim;
-  if (claim.is_sealed) note_sealed();
   if (claim.epoch >= own_claim_.epoch) return {};
   return registry_.replace_claim(claim, own_claim_.holder, own_claim_.epoch).status();
 }
 
-Status Watcher::refresh_floors() {
-  ASSIGN_OR_RETURN(const std::optional<sql::SealFloors> posted, registry_.read_floors());
-  if (posted) note_floors(*posted);
-  return posted == roster_.seal_floors ? Status() : registry_.post_floors(roster_.seal_floors);
+Status Watcher::refresh_seals() {
+  ASSIGN_OR_RETURN(const std::optional<sql::SealMemory> posted, registry_.read_seals());
+  if (posted) note_seals(*posted);
+  return posted == roster_.seal_memory ? Status() : registry_.post_seals(roster_.seal_memory);
 }
 
-std::string Watcher::known_seal() const {
-  return roster_.sealing.cluster == own_sealing_.cluster ? roster_.sealing.seal : "";
+void Watcher::note_seals(const sql::SealMemory& memory) {
+  roster_.seal_memory.merge(memory);
+  if (roster_.seal_memory.sealings != saved_roster_.seal_memory.sealings) save_soon();
 }
 
 void Watcher::note_intents(const std::map<std::string, Intent>& intents) {

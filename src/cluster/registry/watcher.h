@@ -17,8 +17,8 @@ namespace spillway::cluster {
 
 class Watcher {
  public:
-  // Looks once before it returns. `own_sealing` is what this node's secret gives.
-  Watcher(io::Environment& environment, Registry& registry, std::string roster_path, Sealing own_sealing);
+  // Looks once before it returns.
+  Watcher(io::Environment& environment, Registry& registry, std::string roster_path, ClusterId cluster);
 
   const Roster& roster() const { return roster_; }
   // None while etcd does not answer.
@@ -27,12 +27,8 @@ class Watcher {
   // Has the claim name us, unless it names a newer epoch. Zero stops that.
   void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
 
-  // The seal that users and orders bear, or empty if this node has never heard of one. It knows from its own
-  // terms and from the claim, and never forgets: unsealed rows would then be adopted.
-  std::string known_seal() const;
-  void note_sealed() { roster_.sealing = own_sealing_; }
-  // Never suspends. The next look saves them, and passes them on to the other database nodes.
-  void note_floors(const sql::SealFloors& floors) { roster_.seal_floors.merge(floors); }
+  // Never suspends. It is saved soon, and the next look passes it on to the other database nodes.
+  void note_seals(const sql::SealMemory& memory);
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -47,7 +43,7 @@ class Watcher {
   void look();
   Status refresh_claim();
   Status refresh_roster();
-  Status refresh_floors();
+  Status refresh_seals();
   void save_soon();
   Status save_within(io::Duration patience);
   void keep_saving();
@@ -56,7 +52,6 @@ class Watcher {
   io::Environment& environment_;
   Registry& registry_;
   const std::string roster_path_;
-  const Sealing own_sealing_;
   Roster roster_;
   Roster saved_roster_;
   uint64_t saves_asked_for_ = 0;

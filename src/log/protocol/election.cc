@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace spillway::log {
@@ -18,6 +20,26 @@ bool are_of_one_history(const Ballot& one, const Ballot& other) {
       !other.lineage.includes(one.lineage.point_at(shared)))
     return false;
   return one.lineage.includes(other.durable_point()) || other.lineage.includes(one.durable_point());
+}
+
+// EL6. It may have forgotten the oldest timelines.
+bool tells_past_of(const Lineage& lineage, const Ballot& witness) {
+  Lsn end = std::min(witness.report.durable, witness.report.synced);
+  for (const Lineage::Timeline& timeline : witness.lineage.timelines | std::views::reverse) {
+    if (timeline.start >= end) continue;
+    if (end <= lineage.timelines.front().start) break;
+    if (lineage.point_at(end).timeline != timeline.id) return false;
+    end = timeline.start;
+  }
+  return true;
+}
+
+// EL6. Nobody could check what it says of the time before.
+void forget_before(Lineage& lineage, Lsn start) {
+  std::vector<Lineage::Timeline>& timelines = lineage.timelines;
+  if (start <= timelines.front().start) return;
+  timelines.erase(timelines.begin(), timelines.begin() + static_cast<ptrdiff_t>(lineage.index_at(start)));
+  timelines.front().start = start;
 }
 
 }  // namespace
@@ -63,12 +85,14 @@ void Election::ask_for_promises() {
 void Election::decide() {
   CHECK(!is_surveying() && !is_lost_ && roll_.is_proof(membership_));  // EL2.
   const Ballot* best = nullptr;
+  Lsn remembered_from{};
   Mandate mandate{.writer = writer_, .membership = membership_};
   for (const auto& [node, received] : ballots_) {
     const Ballot& ballot = received.ballot;
     if (!roll_.counts(node) || is_stranger(ballot)) continue;
     CHECK(ballot.report.promised == epoch_ && ballot.promised_to == writer_);  // EL2.
     if (best == nullptr || tip_of(ballot) > tip_of(*best)) best = &ballot;
+    remembered_from = std::max(remembered_from, ballot.lineage.timelines.front().start);
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
     mandate.earlier_leases_end = std::max(mandate.earlier_leases_end, received.at + ballot.lease_remaining);
   }
@@ -79,6 +103,7 @@ void Election::decide() {
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
   mandate.lineage = best->lineage.continued(best->report.synced, TimelineId{raw(writer_)}, is_vouched_for());
+  forget_before(mandate.lineage, std::min(remembered_from, best->report.synced));
   mandate.membership.epoch = epoch_;
   CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
@@ -134,6 +159,11 @@ std::string Election::find_contradiction(const Ballot& best, Lsn durable) const 
         "the log was durable up to {}, but the latest copy ends at {}: more than a "
         "minority of the storage nodes have lost data",
         durable, best.report.synced);
+  }
+  for (const auto& [node, received] : ballots_) {
+    if (roll_.counts(node) && !is_stranger(received.ballot) && !tells_past_of(best.lineage, received.ballot))
+      return fmt::format("storage node {} and the one with the latest log differ on its earlier timelines",
+                         node);
   }
   if (!best.history.entries.empty()) return {};
   for (const auto& [node, received] : ballots_) {

@@ -103,6 +103,38 @@ TEST(Election, RefusesALogThatEndsBeforeWhatWasDurable) {
   EXPECT_NE(election.obstacle().find("durable up to 500"), std::string::npos);
 }
 
+// Both have the same log, but the liar's is a little longer.
+std::optional<Mandate> elect_with_liar(const Lineage& truth, const Lineage& lie) {
+  Election election(me, members);
+  Voter honest(0), liar(1);
+  for (Voter* voter : {&honest, &liar}) {
+    voter->ballot.history = {{{Epoch{1}, Lsn{0}}}};
+    voter->ballot.report.promised = Epoch{1};
+    voter->ballot.report.durable = voter->ballot.report.synced = Lsn{500};
+  }
+  honest.ballot.lineage = truth;
+  liar.ballot.lineage = lie;
+  liar.ballot.report.synced = Lsn{508};
+  canvass(election, {&honest, &liar});
+  return election.mandate();
+}
+
+TEST(Election, OneKeeperCannotRewriteThePast) {
+  const Lineage truth{TimelineId{7}, {{}, {TimelineId{7}, Lsn{8}}, {TimelineId{9}, Lsn{400}}}};
+  EXPECT_TRUE(elect_with_liar(truth, truth));
+  Lineage renamed = truth, cut_short = truth, forgetful = truth;
+  renamed.timelines[1].id = TimelineId{5};
+  EXPECT_FALSE(elect_with_liar(truth, renamed));
+  cut_short.timelines[2].start = Lsn{16};
+  EXPECT_FALSE(elect_with_liar(truth, cut_short));
+
+  forgetful.timelines = {truth.timelines.back()};
+  EXPECT_TRUE(elect_with_liar(truth, forgetful));
+  const std::optional<Mandate> mandate = elect_with_liar(forgetful, renamed);
+  ASSERT_TRUE(mandate);
+  EXPECT_EQ(mandate->lineage.timelines.front(), truth.timelines.back());
+}
+
 TEST(Election, RefusesNodesThatWereRestoredToDifferentPositions) {
   Election election(me, members);
   Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);

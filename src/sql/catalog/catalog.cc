@@ -3,6 +3,7 @@
 #include "spillway/transaction.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
@@ -20,8 +21,8 @@ void for_each_record(Transaction& transaction, RecordKind kind,
 
 }  // namespace
 
-Catalog::Catalog(Database& database, const io::Credentials& credentials, const SealFloors& seal_floors)
-    : database_(database), seal_(credentials, seal_floors) {
+Catalog::Catalog(Database& database, const io::Credentials& credentials, const SealMemory& seal_memory)
+    : database_(database), seal_(credentials, txn::DatabaseParts::lineage_of(database), seal_memory) {
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
 

@@ -23,7 +23,7 @@ using TableChanges = Tables;
 class Catalog {
  public:
   // Reads the stored catalog.
-  Catalog(Database& database, const io::Credentials& credentials, const SealFloors& seal_floors);
+  Catalog(Database& database, const io::Credentials& credentials, const SealMemory& seal_memory);
 
   SchemaVersion version() const { return version_.load(std::memory_order_acquire); }
   std::shared_ptr<const Schema> current() const;

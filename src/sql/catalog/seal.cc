@@ -11,6 +11,7 @@
 #include "io/tasks/clock.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/task.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
@@ -58,11 +59,12 @@ SealStamp after(SealStamp stamp) { return SealStamp{raw(stamp) + 1}; }
 
 }  // namespace
 
-Seal::Seal(const io::Credentials& credentials, const SealFloors& inherited)
+Seal::Seal(const io::Credentials& credentials, log::Lineage lineage, const SealMemory& inherited)
     : keyring_(credentials.keyring),
       decoy_seal_(keyring_ ? make_seal(*keyring_, "", "", {}) : ""),
+      lineage_(std::move(lineage)),
       inherited_(inherited),
-      floors_(inherited),
+      memory_(inherited),
       latest_stamp_(inherited.highest()) {}
 
 std::string Seal::name_for(const io::Credentials& credentials) {
@@ -93,12 +95,12 @@ Result<Seal::Stamp> Seal::lock_stamp(Transaction& transaction, Bytes key, std::s
 Result<bool> Seal::counts(const View& view, Bytes key, Bytes value) const {
   RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
   ASSIGN_OR_RETURN(const std::string seal, seal_in(view, key));
-  return check(true, key, value, seal, inherited_.of(key)).has_value();
+  return check(true, key, value, seal, inherited_.floor_of(key).stamp_in(lineage_)).has_value();
 }
 
 SealStamp Seal::floor_of(Bytes key) const {
   const std::lock_guard lock(mutex_);
-  return floors_.of(key);
+  return memory_.floor_of(key).stamp_in(lineage_);
 }
 
 Seal::Stamp Seal::check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
@@ -108,8 +110,7 @@ Seal::Stamp Seal::check(bool found, Bytes key, Bytes value, Bytes seal, SealStam
   if (!stamp && found && !has_warned_.exchange(true)) {
     spdlog::error(
         "ignoring users or orders that no database node has sealed, or that have been changed since. A "
-        "storage "
-        "node has forged them, or older data has been put back: see --adopt-users in docs/security.md");
+        "storage node may have forged them: see docs/security.md");
   }
   return stamp;
 }
@@ -138,9 +139,35 @@ Status Seal::erase(Transaction& transaction, Bytes key) {
 Status Seal::sign(Transaction& transaction, Bytes key, Bytes value) {
   const SealStamp now{static_cast<uint64_t>(io::wall_time().time_since_epoch().count())};
   std::unique_lock lock(mutex_);
-  const SealStamp stamp = latest_stamp_ = std::max({after(latest_stamp_), floors_.of(key), now});
+  const SealStamp stamp = latest_stamp_ = std::max({after(latest_stamp_), memory_.floor_of(key).stamp, now});
   lock.unlock();
   return transaction.put(first_tree, key_of_seal(key), make_seal(keyring_.value(), key, value, stamp));
+}
+
+Result<std::vector<std::string>> Seal::find_ignored(Database& database, const KeyRange& range) const {
+  std::vector<std::string> ignored;
+  if (!keyring_) return ignored;
+  std::unique_lock lock(mutex_);
+  const SealMemory memory = memory_;  // Before the view, as in get_latest().
+  lock.unlock();
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  ASSIGN_OR_RETURN(const View view, transaction.view(ViewPurpose::locking));
+  ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, range));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool found, cursor.next());
+    if (!found) return ignored;
+    RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
+    ASSIGN_OR_RETURN(const std::string seal, seal_in(view, cursor.key()));
+    if (!check(true, cursor.key(), cursor.value(), seal, memory.floor_of(cursor.key()).stamp_in(lineage_)))
+      ignored.emplace_back(cursor.key());
+  }
+}
+
+std::set<std::string> Seal::former_seals() const {
+  if (!keyring_) return {};
+  const std::lock_guard lock(mutex_);
+  return memory_.former_seals(lineage_, name_for({keyring_}));
 }
 
 Result<size_t> Seal::adopt(Transaction& transaction, const KeyRange& range, std::string_view former) {
@@ -197,14 +224,16 @@ Status Seal::raise_floor(Database& database, Bytes key, SealStamp replaced) {
   ASSIGN_OR_RETURN(const Stamp present, lock_stamp(transaction, key, value));
   RETURN_IF_ERROR(transaction.confirm());
   const std::lock_guard lock(mutex_);
-  floors_.raise(key, present.value_or(after(replaced)));
+  // It must win against a floor that the log has abandoned.
+  const SealStamp stamp = present.value_or(after(std::max(replaced, memory_.floor_of(key).stamp)));
+  memory_.raise(key, {stamp, lineage_.current(), txn::DatabaseParts::durable_end_of(database)});
   return {};
 }
 
-SealFloors Seal::exchange_floors(const SealFloors& news) {
+SealMemory Seal::exchange_memory(const SealMemory& news) {
   const std::lock_guard lock(mutex_);
-  floors_.merge(news);
-  return floors_;
+  memory_.merge(news);
+  return memory_;
 }
 
 }  // namespace spillway::sql

@@ -1,7 +1,7 @@
 // Seal reads and writes those rows of the first tree that grant rights: users and orders. Storage nodes hold
 // them like all others, so each has a signature in a row beside it. docs/security.md has the threat model.
 //   SE1. A row that no database node has signed under that very key counts as absent.
-//   SE2. So does one whose stamp is below its key's floor.
+//   SE2. So does one whose stamp is below its key's floor, unless the log has abandoned that floor (SM1).
 //   SE3. A floor is raised only for a change that is durable. Otherwise a crash would lock out a true user.
 // In a cluster without a secret nothing is signed, and every row counts. Any thread may call it.
 #pragma once
@@ -10,17 +10,19 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "io/credentials.h"
 #include "spillway/transaction.h"
-#include "sql/catalog/seal_floors.h"
+#include "sql/catalog/seal_memory.h"
 
 namespace spillway::sql {
 
 class Seal {
  public:
-  Seal(const io::Credentials& credentials, const SealFloors& inherited);
+  Seal(const io::Credentials& credentials, log::Lineage lineage, const SealMemory& inherited);
 
   // The public key by which its signatures are known, as text. Empty without a secret.
   static std::string name_for(const io::Credentials& credentials);
@@ -34,6 +36,12 @@ class Seal {
   Status put(Transaction& transaction, Bytes key, Bytes value);
   Status erase(Transaction& transaction, Bytes key);
 
+  // The keys in `range` whose rows are there, and do not count.
+  Result<std::vector<std::string>> find_ignored(Database& database, const KeyRange& range) const;
+  bool has_ignored_any() const { return has_warned_; }
+
+  // Those from which rows have yet to be adopted.
+  std::set<std::string> former_seals() const;
   // Signs the rows in `range` that count under the seal named `former`, or all of them if that is empty.
   // Returns how many did not count already.
   Result<size_t> adopt(Transaction& transaction, const KeyRange& range, std::string_view former);
@@ -41,7 +49,7 @@ class Seal {
   // Raises the floors of the rows whose change has ended since the last call. One task calls it now and then.
   void raise_floors(Database& database);
   // Takes in what other nodes know, and returns all that it knows.
-  SealFloors exchange_floors(const SealFloors& news);
+  SealMemory exchange_memory(const SealMemory& news);
 
  private:
   using Stamp = std::optional<SealStamp>;  // None if the row does not count.
@@ -57,11 +65,12 @@ class Seal {
 
   const std::optional<io::Keyring> keyring_;
   const std::string decoy_seal_;
-  const SealFloors inherited_;
+  const log::Lineage lineage_;
+  const SealMemory inherited_;
   mutable std::atomic<bool> has_warned_ = false;
 
   mutable std::mutex mutex_;
-  SealFloors floors_;
+  SealMemory memory_;
   SealStamp latest_stamp_;
   std::map<std::string, SealStamp> replaced_;  // By transactions that may be open, or have been rolled back.
 };

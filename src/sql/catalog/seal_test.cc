@@ -4,6 +4,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
+#include "txn/api/database_parts.h"
 #include "txn/testing/test_database.h"
 
 namespace spillway::sql {
@@ -37,10 +38,10 @@ class Seals : public testing::Test {
   void raise_floors() { seal_.raise_floors(**database_); }
 
   // As a successor reads it, who has heard all that this primary knows.
-  std::string inherited_value() {
+  std::string inherited_value(const log::Lineage& lineage = {}) {
     Transaction transaction = begin();
     std::string value;
-    const Seal successor(credentials_, seal_.exchange_floors({}));
+    const Seal successor(credentials_, lineage, seal_.exchange_memory({}));
     return must(successor.get_latest(transaction, key, value)) ? value : "absent";
   }
 
@@ -61,7 +62,7 @@ class Seals : public testing::Test {
 
   io::Simulation simulation_{1};
   const io::Credentials credentials_{io::Keyring::derive("a master secret", io::Principal::database)};
-  Seal seal_{credentials_, {}};
+  Seal seal_{credentials_, {}, {}};
   std::optional<txn::TestDatabase> database_;
 };
 
@@ -125,21 +126,51 @@ TEST_F(Seals, AnOldSnapshotStillListsARowThatHasBeenReplacedSince) {
 
 TEST_F(Seals, ANewRowCountsThoughTheFloorWasSetByAClockThatIsAhead) {
   run([&] {
-    SealFloors floors;
-    floors.raise(key, SealStamp{UINT64_MAX / 2});
-    seal_.exchange_floors(floors);
+    SealMemory floors;
+    floors.raise(key, {SealStamp{UINT64_MAX / 2}});
+    seal_.exchange_memory(floors);
     commit_put("second");
     EXPECT_EQ(inherited_value(), "second");
   });
 }
 
-TEST(SealFloors, TheHighestAreKept) {
-  SealFloors floors;
-  for (uint64_t stamp = 1; stamp <= SealFloors::max_keys + 1; ++stamp)
-    floors.raise(std::to_string(stamp), SealStamp{stamp});
-  floors.raise("2", SealStamp{1});
-  EXPECT_EQ(floors.of("1"), SealStamp{});
-  EXPECT_EQ(floors.of("2"), SealStamp{2});
+TEST_F(Seals, AFloorSaysNothingAboutALogThatHasAbandonedIt) {
+  run([&] {
+    const Rows old = stored_rows();
+    const Lsn copied = txn::DatabaseParts::durable_end_of(**database_);
+    commit_put("second");
+    raise_floors();
+    const Lsn stopped = txn::DatabaseParts::durable_end_of(**database_);
+    store_rows(old);
+    EXPECT_EQ(inherited_value(log::Lineage().continued(copied, log::TimelineId{1}, false)), "first");
+    EXPECT_EQ(inherited_value(log::Lineage().continued(stopped, log::TimelineId{1}, false)), "absent");
+  });
+}
+
+TEST(SealMemory, RowsAreAdoptedFromTheSealsThatTheyBoreInThisHistory) {
+  using Names = std::set<std::string>;
+  const auto leaving_at = [](uint64_t end) {
+    return log::Lineage().continued(Lsn{end}, log::TimelineId{1}, false);
+  };
+  SealMemory memory{.sealings = {{Lsn{10}, {}, "", "a"}, {Lsn{30}, {}, "a", "c"}}};
+  EXPECT_EQ(memory.former_seals(leaving_at(30), "c"), Names());
+  EXPECT_EQ(memory.former_seals(leaving_at(30), "a"), Names{"c"});
+  EXPECT_EQ(memory.former_seals(leaving_at(29), "c"), Names{"a"});
+  EXPECT_EQ(memory.former_seals(leaving_at(9), "c"), Names{""});
+  memory.merge({.sealings = {{Lsn{20}, {}, "a", "b"}}});
+  EXPECT_EQ(memory.former_seals(leaving_at(30), "c"), Names{"b"});
+
+  const log::Lineage forgetful{.timelines = {{log::TimelineId{1}, Lsn{30}}}};
+  EXPECT_EQ(memory.former_seals(forgetful, "c"), Names{"b"});
+}
+
+TEST(SealMemory, TheHighestAreKept) {
+  SealMemory floors;
+  for (uint64_t stamp = 1; stamp <= SealMemory::max_keys + 1; ++stamp)
+    floors.raise(std::to_string(stamp), {SealStamp{stamp}});
+  floors.raise("2", {SealStamp{1}});
+  EXPECT_EQ(floors.floor_of("1").stamp, SealStamp{});
+  EXPECT_EQ(floors.floor_of("2").stamp, SealStamp{2});
 }
 
 }  // namespace

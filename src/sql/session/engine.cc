@@ -21,7 +21,7 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, Datab
 
 Engine::Engine(io::Environment& environment, Database& database, const EngineOptions& options)
     : database_(database),
-      catalog_(std::make_unique<Catalog>(database, environment.credentials(), options.seal_floors)),
+      catalog_(std::make_unique<Catalog>(database, environment.credentials(), options.seal_memory)),
       plans_(std::make_unique<PlanCache>()),
       workspace_(std::make_unique<Workspace>(environment, options.temporary_directory,
                                              options.temporary_file_bytes, options.total_memory_bytes)),

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
-#include "sql/catalog/seal_floors.h"
+#include "sql/catalog/seal_memory.h"
 
 namespace spillway {
 class Database;
@@ -30,7 +30,7 @@ struct EngineOptions {
   std::string temporary_directory = "/tmp";    // For sorts that spill.
   uint64_t temporary_file_bytes = UINT64_MAX;  // For all their files. They leave half the disk in any case.
   size_t total_memory_bytes = 192 * MiB;       // For all sorts, groupings and hash tables together.
-  SealFloors seal_floors;                      // As earlier primaries have raised them.
+  SealMemory seal_memory;                      // What earlier primaries have left.
 };
 
 class Engine {

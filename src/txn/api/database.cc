@@ -29,6 +29,14 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
   return std::unique_ptr<Database>(new Database(std::move(parts)));
 }
 
+log::Lineage txn::DatabaseParts::lineage_of(const Database& database) {
+  return database.parts_->backend->lineage();
+}
+
+Lsn txn::DatabaseParts::durable_end_of(const Database& database) {
+  return database.parts_->backend->tail().durable();
+}
+
 Database::Database(std::unique_ptr<txn::DatabaseParts> parts) : parts_(std::move(parts)) {}
 Database::~Database() = default;
 

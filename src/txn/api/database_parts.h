@@ -18,6 +18,9 @@ struct DatabaseParts {
                                                     const DatabaseOptions& options, const Limits& limits,
                                                     io::Deadline deadline);
 
+  static log::Lineage lineage_of(const Database& database);
+  static Lsn durable_end_of(const Database& database);
+
   std::unique_ptr<Backend> backend;
   std::unique_ptr<pool::BufferPool> pool;
   std::unique_ptr<Engine> engine;

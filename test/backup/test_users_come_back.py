@@ -1,0 +1,75 @@
+"""Restores and changes of the secret give back all users, with no care by the operator (docs/security.md)."""
+import shutil
+
+import pytest
+
+from harness import eventually, run_spillway
+from harness.machines import DATABASE, KEEPERS, SERVERS, create_cluster
+
+SPARE = 41
+
+
+def has_clerk(machines):
+    return ("clerk",) in machines.sql("SELECT rolname FROM pg_roles")
+
+
+def change_secret(machines):
+    shutil.rmtree(machines.directory / "keys")
+    run_spillway("credentials", "--to", machines.directory / "keys")
+
+
+def await_memory(machines, node, word, times=1):
+    eventually(lambda: (machines.disk(node) / "roster.json").read_text().count(word) >= times, tolerate=OSError)
+
+
+def restore(machines):
+    for node in KEEPERS:
+        shutil.rmtree(machines.disk(node), ignore_errors=True)
+        machines.run_on(node, "storage", "--create", machines.addresses(KEEPERS), "--restore", f"{machines.servers}/daily/monday")
+    machines.start_cluster(())
+
+
+@pytest.mark.parametrize("secret", ["new", "kept"])
+def test_a_second_restore_under_the_same_id_has_the_users(machines, secret):
+    create_cluster(machines)
+    machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
+    machines.operate("backup", "--to", f"{machines.servers}/daily/monday")
+    machines.kill(DATABASE, *KEEPERS)
+    if secret == "new":
+        machines.kill(*SERVERS)
+        change_secret(machines)
+        for node in SERVERS:
+            machines.start("backup-server", node)
+        eventually(lambda: all(map(machines._listens, SERVERS)))
+    machines.choose_cluster_id()
+    restore(machines)
+    machines.sql("DROP USER clerk")
+    await_memory(machines, DATABASE, '"floors": [\n')
+    machines.kill(DATABASE, *KEEPERS)
+    restore(machines)
+    assert has_clerk(machines)
+
+
+def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
+    def start_database(node):
+        machines.start("database", node, "--clients", machines.address(node, 2))
+
+    def restart_under_new_secret(running, leader):
+        machines.kill(*running, *KEEPERS)
+        change_secret(machines)
+        for node in KEEPERS:
+            machines.start("storage", node)
+        start_database(leader)
+        await_memory(machines, leader, '"former"', times=2)
+
+    create_cluster(machines)
+    start_database(SPARE)
+    machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
+    for node in (DATABASE, SPARE):
+        await_memory(machines, node, '"former"')
+    restart_under_new_secret([DATABASE, SPARE], DATABASE)
+    restart_under_new_secret([DATABASE], SPARE)
+    start_database(DATABASE)
+    await_memory(machines, SPARE, '"former"', times=4)
+    machines.kill(SPARE)
+    assert has_clerk(machines)
