@@ -12,7 +12,7 @@ The saved roster did not say whose it was, and nor did a node's status. The harn
 
 ## Fix
 
-The roster bears its cluster's id, and is emptied under another. An older file is judged by the id of its seal, and kept if it has none.
+The roster bears its cluster's id, and is emptied under another. An older file names no cluster, and is kept.
 A status bears the id too, and a node of another cluster counts as down.
 
 Two siblings, where the id is the same:
