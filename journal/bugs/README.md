@@ -77,6 +77,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 16 | [The recipes for moving a table committed a part of it, and exited with 0](backup-16-part-of-a-table-moved.md) |
 | backup 17 | [`down` killed other processes if the cluster ran in another PID namespace](backup-17-down-killed-strangers.md) |
 | backup 18 | [Several commands exited with 0 though they had not done what was asked](backup-18-commands-that-misled.md) |
+| backup 19 | [The late stamps of a keeper that had been away took commits out of a restore](backup-19-late-stamps-outvoted.md) |
 
 ## The pool and the trees
 

@@ -55,6 +55,9 @@ class RedoFeed {
   virtual Lineage lineage() const = 0;
   // Whether it is admitted and hears a writer, so that there is no timeline which it has yet to learn of.
   virtual bool is_led() const = 0;
+  // Whether what it learns to be durable now has only just become so. It is not after a start, while it hears
+  // no writer or lags behind one, and for a moment afterwards.
+  virtual bool is_up_to_date() const = 0;
   // Has the keeper read its control file, as a restart would. Fails if that was damaged, and mends it.
   // Fails too if a file of the log has been removed.
   virtual Status check_files() = 0;

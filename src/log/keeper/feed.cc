@@ -8,6 +8,13 @@
 #include "log/wire.h"
 
 namespace spillway::log {
+namespace {
+
+constexpr int heartbeats_of_usual_lag = 5;
+// The first that a keeper hears after a freeze has waited in its socket, and makes it look level.
+constexpr int heartbeats_of_doubt = 20;
+
+}  // namespace
 
 Feed::Feed(io::Environment& environment, Replica& replica)
     : environment_(environment), replica_(replica), keeper_worker_(io::worker_index()) {
@@ -21,6 +28,19 @@ void Feed::publish() {
   const std::lock_guard guard(latch_);
   peers_.swap(peers);
   lineage_ = replica_.acceptor().state().lineage;
+}
+
+void Feed::note_guidance(io::Duration heartbeat) {
+  const io::Instant now = io::now();
+  if (now > awaited_by_.load()) doubtful_until_ = now + heartbeats_of_doubt * heartbeat;
+  if (replica_.durable() < awaited_) return;
+  awaited_ = replica_.guidance().durable;
+  awaited_by_ = now + heartbeats_of_usual_lag * heartbeat;
+}
+
+bool Feed::is_up_to_date() const {
+  const io::Instant now = io::now();
+  return now <= awaited_by_.load() && now >= doubtful_until_.load();
 }
 
 Lineage Feed::lineage() const {

@@ -15,6 +15,8 @@ class Feed final : public RedoFeed {
   Feed(io::Environment& environment, Replica& replica);
   void publish();
   void note_writer(io::Instant heard_until) { led_until_ = heard_until; }
+  // After each word from the writer, which should come every `heartbeat`.
+  void note_guidance(io::Duration heartbeat);
   StoreProgress progress() const;
   // Whether the pages lack changes that the log no longer has, and so are being copied from a peer.
   bool is_store_being_seeded() const { return progress().checkpoint < oldest(); }
@@ -26,6 +28,7 @@ class Feed final : public RedoFeed {
   bool admitted() const override { return admitted_.load(); }
   Lineage lineage() const override;
   bool is_led() const override { return admitted() && io::now() < led_until_.load(); }
+  bool is_up_to_date() const override;
   Status check_files() override;
   std::vector<io::Address> peers() const override;
 
@@ -40,6 +43,9 @@ class Feed final : public RedoFeed {
   std::atomic<Lsn> oldest_{};
   std::atomic<bool> admitted_ = false;
   std::atomic<io::Instant> led_until_{};
+  Lsn awaited_{};  // What the writer last called durable, when this keeper had all that came before.
+  std::atomic<io::Instant> awaited_by_ = io::Instant::min();
+  std::atomic<io::Instant> doubtful_until_{};
   mutable Latch latch_;
   StoreProgress progress_;
   Members peers_;

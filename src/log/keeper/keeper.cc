@@ -186,6 +186,7 @@ Status Keeper::on_append(Session& session, const Append& append, Bytes attachmen
     return error(Code::invalid_argument, "an append from an unknown writer");
   }
   RETURN_IF_ERROR(replica_->heed(append));
+  feed_.note_guidance(timing_.heartbeat);
   if (!groups.empty()) {
     RETURN_IF_ERROR(replica_->append(append.epoch, append.start, groups, io::after(timing_.silence / 2)));
   }

@@ -44,7 +44,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
   archiver->times_.load();
   // The page store is opened after us, so a node that is new or has lost its disk has no pages yet.
   const Result<std::vector<std::string>> pages = environment.disk().list(options.directory);
-  archiver->times_.set_catching_up(!pages.ok() || pages->empty());
+  archiver->is_rebuilding_ = !pages.ok() || pages->empty();
   for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::keep_times})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
@@ -89,7 +89,7 @@ Archiver::~Archiver() {
     times_.remove_file();
     return;
   }
-  times_.note(durable);
+  times_.note(durable, punctuality());
   times_.save().ignore();  // Then it is stamped late.
   spdlog::error(
       "this node has not archived the log from position {} to {}, and will after its next start. {}", synced_,
@@ -184,7 +184,7 @@ Status Archiver::copy_next() {
       (ends_file(gathered_) || chunks.size() > enough_bytes || io::now() - synced_at_ >= sync_interval)) {
     return write_gathered();
   }
-  if (is_behind || times_.is_catching_up()) note_time();  // AV6.
+  if (is_behind || is_rebuilding_) note_time();  // AV6.
   const Status read =
       gather(gathered_, max_lsn, groups_, (chunks.empty() ? io::now() : synced_at_) + sync_interval);
   if (read.ok() && passed_over_from_ != max_lsn) {
@@ -224,8 +224,17 @@ Status Archiver::write_gathered() {
 
 void Archiver::note_time() {
   const bool has_caught_up = feed_.admitted();
-  times_.note(feed_.durable());
-  if (has_caught_up) times_.set_catching_up(false);
+  const Lsn durable = feed_.durable();
+  times_.note(durable, punctuality());
+  if (has_caught_up) is_rebuilding_ = false;
+}
+
+// DT3. Call it after each look at the log: the keeper may have been on time while this worker was held up.
+Punctuality Archiver::punctuality() {
+  const io::Instant now = io::now();
+  if (now > std::exchange(next_look_by_, now + 2 * sync_interval)) doubtful_until_ = now + sync_interval;
+  if (is_rebuilding_) return Punctuality::caught_up;
+  return now >= doubtful_until_ && feed_.is_up_to_date() ? Punctuality::on_time : Punctuality::doubtful;
 }
 
 void Archiver::noting_times(absl::FunctionRef<void()> wait) {
@@ -290,14 +299,16 @@ Status Archiver::copy_stray() {
 
 // Adds what one read yields, but nothing beyond `limit` or the end of the batch's file.
 Status Archiver::gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io::Deadline deadline) {
-  RETURN_IF_ERROR(feed_.read(batch.end, groups, deadline));
+  const Status read = feed_.read(batch.end, groups, deadline);
+  const Punctuality seen = punctuality();
+  RETURN_IF_ERROR(read);
   if (feed_.lineage() != lineage_) return error(Code::unavailable, "the log has begun another timeline");
   Bytes taken = Bytes(groups).substr(0, std::min(limit, end_of_timeline_at(batch.end)) - batch.end);
   // AV5. Every keeper ends the file with the same group. What follows belongs on another server.
   const size_t within =
       log::whole_groups_size(taken.substr(0, next_file_boundary(batch.start) - batch.end - 1));
   taken = taken.substr(0, within + log::first_group_size(taken.substr(within)));
-  times_.note(batch.end + groups.size());
+  times_.note(batch.end + groups.size(), seen);
   times_.stamp(batch.end, taken, batch.chunks);
   batch.end += taken.size();
   return {};

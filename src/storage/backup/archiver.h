@@ -43,6 +43,7 @@ class Archiver final : public log::RedoFeed {
   bool admitted() const override { return feed_.admitted(); }
   log::Lineage lineage() const override { return feed_.lineage(); }
   bool is_led() const override { return feed_.is_led(); }
+  bool is_up_to_date() const override { return feed_.is_up_to_date(); }
   Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
@@ -69,6 +70,7 @@ class Archiver final : public log::RedoFeed {
   Status copy_next();
   Status write_gathered();
   void note_time();
+  Punctuality punctuality();
   // Runs something that may wait for the archive (AV6).
   void noting_times(absl::FunctionRef<void()> wait);
   void keep_times();
@@ -102,6 +104,9 @@ class Archiver final : public log::RedoFeed {
 
   // All tasks run on one worker, and these are theirs.
   DurableTimes times_;
+  bool is_rebuilding_ = false;  // It began with an empty disk, and has not been admitted yet.
+  io::Instant next_look_by_ = io::Instant::min();
+  io::Instant doubtful_until_;
   ArchiveWriter writer_;
   ArchiveBatch gathered_;           // All before it is archived.
   Lsn passed_over_from_ = max_lsn;  // Until the archive has been told of that gap.

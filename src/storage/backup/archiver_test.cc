@@ -322,6 +322,73 @@ TEST(Archiver, ACheckTellsANodeThatWasStoppedFromOneWhoseFilesSinceItsRestartAre
   });
 }
 
+// The keeper's archive has late stamps for what it missed, or had not archived when it left.
+TEST(Archiver, AKeeperThatWasAwayDoesNotOutvoteTheOnlyOtherWhoseCopyIsLeft) {
+  enum class Absence : uint8_t { crash, freeze, hung_disk, cut_off };
+  for (const Absence absence : {Absence::crash, Absence::freeze, Absence::hung_disk, Absence::cut_off}) {
+    for (const bool fails_over : {false, true}) {
+      SCOPED_TRACE(fmt::format("absence {}, failover {}", static_cast<int>(absence), fails_over));
+      with_archive_on_servers([&](BackupStory& story) {
+        io::Machine& machine = story.fleet().machine(2);
+        pass(15s);
+        story.write(5);
+        pass(1s);
+        story.write(5);
+        pass(20ms);
+        if (absence == Absence::crash) story.fleet().crash(2);
+        if (absence == Absence::freeze) machine.pause();
+        if (absence == Absence::hung_disk) machine.disk().set_delay({8s, 8s});
+        if (absence == Absence::cut_off) story.simulation().network().isolate(story.fleet().address(2).host);
+        if (fails_over) story.fleet().fail_over();
+        std::map<io::WallTime, Lsn> ends;
+        for (const io::Duration quiet : {50ms, 3000ms, 50ms, 3000ms}) {
+          story.write(5);
+          pass(quiet);
+          ends[io::wall_time()] = story.fleet().model().end();
+          pass(50ms);
+        }
+        story.write(5);
+        if (absence == Absence::crash) ASSERT_OK(story.fleet().start(2));
+        if (absence == Absence::freeze) machine.resume();
+        machine.disk().set_delay({10us, 20us});
+        story.simulation().network().heal();
+        pass(20s);
+        story.write(5);
+        pass(1s);
+        for (const char* rest :
+             {"server-0:7300,server-1:7300", "server-0:7300,server-2:7300", "server-1:7300,server-2:7300"}) {
+          for (const auto& [time, end] : ends) {
+            const Result<RestorePoint> point =
+                story.rebuild({"/backup", fmt::format("spillway://{}/archive", rest), time});
+            ASSERT_OK(point) << rest;
+            EXPECT_EQ(point->position, end) << rest;
+          }
+        }
+      });
+    }
+  }
+}
+
+TEST(Archiver, TheOneKeeperThatOutlivedTheOthersDatesTheirLastCommits) {
+  with_archive_on_servers([](BackupStory& story) {
+    pass(15s);
+    story.write(5);
+    pass(20ms);
+    story.write(5);
+    pass(20ms);
+    for (const size_t node : {1, 2}) story.fleet().crash(node);
+    pass(10s);
+    const io::WallTime time = io::wall_time();
+    const Lsn end = story.fleet().model().end();
+    pass(5s);
+    for (const size_t node : {1, 2}) ASSERT_OK(story.fleet().start(node));
+    story.fleet().fail_over();
+    story.write(5);
+    pass(5s);
+    EXPECT_EQ(must(story.rebuild({from_servers.backup, from_servers.archive, time})).position, end);
+  });
+}
+
 TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
   with_archive_on_servers([](BackupStory& story) {
     const auto find_damage = [&] {

@@ -1,6 +1,7 @@
 #include "storage/backup/archiving/durable_times.h"
 
 #include <algorithm>
+#include <array>
 
 #include "log/groups.h"
 
@@ -11,11 +12,17 @@ constexpr io::Duration longest_usual_wait = std::chrono::milliseconds(400);
 // 128 MiB, and six hours of commits without a pause. Beyond that, the times grow coarser.
 constexpr size_t most_marks = size_t{1} << 22;
 constexpr size_t spare_marks_in_file = 10'000;
-constexpr Bytes caught_up_on = "c";
+constexpr std::array<Bytes, 3> letters{"", "d", "c"};  // By Punctuality.
+
+Punctuality punctuality_of(Bytes letter) {
+  const auto* const found = std::ranges::find(letters, letter);
+  return found == letters.end() ? Punctuality::doubtful : static_cast<Punctuality>(found - letters.begin());
+}
 
 }  // namespace
 
-// The file is a series of chunks without groups. Those of log that was caught up on have one byte instead.
+// The file is a series of chunks without groups. Those of log that was not seen on time have one byte
+// instead.
 void DurableTimes::load() {
   const Result<std::string> file = disk_.read_file(path_);
   has_file_ = !file.status().is(Code::not_found);
@@ -24,20 +31,20 @@ void DurableTimes::load() {
   while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::find(cluster_, unread)) {
     if (chunk->start > end())
       marks_.push_back(
-          {chunk->start, chunk->seen_at, io::now() - longest_usual_wait, chunk->groups == caught_up_on});
+          {chunk->start, chunk->seen_at, io::now() - longest_usual_wait, punctuality_of(chunk->groups)});
   }
   saved_end_ = end();
   saved_bytes_ = file->size();
   saved_marks_ = marks_.size();
 }
 
-void DurableTimes::note(Lsn end) {
+void DurableTimes::note(Lsn end, Punctuality punctuality) {
   if (end <= this->end()) return;
   if (marks_.size() == most_marks) {
     for (size_t kept = 0; kept < most_marks / 2; ++kept) marks_[kept] = marks_[2 * kept + 1];  // DT1.
     marks_.resize(most_marks / 2);
   }
-  marks_.push_back({end, io::wall_time(), io::now(), is_catching_up_});
+  marks_.push_back({end, io::wall_time(), io::now(), punctuality});
 }
 
 void DurableTimes::forget_until(Lsn archived) { marks_.erase(marks_.begin(), first_beyond(archived)); }
@@ -47,13 +54,12 @@ std::deque<DurableTimes::Mark>::const_iterator DurableTimes::first_beyond(Lsn po
 }
 
 void DurableTimes::stamp(Lsn start, Bytes groups, std::string& chunks) {
-  note(start + groups.size());
+  CHECK(groups.empty() || start + groups.size() <= end());
   while (!groups.empty()) {
     const Mark& mark = *first_beyond(start + (log::first_group_size(groups) - 1));  // DT1.
     const Bytes seen = groups.substr(0, log::whole_groups_size(groups.substr(0, mark.end - start)));
     CHECK(!seen.empty());
-    if (mark.is_caught_up_on) ArchiveChunk{start, mark.seen_at}.write(cluster_, chunks);
-    ArchiveChunk{start, mark.seen_at, seen}.write(cluster_, chunks);
+    ArchiveChunk{start, mark.seen_at, seen}.write(cluster_, mark.punctuality, chunks);
     start += seen.size();
     groups.remove_prefix(seen.size());
   }
@@ -71,7 +77,8 @@ Status DurableTimes::save() {
   std::string chunks;
   size_t count = 0;
   for (auto mark = first_beyond(is_anew ? no_lsn : saved_end_); mark != marks_.end(); ++mark, ++count)
-    ArchiveChunk{mark->end, mark->seen_at, mark->is_caught_up_on ? caught_up_on : ""}.write(cluster_, chunks);
+    ArchiveChunk{mark->end, mark->seen_at, letters.at(static_cast<size_t>(mark->punctuality))}.write(cluster_,
+                                                                                                     chunks);
 
   if (is_anew) {
     RETURN_IF_ERROR(disk_.replace_file(path_, chunks));

@@ -2,8 +2,7 @@
 // log that reaches the archive hours late still bears its own time. The tasks of one worker may call it.
 //   DT1. No log is stamped with a time before the node knew it to be durable.
 //   DT2. Times that have to wait are kept in a file too, so that they outlast a restart of the node.
-//   DT3. A node that begins with an empty disk says which log it has only caught up on. That may be far
-//   older.
+//   DT3. A node says which log may be far older than its stamp, since the node was away or had lost its disk.
 #pragma once
 
 #include <deque>
@@ -20,15 +19,12 @@ class DurableTimes {
 
   // Call it first. If the file cannot be read, the log that it tells of is stamped late.
   void load();
-  // It holds for what is noted from now on (DT3).
-  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
-  bool is_catching_up() const { return is_catching_up_; }
   // The log is durable up to here now.
-  void note(Lsn end);
+  void note(Lsn end, Punctuality punctuality);
   Lsn end() const { return marks_.empty() ? no_lsn : marks_.back().end; }
   void forget_until(Lsn archived);
 
-  // Adds durable groups to `chunks`, as one chunk for each time.
+  // Adds groups that have been noted to `chunks`, as one chunk for each time.
   void stamp(Lsn start, Bytes groups, std::string& chunks);
 
   // Whether any log has waited for longer than it does while the archive works.
@@ -42,7 +38,7 @@ class DurableTimes {
     Lsn end;
     io::WallTime seen_at;
     io::Instant noted_at;
-    bool is_caught_up_on;
+    Punctuality punctuality;
   };
 
   std::deque<Mark>::const_iterator first_beyond(Lsn position) const;
@@ -51,7 +47,6 @@ class DurableTimes {
   const std::string path_;
   const ClusterId cluster_;
   std::deque<Mark> marks_;  // Their ends rise.
-  bool is_catching_up_ = false;
 
   bool has_file_ = false;
   Lsn saved_end_{};

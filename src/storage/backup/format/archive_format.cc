@@ -34,11 +34,34 @@ uint64_t checked_bytes_of(Bytes bytes) {
   return in.get_sized().size();
 }
 
+// `notice` is the last chunk without groups before it.
+Punctuality punctuality_of(const ArchiveChunk& chunk, const ArchiveChunk& notice) {
+  if (notice.start != chunk.start) return Punctuality::on_time;
+  return notice.seen_at == chunk.seen_at ? Punctuality::caught_up : Punctuality::doubtful;
+}
+
+// Of the chunks at the beginning of `rest`, which go on from `end`.
+Lsn end_of_unpunctual(ClusterId cluster, Bytes rest, Lsn end) {
+  for (Decoder in(rest);;) {
+    const std::optional<ArchiveChunk> notice = ArchiveChunk::read(cluster, in);
+    if (!notice || !notice->groups.empty()) return end;
+    const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster, in);
+    if (!chunk || chunk->start != end) return end;
+    end = chunk->end();
+  }
+}
+
 }  // namespace
 
 void ArchiveChunk::write(ClusterId cluster, std::string& out) const {
   const Stamp stamp{cluster, start, seen_at.time_since_epoch().count()};
   Encoder(out).put(crc32c(groups, crc32c(bytes_of(stamp)))).put(stamp).put_sized(groups);
+}
+
+void ArchiveChunk::write(ClusterId cluster, Punctuality punctuality, std::string& out) const {
+  if (punctuality != Punctuality::on_time)
+    ArchiveChunk{start, punctuality == Punctuality::caught_up ? seen_at : io::WallTime()}.write(cluster, out);
+  write(cluster, out);
 }
 
 std::optional<ArchiveChunk> ArchiveChunk::read(ClusterId cluster, Decoder& in) {
@@ -115,7 +138,7 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
   ArchiveExcerpt excerpt{.end = query.from, .records = ExcerptsByShard(shard_count)};
   const Lsn before = query.before == no_lsn ? max_lsn : query.before;
   Lsn first_start = max_lsn;
-  Lsn empty_chunk_at = max_lsn;
+  ArchiveChunk notice{max_lsn};
   bool has_read_groups = false;
   uint64_t spare_bytes = 16 * file.size();
   while (excerpt.end < before) {
@@ -136,7 +159,7 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
     }
     if (chunk->groups.empty()) {
       if (first_start == max_lsn) first_start = chunk->start;
-      empty_chunk_at = chunk->start;
+      notice = *chunk;
       continue;
     }
     if (!std::exchange(has_read_groups, true) && first_start < chunk->start)
@@ -145,7 +168,9 @@ Result<ArchiveExcerpt> ArchiveExcerpt::of(Bytes file, const ArchiveQuery& query)
     if (chunk->start > excerpt.end || chunk->seen_at > query.until) {
       excerpt.stop = chunk->start > excerpt.end ? Stop::gap : Stop::too_late;
       excerpt.next_seen_at = chunk->seen_at;
-      excerpt.next_was_caught_up_on = empty_chunk_at == chunk->start;
+      excerpt.next_punctuality = punctuality_of(*chunk, notice);
+      if (excerpt.next_punctuality != Punctuality::on_time)
+        excerpt.unpunctual_until = std::min(before, end_of_unpunctual(query.cluster, file, chunk->end()));
       break;
     }
     chunk->groups = chunk->groups.substr(0, before - chunk->start);

@@ -18,8 +18,16 @@ inline constexpr uint64_t archive_file_bytes = 64 * MiB;
 // So no file reaches further than this beyond its start.
 inline constexpr uint64_t archive_file_reach = archive_file_bytes + 2 * page::max_group_bytes;
 
+// What the time of a chunk is worth. In any case its log was durable by then.
+enum class Punctuality : uint8_t {
+  on_time,
+  doubtful,   // The node had been away or behind, or there had been no writer. The log may be far older.
+  caught_up,  // The node had begun with an empty disk, so it knows nothing of when the log was written.
+  last = caught_up,
+};
+
 // One without groups says that the node did not see the log from its position up to the next chunk. If there
-// is none between, the time of the next is only when a node with an empty disk caught up on it.
+// is none between, the next is `caught_up` if both have one time, and otherwise `doubtful`.
 struct ArchiveChunk {
   Lsn start{};
   io::WallTime seen_at;  // By then, on the node's clock, all of it was durable.
@@ -32,6 +40,7 @@ struct ArchiveChunk {
   bool is_trailer() const { return start == max_lsn && groups.empty(); }
 
   void write(ClusterId cluster, std::string& out) const;
+  void write(ClusterId cluster, Punctuality punctuality, std::string& out) const;
   // Nothing at the end of the file, or where it is torn or damaged.
   static std::optional<ArchiveChunk> read(ClusterId cluster, Decoder& in);
   // The next intact one, after any damage. It and all before it are removed from `unread`.
@@ -87,15 +96,17 @@ struct ArchiveExcerpt {
   Stop stop = Stop::end_of_file;
   ExcerptsByShard records;
   io::WallTime next_seen_at;  // Of the chunk that is too late, or follows the gap, or of the trailer.
-  bool next_was_caught_up_on = false;
+  // Of the same chunk. If it is not on time, nor is any other up to that position.
+  Punctuality next_punctuality = Punctuality::on_time;
+  Lsn unpunctual_until{};
   uint64_t passed_over_bytes = 0;  // The node says that it never had so much of the log before the file.
 
   bool has_trailer() const { return stop == Stop::end_of_file && next_seen_at != io::WallTime(); }
 
   static Result<ArchiveExcerpt> of(Bytes file, const ArchiveQuery& query);
   static auto fields(auto& e) {
-    return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at, e.next_was_caught_up_on,
-                    e.passed_over_bytes);
+    return std::tie(e.end, e.seen_at, e.stop, e.records, e.next_seen_at, e.next_punctuality,
+                    e.unpunctual_until, e.passed_over_bytes);
   }
 };
 

@@ -12,26 +12,37 @@ namespace {
 
 constexpr io::Duration clocks_may_differ_by = std::chrono::seconds(1);
 
-using StampsByNode = std::map<std::string, io::WallTime>;
+struct Stamp {
+  io::WallTime time;
+  Punctuality punctuality = Punctuality::on_time;
+  Lsn unpunctual_until{};
 
-enum class Copies : uint8_t { all, not_caught_up_on };
+  bool is_on_time() const { return punctuality == Punctuality::on_time; }
+};
+
+using StampsByNode = std::map<std::string, Stamp>;
+
+size_t count(const StampsByNode& stamps, Punctuality punctuality) {
+  return std::ranges::count(stamps | std::views::values, punctuality, &Stamp::punctuality);
+}
 
 // Of the byte at `position`. A node that has archived it twice saw it at the earlier time.
-Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position, Copies copies = Copies::all) {
+Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position) {
   StampsByNode stamps;
   for (const ArchiveFile& file : log.files_around(position)) {
     ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, position, io::WallTime::min()));
     if (excerpt.stop != ArchiveExcerpt::Stop::too_late) continue;
-    if (copies == Copies::not_caught_up_on && excerpt.next_was_caught_up_on) continue;
-    io::WallTime& stamp = stamps.try_emplace(file.node, excerpt.next_seen_at).first->second;
-    stamp = std::min(stamp, excerpt.next_seen_at);
+    const Stamp stamp{excerpt.next_seen_at, excerpt.next_punctuality, excerpt.unpunctual_until};
+    Stamp& earliest = stamps.try_emplace(file.node, stamp).first->second;
+    if (stamp.time < earliest.time) earliest = stamp;
   }
   return stamps;
 }
 
 std::string describe(const StampsByNode& stamps) {
   std::vector<std::string> each;
-  for (const auto& [node, stamp] : stamps) each.push_back(fmt::format("{} at {}", node, format_time(stamp)));
+  for (const auto& [node, stamp] : stamps)
+    each.push_back(fmt::format("{} at {}", node, format_time(stamp.time)));
   return fmt::format("{}", fmt::join(each, ", "));
 }
 
@@ -51,11 +62,12 @@ class OtherClocks {
         if (reached_.position == position) RETURN_IF_ERROR(follow(file, position));
       }
       if (reached_.position != position) continue;
-      if (is_too_late_) break;
+      ASSIGN_OR_RETURN(const Lsn silent_until, is_too_late_ ? end_of_silence_at(position) : Result<Lsn>(end));
+      if (silent_until <= position) break;
       const auto next = std::ranges::find_if(log_.files, [&](const ArchiveFile& file) {
         return file.name.start > position && file.node != witness_;
       });
-      reached_.position = next == log_.files.end() ? end : next->name.start;
+      reached_.position = std::min(silent_until, next == log_.files.end() ? end : next->name.start);
     }
     return reached_;
   }
@@ -64,6 +76,15 @@ class OtherClocks {
   Lsn last_copy_end() const { return last_copy_end_; }
 
  private:
+  // AK3. How far the others have nothing to say, although some have stamped `position` too late.
+  Result<Lsn> end_of_silence_at(Lsn position) const {
+    ASSIGN_OR_RETURN(StampsByNode stamps, stamps_at(log_, position));
+    const auto own = stamps.extract(witness_);
+    if (own.empty() || stamps.empty() || count(stamps, Punctuality::on_time) > 0) return position;
+    if (!own.mapped().is_on_time() && count(stamps, Punctuality::doubtful) >= 2) return position;
+    return std::ranges::min(stamps | std::views::values, {}, &Stamp::unpunctual_until).unpunctual_until;
+  }
+
   Status skip_to_last_file_in_time(Lsn end) {
     for (const ArchiveFile& file : log_.files | std::views::reverse) {
       if (reached_.time || file.name.start <= query_.from) break;
@@ -97,8 +118,9 @@ Status describe_dispute(const ArchivedLog& log, Lsn position, const StampsByNode
   return error(
       Code::conflict,
       "the nodes' clocks disagree on where that time is in the log. They saw position {}: {}. If the "
-      "clock of {} was behind, move its directory out of {}. If it was right, move the others' "
-      "directories out. Then restore again",
+      "clock of {} was behind, move its directory out of {}. If it was right, and the others were ahead or "
+      "had "
+      "been away, move their directories out. Then restore again",
       position, describe(stamps), witness, log.name);
 }
 
@@ -108,14 +130,15 @@ Status check_lone_witness(const ArchivedLog& log, io::WallTime until, Lsn shared
                           io::WallTime furthest, const std::string& witness) {
   const Lsn position = back_from(shared, 1);
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
-  const auto own = stamps.find(witness);
-  if (own == stamps.end()) return {};
+  StampsByNode theirs = stamps;
+  const auto own = theirs.extract(witness);
+  if (own.empty()) return {};
+  if (count(theirs, Punctuality::on_time) == 0 && count(theirs, Punctuality::doubtful) < 2)
+    return {};  // AK3.
   // By the earliest of the others, since a later one may only have caught up.
   io::WallTime others = shared_at;
-  for (const auto& [node, stamp] : stamps) {
-    if (node != witness) others = std::min(others, stamp);
-  }
-  const io::Duration behind = others - own->second;
+  for (const auto& [node, stamp] : theirs) others = std::min(others, stamp.time);
+  const io::Duration behind = others - own.mapped().time;
   if (behind <= clocks_may_differ_by || furthest + behind <= until) return {};
   return describe_dispute(log, position, stamps, witness);
 }
@@ -135,16 +158,14 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
   }
   agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
 
-  const auto are_close = [&](io::WallTime one, io::WallTime other) {
-    return std::chrono::abs(other - one) <= clocks_may_differ_by;
-  };
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, agreed.position));
-  if (const auto early = stamps.find(witness); early != stamps.end()) {
-    // Example: two keepers died before they had archived the last moment's commits, and did so after a
-    // restart.
-    const bool is_brief = agreed.time && furthest.time && are_close(*agreed.time, early->second) &&
-                          are_close(*agreed.time, *furthest.time);
-    if (is_brief || are_close(early->second, query.until)) return agreed;  // AK1.
+  const auto early = stamps.find(witness);
+  if (early != stamps.end() && query.until - early->second.time <= clocks_may_differ_by) {  // AK1.
+    if (agreed.position > std::max(others.last_copy_end(), query.from)) {
+      ASSIGN_OR_RETURN(const StampsByNode last, stamps_at(log, back_from(agreed.position, 1)));
+      if (last.contains(witness)) agreed.time = last.at(witness).time;
+    }
+    return agreed;
   }
   return describe_dispute(log, agreed.position, stamps, witness);
 }
@@ -165,20 +186,28 @@ Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, 
 }
 
 Status check_some_node_was_on_time(const ArchivedLog& log, Lsn position) {
-  ASSIGN_OR_RETURN(const StampsByNode witnesses, stamps_at(log, position, Copies::not_caught_up_on));
-  if (!witnesses.empty()) return {};
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
+  // Of two that have kept their disks, one was in the majority that made it durable.
+  if (count(stamps, Punctuality::on_time) > 0 || count(stamps, Punctuality::doubtful) >= 2) return {};
+  if (count(stamps, Punctuality::caught_up) == 0) {
+    // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
+    const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
+    const auto is_of_that_node = [&](const ArchiveFile& file) { return stamps.contains(file.node); };
+    if (begins_timeline || std::ranges::all_of(log.files, is_of_that_node)) return {};
+  }
   return error(
       Code::conflict,
       "the archive cannot tell where that time is in the log. It has position {} only from nodes that "
-      "caught up on it later: {}. Choose a time after those, or one before the archive failed",
+      "may have caught up on it later: {}. Choose a time after those, or one before the archive failed",
       position, describe(stamps));
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {
   if (query.from == no_lsn) return {};
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, back_from(query.from, 1)));
-  const auto is_later = [&](io::WallTime stamp) { return stamp - clocks_may_differ_by > query.until; };
+  const auto is_later = [&](const Stamp& stamp) {
+    return stamp.is_on_time() && stamp.time - clocks_may_differ_by > query.until;
+  };
   if (std::ranges::count_if(stamps | std::views::values, is_later) < 2) return {};
   return error(Code::invalid_argument,
                "the backup has commits from after that time, although its label says otherwise; restore an "

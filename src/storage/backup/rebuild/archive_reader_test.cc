@@ -28,14 +28,14 @@ class HandmadeArchive {
     });
   }
 
-  // Returns its path.
-  std::string add_file(const std::string& node, uint64_t first_chunk,
-                       const std::vector<io::Duration>& stamps) {
+  // Returns its path. Only its `first_few` chunks have that `punctuality`.
+  std::string add_file(const std::string& node, uint64_t first_chunk, const std::vector<io::Duration>& stamps,
+                       Punctuality punctuality = Punctuality::on_time, size_t first_few = SIZE_MAX) {
     const Lsn start{first_chunk * chunk_bytes};
     std::string chunks;
     for (size_t index = 0; index < stamps.size(); ++index) {
       ArchiveChunk{start + index * chunk_bytes, io::WallTime(stamps[index]), std::string(chunk_bytes, 'x')}
-          .write(cluster, chunks);
+          .write(cluster, index < first_few ? punctuality : Punctuality::on_time, chunks);
     }
     const std::string directory = fmt::format("{}/{}:1", archive_directory_of("/archive", cluster), node);
     ArchiveWriter& writer = writers_.try_emplace(node, archive_, cluster, directory).first->second;
@@ -120,6 +120,45 @@ TEST(ArchiveClocks, UnlessItWasBehindTheOthersJustBefore) {
     EXPECT_THAT(archive.chunks_until(105s).status().to_string(),
                 HasSubstr("If the clock of slow:1 was behind"));
     EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+  });
+}
+
+TEST(ArchiveClocks, ALateStampThatDoesNotSaySoIsDisputedAndCostsNoCommitSilently) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 100'500ms, 120s});
+    archive.add_file("away", 0, {100s, 900s, 900s});
+    EXPECT_CODE(archive.chunks_until(110s), Code::conflict);
+  });
+}
+
+TEST(ArchiveClocks, ANodeThatWasAwayHasASayAgainOnceItIsOnTime) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 110s, 120s, 130s, 140s});
+    archive.add_file("away", 0, {100s});
+    archive.add_file("away", 1, {130'100ms, 130'100ms, 130'200ms, 200s}, Punctuality::doubtful, 2);
+    EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+    EXPECT_EQ(must(archive.chunks_until(130'050ms)), 3);
+    EXPECT_CODE(archive.chunks_until(150s), Code::conflict);
+  });
+}
+
+TEST(ArchiveClocks, OneThatIsBehindAfterARestartOfAllIsStillNamed) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "slow"}) archive.add_file(node, 0, {100s});
+    for (const char* node : {"a", "b"}) archive.add_file(node, 1, {200s}, Punctuality::doubtful);
+    archive.add_file("slow", 1, {140s}, Punctuality::doubtful);
+    EXPECT_CODE(archive.chunks_until(150s), Code::conflict);
+    EXPECT_EQ(must(archive.chunks_until(120s)), 1);
+  });
+}
+
+TEST(ArchiveClocks, ANodeThatWasAwayDoesNotKnowTheTimesThatTheOthersHaveLost) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "away"}) archive.add_file(node, 0, {100s});
+    archive.add_file("away", 1, {800s}, Punctuality::doubtful);
+    EXPECT_CODE(archive.chunks_until(150s), Code::conflict);
+    for (const char* node : {"a", "b"}) archive.add_file(node, 1, {900s}, Punctuality::caught_up);
+    EXPECT_CODE(archive.chunks_until(150s), Code::conflict);
   });
 }
 

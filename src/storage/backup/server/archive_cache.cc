@@ -32,7 +32,8 @@ Result<ArchiveExcerpt> ArchiveCache::read(const std::string& path, const Archive
                          all.stop,
                          ExcerptsByShard(shard_count),
                          all.next_seen_at,
-                         all.next_was_caught_up_on,
+                         all.next_punctuality,
+                         all.unpunctual_until,
                          all.passed_over_bytes};
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (query.wanted.contains(shard)) excerpt.records[shard] = all.records[shard];
