@@ -72,3 +72,4 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | Strangers flood the port for nodes | An honest handshake is pushed out sooner, since unfinished ones have a share of memory |
 | Clients leave more than 16 MiB of holes in the heap | Those count against the budget. Every block of a client is watched for that, at a cost that a busy machine did not show |
 | An archive of an earlier version has one stamp on time and only late ones beside it | A restore to a time between them is refused until the late nodes' files are moved away. It used to lack commits. New archives mark late stamps, at 32 bytes a chunk |
+| An incremental backup | It reads its bases as a restore would, so that it inherits no damage, and takes at least that long |

@@ -42,7 +42,8 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
     case storage::BackupFate::lacking_a_label:
       return "kept, but not counted: a server lacks its label, so a restore needs all the others";
     case storage::BackupFate::broken:
-      return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing or cut short";
+      return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing, damaged or cut "
+             "short";
     case storage::BackupFate::linked:
       return "only a link, so it is left alone and not counted";
     case storage::BackupFate::expired:
@@ -52,7 +53,7 @@ std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
 }
 
 std::string describe(const storage::CatalogEntry& backup) {
-  if (!backup.has_ended()) return "unfinished";
+  if (!backup.has_ended()) return backup.is_damaged ? "damaged" : "unfinished";
   return fmt::format(
       "{}, {}, {}{}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
       backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full",

@@ -192,6 +192,8 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
         kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
     if (backup.is_link) {
       fates[index] = BackupFate::linked;
+    } else if (backup.is_damaged) {
+      if (is_wanted && !backup.has_expiry_mark) fates[index] = BackupFate::broken;
     } else if (!backup.is_complete) {
       // One that lacks a label does not count: its command may be about to take the other labels back.
       const bool is_of_use = is_wanted && backup.lacks_only_a_label;

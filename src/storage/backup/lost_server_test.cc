@@ -123,6 +123,50 @@ TEST(LostServer, TheNextIncrementalBackupIsWholeAfterTheLossOfAPieceOrDamageToAL
   });
 }
 
+TEST(LostServer, BackupsAndExpiryGoOnAndInheritNothingAfterDamageToAnyOneFile) {
+  for (const size_t copies : {1, 2}) {
+    for (const char* file :
+         {"/1/plan", "/1/label", "/1/history", "/1/pages-", "/1/redo-", "/2/plan", "/2/label", "/2/pages-"}) {
+      SCOPED_TRACE(fmt::format("{} of {} copies", file, copies));
+      BackupStory::tell([&](BackupStory& story) {
+        story.write(500);
+        must(story.back_up_at_rest({.location = daily("1"), .copies = copies}));
+        story.write(5);
+        must(story.back_up_at_rest({.location = daily("2"), .is_incremental = true}));
+        story.server(0).disk().flip_bits(BackupStory::paths_on(story.server(0), file).at(0), 20);
+        story.write(5);
+        ASSERT_OK(story.back_up_at_rest({.location = daily("3"), .is_incremental = true}));
+        const Result<BackupCheck> checked = check(story, "3");
+        ASSERT_OK(checked);
+        EXPECT_OK(checked->loss);
+        const Result<ExpiryReport> all_kept =
+            story.tool().run([&] { return expire_backups(story.tool(), {daily(""), "", {3}}, quietly); });
+        ASSERT_OK(all_kept);
+        EXPECT_THAT(all_kept->fates, testing::Not(testing::Contains(BackupFate::expired)));
+        expire_all_but_one(story);
+        EXPECT_OK(story.rebuild({daily("3")}));
+
+        must(story.back_up_at_rest({.location = daily("4")}));
+        expire_all_but_one(story);
+        EXPECT_THAT(must(story.server(0).disk().list("/srv/daily")), ElementsAre("4"));
+      });
+    }
+  }
+}
+
+TEST(LostServer, AnUnfinishedBackupWhoseOnlyPlanIsDamagedIsKeptAndHoldsUpNothing) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(100);
+    for (const char* location : {"/daily/1", "/daily/2"}) must(story.back_up_at_rest({.location = location}));
+    ASSERT_OK(story.tool().disk().remove("/daily/2/label"));
+    story.tool().disk().flip_bits("/daily/2/plan", 20);
+    ASSERT_OK(story.back_up_at_rest({.location = "/daily/3", .is_incremental = true}));
+    EXPECT_THAT(
+        must(story.tool().run([&] { return expire_backups(story.tool(), {"/daily"}, quietly); })).fates,
+        ElementsAre(BackupFate::broken, BackupFate::kept_as_base, BackupFate::kept));
+  });
+}
+
 TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
   BackupStory::tell([](BackupStory& story) {
     story.write(500);

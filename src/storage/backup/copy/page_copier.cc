@@ -1,5 +1,7 @@
 #include "storage/backup/copy/page_copier.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -7,6 +9,8 @@
 #include "io/random.h"
 #include "io/tasks/run_task.h"
 #include "storage/backup/copy/piece_download.h"
+#include "storage/backup/repository/archive_files.h"
+#include "storage/backup/repository/location.h"
 
 namespace spillway::storage {
 namespace {
@@ -27,8 +31,7 @@ constexpr io::Duration failed_store_avoided_for = 20s;
 
 Result<std::unique_ptr<PageCopier>> PageCopier::open(io::Environment& environment,
                                                      const std::string& directory, const BackupPlan& plan,
-                                                     BackupLabel base,
-                                                     const std::vector<std::string>& files) {
+                                                     BackupPart base, const std::vector<std::string>& files) {
   std::unique_ptr<PageCopier> copier(new PageCopier(environment, directory, plan, std::move(base)));
   for (const std::string& file : files) {
     if (const std::optional<PieceName> piece = PieceName::parse(file))
@@ -167,10 +170,28 @@ std::vector<io::Address> PageCopier::holders_in_order(const Pass& pass, ExtentId
   return holders;
 }
 
+Result<bool> PageCopier::can_read(const PieceChain& pieces, size_t worker) const {
+  const Status read = io::run_task(environment_, worker, [&] {
+    return pieces.read_images(environment_.disk(), parent_of_path(directory_)).status();
+  });
+  if (read.ok()) return true;
+  if (!is_unreadable(read)) return read;
+  spdlog::warn("{} gets all pages of extent {}: {}", directory_, pieces.links.front().name.extent,
+               read.message());
+  return false;
+}
+
 Status PageCopier::copy_extent(const Pass& pass, ExtentId extent, Peers& links, size_t worker) {
   PieceDownload download{directory_, plan_, {extent, pass.position}, pass.pacer};
-  if (const PieceName* in_base = base_.find_piece(extent)) download.base_as_of = in_base->as_of;
   if (pieces_.contains(extent)) download.earlier = PieceName{extent, pieces_[extent]};
+  if (const PieceChain in_bases = base_.pieces_of(extent); !in_bases.links.empty()) {
+    ASSIGN_OR_RETURN(const bool is_intact, can_read(in_bases, worker));  // PC3.
+    if (is_intact) {
+      download.base_as_of = in_bases.links.front().name.as_of;
+    } else {
+      download.earlier.reset();  // It leaves to the base what had not changed.
+    }
+  }
 
   Status status = error(Code::unavailable, "no storage node that answers has extent {}", extent);
   for (const io::Address& holder : holders_in_order(pass, extent)) {

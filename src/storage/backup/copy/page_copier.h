@@ -3,6 +3,7 @@
 //   PC1. A fault costs the extents that were under way. Any other holder can send them again.
 //   PC2. A piece that is older than the start of the redo is not thrown away. Only the pages that have
 //        changed since are fetched, and merged into it.
+//   PC3. A piece refers only to pages of the bases that have just been read, so it inherits no damage.
 #pragma once
 
 #include <deque>
@@ -11,6 +12,7 @@
 #include "storage/backup/common/store_survey.h"
 #include "storage/backup/copy/redo_recorder.h"
 #include "storage/backup/format/piece.h"
+#include "storage/backup/repository/catalog.h"
 #include "storage/files/pacer.h"
 #include "storage/repair/peers.h"
 
@@ -25,9 +27,9 @@ class PageCopier {
     std::string obstacle;
   };
 
-  // It goes on from the pieces among `files`. `base` has no pieces if the backup is a full one.
+  // It goes on from the pieces among `files`. `base` has no links if the backup is a full one.
   static Result<std::unique_ptr<PageCopier>> open(io::Environment& environment, const std::string& directory,
-                                                  const BackupPlan& plan, BackupLabel base,
+                                                  const BackupPlan& plan, BackupPart base,
                                                   const std::vector<std::string>& files);
 
   // Returns once every extent has a piece that is no older than the start of the recorder's redo. It waits
@@ -54,7 +56,7 @@ class PageCopier {
     std::deque<ExtentId> failed;
   };
 
-  PageCopier(io::Environment& environment, std::string directory, BackupPlan plan, BackupLabel base)
+  PageCopier(io::Environment& environment, std::string directory, BackupPlan plan, BackupPart base)
       : environment_(environment),
         directory_(std::move(directory)),
         plan_(std::move(plan)),
@@ -65,13 +67,14 @@ class PageCopier {
   Status list_work(const StoreSurvey& survey, Lsn redo_start);
   Status run_stream(Pass& pass, RedoRecorder& recorder, size_t worker);
   std::vector<io::Address> holders_in_order(const Pass& pass, ExtentId extent);
+  Result<bool> can_read(const PieceChain& pieces, size_t worker) const;
   Status copy_extent(const Pass& pass, ExtentId extent, Peers& links, size_t worker);
   Status keep_only_newest(const PieceName& piece);
 
   io::Environment& environment_;
   const std::string directory_;
   const BackupPlan plan_;
-  const BackupLabel base_;
+  const BackupPart base_;
 
   std::map<ExtentId, Lsn> pieces_;  // The `as_of` of each.
   std::deque<ExtentId> to_copy_;

@@ -17,18 +17,23 @@ constexpr double least_on_shared_disk = 180 * MiB;
 
 }  // namespace
 
-Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment,
+Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment, Repository& own_disk,
                                                      const std::string& directory, const PartOrder& order) {
   if (!order.plan.is_valid()) return error(Code::invalid_argument, "the plan of the backup is malformed");
   std::unique_ptr<PartWriter> writer(new PartWriter(environment, directory, order.plan));
   RETURN_IF_ERROR(writer->prepare_directory());
   // Only now: an expiry that marks the base later will see our plan, and spare it (BE2).
-  ASSIGN_OR_RETURN(BackupLabel base, writer->read_base());
+  ASSIGN_OR_RETURN(const BackupLabel base, writer->read_base());
+  BackupPart bases;
+  if (order.plan.is_incremental()) {
+    ASSIGN_OR_RETURN(bases,
+                     BackupPart::open(own_disk, path_in(parent_of_path(directory), order.plan.base_name)));
+  }
   ASSIGN_OR_RETURN(const std::vector<std::string> files, environment.disk().list(directory));
   ASSIGN_OR_RETURN(writer->recorder_, RedoRecorder::open(environment, directory, order.plan, order.keepers,
                                                          files, base.point()));
   ASSIGN_OR_RETURN(writer->copier_,
-                   PageCopier::open(environment, directory, order.plan, std::move(base), files));
+                   PageCopier::open(environment, directory, order.plan, std::move(bases), files));
   if (order.shares_disk_with_log) writer->pace_.emplace(most_on_shared_disk, least_on_shared_disk);
   writer->task_.spawn([&writer = *writer] { writer.run(); });
   return writer;

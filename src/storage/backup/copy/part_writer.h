@@ -13,8 +13,8 @@ namespace spillway::storage {
 class PartWriter {
  public:
   // The directory is missing or empty, or holds what an earlier writer made of the same part.
-  static Result<std::unique_ptr<PartWriter>> open(io::Environment& environment, const std::string& directory,
-                                                  const PartOrder& order);
+  static Result<std::unique_ptr<PartWriter>> open(io::Environment& environment, Repository& own_disk,
+                                                  const std::string& directory, const PartOrder& order);
 
   // It fails for good once a file could not be written.
   Result<PartState> state() const;

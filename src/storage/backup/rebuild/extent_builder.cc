@@ -34,12 +34,7 @@ Lsn ExtentBuilder::needs_redo_from(const BackupPart& part, ExtentId extent) {
 }
 
 Status ExtentBuilder::read_pieces() {
-  PieceChain chain;
-  for (const auto& [directory, label] : part_.chain) {
-    const PieceName* name = label.find_piece(extent_);
-    if (name == nullptr) break;
-    chain.links.push_back({last_name_of_path(directory), label.plan, *name});
-  }
+  const PieceChain chain = part_.pieces_of(extent_);
   if (chain.links.empty()) return {};  // The extent was first written while the backup was being taken.
 
   ASSIGN_OR_RETURN(std::vector<std::string> images,

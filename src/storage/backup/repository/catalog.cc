@@ -89,13 +89,13 @@ Status note_labels(const Destination& where, const std::string& directory, FileC
   std::vector<BackupLabel> labels;
   ShardSet labelled;
   bool has_unfinished_part = false;
-  Status damage;
+  bool has_damaged_label = false;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
     if (label.status().is(Code::not_found)) {
       has_unfinished_part = true;
     } else if (is_damaged(label.status())) {
-      damage = label.status();
+      has_damaged_label = true;
     } else {
       ASSIGN_OR_RETURN(std::optional<BackupLabel> intact, std::move(label));
       if (intact) labels.push_back(*std::move(intact));
@@ -107,7 +107,11 @@ Status note_labels(const Destination& where, const std::string& directory, FileC
     labelled = labelled | label.plan.shards();
   }
   const bool has_all_shards = labelled == ShardSet::all();
-  if (!has_all_shards && (has_unfinished_part || !damage.ok() || labels.empty())) return damage;
+  if (!has_all_shards && (has_unfinished_part || has_damaged_label || labels.empty())) {
+    entry.is_damaged |= has_damaged_label;
+    if (entry.is_damaged) entry.position = entry.recorded;
+    return {};
+  }
 
   entry.lacks_only_a_label = has_unfinished_part;
   entry.is_complete = !has_unfinished_part;
@@ -137,11 +141,22 @@ Result<bool> is_link_on_any(const Destination& where, const std::string& path) {
   return false;
 }
 
+// The label has a copy of it.
+Result<BackupPlan> read_plan_or_its_copy(Repository& repository, const std::string& directory) {
+  Result<BackupPlan> plan = read_plan(repository, directory);
+  if (!is_damaged(plan.status())) return plan;
+  const Result<BackupLabel> label = read_label(repository, directory);
+  if (may_pass(label.status())) return label.status();
+  return label.ok() ? label->plan : plan;
+}
+
 // Nothing if no machine has a backup of this format there.
 Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory,
                                                FileCheck files) {
   CatalogEntry entry{last_name_of_path(directory)};
   bool has_any_plan = false;
+  bool has_any_label = false;
+  Status damage;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
     const Result<std::vector<std::string>> names = repository.list(directory);
@@ -152,17 +167,27 @@ Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const s
     if (!has_plan && !std::ranges::all_of(*names, is_file_of_backup)) continue;
     entry.has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
     if (!has_plan) continue;
-    ASSIGN_OR_RETURN(const BackupPlan plan, read_plan(repository, directory));
+    has_any_label |= std::ranges::count(*names, label_file_name) != 0;
+    Result<BackupPlan> read = read_plan_or_its_copy(repository, directory);
+    if (is_damaged(read.status())) {
+      damage = read.status();
+      continue;
+    }
+    ASSIGN_OR_RETURN(const BackupPlan plan, std::move(read));
     RETURN_IF_ERROR(check_place(where, index, directory, plan));
     if (!std::exchange(has_any_plan, true) || plan.is_incremental()) entry.plan = plan;
     if (!plan.is_incremental()) entry.parts_without_base.insert(index);
     entry.recorded = std::max({entry.recorded, plan.began_at, end_of_segments(*names)});
-    if (std::ranges::count(*names, label_file_name) != 0) continue;
     const Result<std::string> file = repository.read(path_in(directory, point_file_name));
     if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
       entry.point = *point;
   }
-  if (!has_any_plan && !entry.has_expiry_mark) return std::optional<CatalogEntry>();
+  if (!has_any_plan && !damage.ok()) {
+    // Otherwise it can never be finished, and so needs no other.
+    if (has_any_label || !damage.is(Code::corrupt)) return damage;
+    entry.is_damaged = true;
+  }
+  if (!has_any_plan && !entry.has_expiry_mark && !entry.is_damaged) return std::optional<CatalogEntry>();
 
   RETURN_IF_ERROR(note_labels(where, directory, files, entry));
   return std::optional(entry);
@@ -218,6 +243,16 @@ Result<BackupPart> BackupPart::open(Repository& repository, const std::string& d
     part.chain.push_back({base_directory, *std::move(base)});
   }
   return part;
+}
+
+PieceChain BackupPart::pieces_of(ExtentId extent) const {
+  PieceChain pieces;
+  for (const auto& [directory, label] : chain) {
+    const PieceName* name = label.find_piece(extent);
+    if (name == nullptr) break;
+    pieces.links.push_back({last_name_of_path(directory), label.plan, *name});
+  }
+  return pieces;
 }
 
 Status BackupPart::check_has_all_pieces() const {

@@ -29,6 +29,8 @@ struct BackupPart {
   const BackupLabel& label() const { return chain.front().label; }
   static Result<BackupPart> open(Repository& repository, const std::string& directory);
 
+  // It has no links if the backup has no piece of that extent.
+  PieceChain pieces_of(ExtentId extent) const;
   // By their names and sizes. Fails as corrupt, and names the first that it or one of its bases lacks.
   Status check_has_all_pieces() const;
 };
@@ -50,6 +52,9 @@ struct CatalogEntry {
   bool is_link = false;  // On any machine. The backup itself is in another directory.
   // It is not complete, but the parts that have their labels have every shard.
   bool lacks_only_a_label = false;
+  // It has not ended as far as can be told, since a label or its only plan is damaged. In the latter case
+  // `plan` is empty. `position` is as far as it has followed the log.
+  bool is_damaged = false;
   std::set<size_t> parts_without_base;
   Lsn recorded{};            // How far any part has followed the log.
   log::TimelinePoint point;  // Of the log that it has, so far.
@@ -74,8 +79,8 @@ struct CatalogEntry {
 enum class FileCheck : uint8_t { none, sizes };
 
 // Oldest first by the log, and not by the clocks of whoever took them. It passes over whatever is not a
-// backup of this format, but fails at one whose plan cannot be read, since nobody could then tell which
-// others it needs.
+// backup of this format, but fails at one that may be of use and of which neither a plan nor a label can be
+// read, since nobody could then tell which others it needs.
 Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory,
                                                FileCheck files);
 

@@ -143,7 +143,7 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
       if (label.ok() && label->taken_at != order.void_label) return PartState{.label = label->taken_at};
       PartOrder own = order;
       own.plan = adapt_plan(directory, order.plan);
-      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, directory, own));
+      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, *this, directory, own));
       job.backup = order.plan.id;
       if (!std::exchange(job.is_watched, true)) tasks_.spawn([this, &job] { stop_when_abandoned(job); });
     }
