@@ -6,6 +6,7 @@
 
 #include "log/vacancy.h"
 #include "log/wire.h"
+#include "storage/backup/common/duties.h"
 #include "storage/files/pacer.h"
 
 namespace spillway::storage {
@@ -21,7 +22,7 @@ constexpr double compared_bytes_per_second = 160 * MiB;
 constexpr uint64_t most_lone_bytes = 4 * GiB;
 
 // The first problem with each keeper, which is then asked no more.
-using LogProblems = std::map<io::Address, std::string>;
+using LogProblems = std::map<io::Address, Status>;
 
 // One keeper's log, a piece at a time.
 struct LogCopy {
@@ -95,7 +96,7 @@ void compare_pieces(std::vector<LogCopy>& copies, Lsn from, LogProblems& problem
     if (differing != copy) {
       status = error(Code::corrupt, "it differs from that of {} after position {}", differing->keeper, from);
     }
-    if (!status.ok()) problems.try_emplace(copy->keeper, status.message());
+    if (!status.ok()) problems.try_emplace(copy->keeper, status);
   }
 }
 
@@ -122,7 +123,7 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
       if (channel.ok()) {
         own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable, copy.lineage});
       } else {
-        found.try_emplace(copy.keeper, channel.status().message());
+        found.try_emplace(copy.keeper, channel.status());
       }
     }
     while (pacer.pace(compared_piece_bytes).ok() && next < end) {
@@ -135,8 +136,11 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
        ++reader)
     readers.spawn(compare_next_pieces);
   readers.join();
-  for (const auto& [keeper, problem] : found)
-    problems.push_back(fmt::format("the log of {}: {}", keeper, problem));
+  Duties duties(environment, cluster, keepers);
+  for (const auto& [keeper, problem] : found) {
+    if (!duties.keeper_has_left(keeper, problem))
+      problems.push_back(fmt::format("the log of {}: {}", keeper, problem.message()));
+  }
   return start < end ? end - start : 0;
 }
 

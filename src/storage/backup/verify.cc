@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "storage/backup/common/duties.h"
 #include "storage/backup/common/log_end.h"
 #include "storage/backup/common/store_survey.h"
 #include "storage/backup/compare_logs.h"
@@ -21,6 +22,8 @@ constexpr size_t digests_at_once_per_store = 2;
 constexpr size_t most_extents_open = 2048;
 constexpr size_t most_problems_per_store = 20;
 constexpr size_t most_differences = 1'000'000;
+// Each round has only the extents that moved during the one before.
+constexpr size_t most_rounds = 16;
 
 struct Difference {
   std::string problem;
@@ -30,12 +33,29 @@ struct Difference {
 // By the page, and the newest version that any of its copies had.
 using Differences = std::map<std::pair<PageId, Lsn>, Difference>;
 
+struct Findings {
+  ReplicaReport report;
+  Differences differences;
+  std::set<io::Address> asked_stores;
+  std::set<io::Address> silent_stores;  // They have been named.
+};
+
+// One round, over the extents that the survey lists.
 class CopyComparer {
  public:
-  CopyComparer(io::Environment& environment, ClusterId cluster, const Layout& layout, Lsn position)
-      : environment_(environment), cluster_(cluster), layout_(layout), position_(position) {}
+  CopyComparer(io::Environment& environment, ClusterId cluster, const Layout& layout, Lsn position,
+               Duties duties, Findings& findings)
+      : environment_(environment),
+        cluster_(cluster),
+        layout_(layout),
+        position_(position),
+        duties_(std::move(duties)),
+        findings_(findings),
+        report_(findings.report),
+        differences_(findings.differences) {}
 
-  ReplicaReport run(const StoreSurvey& survey, const ShowProgress& show) {
+  // Returns the extents that have moved. They are not counted.
+  std::set<ExtentId> run(const StoreSurvey& survey, const ShowProgress& show) {
     plan_work(survey);
     ProgressMeter meter(show, "comparing copies", extents_.size());
     io::TaskGroup readers(environment_);
@@ -44,10 +64,8 @@ class CopyComparer {
         readers.spawn([&] { read_copies(queue, meter); });
     }
     readers.join();
-    return std::move(report_);
+    return std::move(moved_);
   }
-
-  const Differences& differences() const { return differences_; }
 
  private:
   struct Copy {
@@ -70,14 +88,16 @@ class CopyComparer {
 
   void plan_work(const StoreSurvey& survey) {
     for (const StoreSurvey::Store& store : survey.stores) {
-      if (!store.failure.ok())
-        report_.problems.push_back(fmt::format("could not check {}", store.failure.message()));
       for (const ExtentId extent : store.list.extents) extents_.try_emplace(extent);
     }
     for (size_t rank = 0; auto& [id, extent] : extents_) extent.rank = rank++;
     // A holder is asked also for an extent that only the others list, which it should then have.
     for (const StoreSurvey::Store& store : survey.stores) {
-      if (!store.failure.ok()) continue;
+      if (!store.failure.ok()) {
+        note_silence(store);
+        continue;
+      }
+      findings_.asked_stores.insert(store.address);
       Queue& queue = queues_.emplace_back(Queue{store.address});
       for (auto& [id, extent] : extents_) {
         if (!store.assigned.contains(shard_of(id))) continue;
@@ -86,6 +106,18 @@ class CopyComparer {
       }
     }
     std::erase_if(extents_, [](const auto& entry) { return entry.second.awaited_copies == 0; });
+  }
+
+  void note_silence(const StoreSurvey::Store& store) {
+    if (findings_.silent_stores.contains(store.address)) return;
+    if (duties_.node_has_left(store.address, store.failure)) {
+      for (const auto& [id, extent] : extents_) {
+        if (store.assigned.contains(shard_of(id))) moved_.insert(id);
+      }
+      return;
+    }
+    findings_.silent_stores.insert(store.address);
+    report_.problems.push_back(fmt::format("could not check {}", store.failure.message()));
   }
 
   void read_copies(Queue& queue, ProgressMeter& meter) {
@@ -106,6 +138,10 @@ class CopyComparer {
 
   void read_copy(Queue& queue, Peers& peer, ExtentId id, OpenExtent& extent) {
     if (queue.is_given_up) return;
+    if (duties_.is_relieved_of(queue.store, shard_of(id))) {
+      moved_.insert(id);
+      return;
+    }
     const Status status = peer.ask(queue.store, [&](PeerLink& link) -> Status {
       ASSIGN_OR_RETURN(const std::vector<PageDigest> digests, link.digest_extent(id, position_, layout_));
       Copy& copy =
@@ -114,6 +150,11 @@ class CopyComparer {
       return {};
     });
     if (status.ok()) return;
+    if (queue.failures < most_problems_per_store &&
+        duties_.shard_has_moved(queue.store, shard_of(id), status)) {
+      moved_.insert(id);
+      return;
+    }
     // A store that hangs would cost a timeout for each of its extents. One that refuses has found damage,
     // and is asked for the rest so that it finds all of it.
     queue.is_given_up |= status.is(Code::timed_out) || status.is(Code::cancelled);
@@ -130,7 +171,7 @@ class CopyComparer {
 
   void compare(ExtentId extent, const std::vector<Copy>& copies) {
     for (Slot slot = 0; slot < layout_.extent_pages; ++slot) {
-      count(slot, copies);
+      if (!moved_.contains(extent)) count(slot, copies);
       for (auto one = copies.begin(); one != copies.end(); ++one) {
         for (auto other = one + 1; other != copies.end(); ++other) compare(extent, slot, *one, *other);
       }
@@ -164,11 +205,46 @@ class CopyComparer {
   const ClusterId cluster_;
   const Layout layout_;
   const Lsn position_;
+  Duties duties_;
+  Findings& findings_;
+  ReplicaReport& report_;
+  Differences& differences_;
   std::map<ExtentId, OpenExtent> extents_;  // Those that have not been compared yet.
   std::deque<Queue> queues_;
-  ReplicaReport report_;
-  Differences differences_;
+  std::set<ExtentId> moved_;
 };
+
+// The membership has only a keeper's word, so it must not keep the others from being asked.
+std::vector<io::Address> both(std::vector<io::Address> known, const std::vector<io::Address>& members) {
+  for (const io::Address& member : members) {
+    if (std::ranges::count(known, member) == 0) known.push_back(member);
+  }
+  return known;
+}
+
+// Of all extents, if none are named.
+Result<Findings> compare_copies(io::Environment& environment, ClusterId cluster,
+                                std::vector<io::Address> keepers, const Layout& layout,
+                                std::set<ExtentId> extents, const ShowProgress& show) {
+  Findings findings;
+  for (size_t round = 0; round < most_rounds; ++round) {
+    ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
+    keepers = round == 0 ? both(keepers, end.members) : end.members;
+    ASSIGN_OR_RETURN(StoreSurvey survey,
+                     survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up),
+                                   Peers::only_of(end.lineage)));
+    for (StoreSurvey::Store& store : survey.stores) {
+      if (!extents.empty()) store.list.extents.assign(extents.begin(), extents.end());
+    }
+    extents = CopyComparer(environment, cluster, layout, end.durable, Duties(environment, cluster, keepers),
+                           findings)
+                  .run(survey, show);
+    if (extents.empty()) return findings;
+  }
+  findings.report.problems.push_back(
+      fmt::format("could not check {} extents, which keep moving", extents.size()));
+  return findings;
+}
 
 // A page that is freed between the reading of two copies is missing from one, and nothing there says since
 // when. So the extents that differ are read once more, and such a difference counts only if it has lasted.
@@ -177,19 +253,14 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
                            const Differences& suspected, ReplicaReport& report) {
   std::set<ExtentId> extents;
   for (const auto& [page, difference] : suspected) extents.insert(layout.extent_of(page.first));
-  ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
-  ASSIGN_OR_RETURN(StoreSurvey survey,
-                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up),
-                                 Peers::only_of(end.lineage)));
-  for (StoreSurvey::Store& store : survey.stores) store.list.extents.assign(extents.begin(), extents.end());
-
-  CopyComparer comparer(environment, cluster, layout, end.durable);
-  for (const std::string& problem : comparer.run(survey, [](const std::string&) {}).problems) {
+  ASSIGN_OR_RETURN(const Findings again,
+                   compare_copies(environment, cluster, keepers, layout, extents, [](const std::string&) {}));
+  for (const std::string& problem : again.report.problems) {
     if (std::ranges::count(report.problems, problem) == 0) report.problems.push_back(problem);
   }
   for (const auto& [page, difference] : suspected) {
     // A busy page has another version by now, so the second reading says nothing against the first.
-    const bool counts = difference.is_certain || comparer.differences().contains(page);
+    const bool counts = difference.is_certain || again.differences.contains(page);
     // One line for each extent is enough.
     if (counts && extents.erase(layout.extent_of(page.first)) != 0)
       report.problems.push_back(difference.problem);
@@ -199,18 +270,18 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
 
 // A keeper's node has such files even if it holds no shard.
 void check_files(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& keepers,
-                 const StoreSurvey& survey, std::vector<std::string>& problems) {
-  std::set<io::Address> nodes(keepers.begin(), keepers.end());
-  for (const StoreSurvey::Store& store : survey.stores) {
-    nodes.insert(store.address);
-    if (!store.failure.ok()) nodes.erase(store.address);  // It has been named already.
-  }
+                 Findings& findings) {
+  std::set<io::Address> nodes = findings.asked_stores;
+  nodes.insert(keepers.begin(), keepers.end());
+  for (const io::Address& store : findings.silent_stores) nodes.erase(store);
+  Duties duties(environment, cluster, keepers);
   io::TaskGroup checks(environment);
   for (const io::Address& node : nodes) {
     checks.spawn([&] {
       const Status status =
           Peers(environment, cluster).ask(node, [](PeerLink& link) { return link.check_files(); });
-      if (!status.ok()) problems.push_back(fmt::format("the files of {}", status.message()));
+      if (!status.ok() && !duties.node_has_left(node, status))
+        findings.report.problems.push_back(fmt::format("the files of {}", status.message()));
     });
   }
   checks.join();
@@ -221,18 +292,17 @@ void check_files(io::Environment& environment, ClusterId cluster, const std::vec
 Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cluster,
                                       const std::vector<io::Address>& keepers, const Layout& layout,
                                       const ShowProgress& show) {
-  ASSIGN_OR_RETURN(const LogEnd end, find_end_of_log(environment, cluster, keepers));
-  ASSIGN_OR_RETURN(const StoreSurvey survey,
-                   survey_stores(environment, cluster, keepers, end.durable, io::after(time_to_catch_up),
-                                 Peers::only_of(end.lineage)));
-  CopyComparer comparer(environment, cluster, layout, end.durable);
-  ReplicaReport report = comparer.run(survey, show);
-  if (!comparer.differences().empty()) {
+  ASSIGN_OR_RETURN(Findings findings, compare_copies(environment, cluster, keepers, layout, {}, show));
+  ReplicaReport& report = findings.report;
+  // That may have taken hours.
+  const Result<LogEnd> end = find_end_of_log(environment, cluster, keepers);
+  const std::vector<io::Address> all_keepers = end.ok() ? both(keepers, end->members) : keepers;
+  if (!findings.differences.empty()) {
     RETURN_IF_ERROR(
-        confirm_differences(environment, cluster, keepers, layout, comparer.differences(), report));
+        confirm_differences(environment, cluster, all_keepers, layout, findings.differences, report));
   }
-  check_files(environment, cluster, keepers, survey, report.problems);
-  report.log_bytes = compare_logs(environment, cluster, keepers, report.problems, show);
+  check_files(environment, cluster, all_keepers, findings);
+  report.log_bytes = compare_logs(environment, cluster, all_keepers, report.problems, show);
   return report;
 }
 

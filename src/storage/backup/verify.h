@@ -1,7 +1,7 @@
 // Checks a running cluster's page stores against their checksums and against each other. Each store
 // builds every page that it holds and reads its indexes and manifests, and so also finds, and begins to
 // repair, any damage to its disk. All stores do so at once, and send only a checksum of each page. The same
-// then goes for the log.
+// then goes for the log. An extent that moves away before it has been read is checked again where it is then.
 #pragma once
 
 #include <string>

@@ -62,6 +62,69 @@ TEST(Verify, CountsEveryCopyAndNamesDamageAndAbsence) {
   });
 }
 
+void spread_over_five(SimulatedFleet& fleet) {
+  ASSERT_OK(fleet.write(1000));
+  for (int store = 0; store < 2; ++store) fleet.add_store();
+  ASSERT_TRUE(fleet.settle_on(5));
+  pass(5s);
+}
+
+// The check has a slow machine of its own, which stands still from `delay` until the end of `meanwhile`.
+ReplicaReport verify_around(io::Simulation& simulation, SimulatedFleet& fleet, io::Duration delay,
+                            absl::FunctionRef<void()> meanwhile) {
+  io::Machine& tool = simulation.add_machine("tool");
+  simulation.network().slow_down("tool", {2ms, 2ms});
+  std::optional<Result<ReplicaReport>> report;
+  tool.start([&] {
+    report = verify_replicas(tool, fleet.options(0).cluster, fleet.keepers(), Layout::tiny(), quietly);
+  });
+  pass(delay);
+  tool.pause();
+  meanwhile();
+  tool.resume();
+  while (!report) pass(10ms);
+  tool.crash();
+  return must(*std::move(report));
+}
+
+TEST(Verify, PagesThatMoveAreCheckedWhereTheyHaveGoneAndANodeThatHasLeftIsNotMissed) {
+  enum class Order : uint8_t { add, drain, replace_keeper };
+  for (const Order order : {Order::add, Order::drain, Order::replace_keeper}) {
+    for (io::Duration delay = 30ms; delay < 400ms; delay += 45ms) {
+      SCOPED_TRACE(fmt::format("order {} after {} s", static_cast<int>(order), io::to_seconds(delay)));
+      with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+        spread_over_five(fleet);
+        const ReplicaReport report = verify_around(simulation, fleet, delay, [&] {
+          if (order == Order::add) {
+            fleet.add_store();
+            ASSERT_TRUE(fleet.settle_on(6));
+          } else if (order == Order::drain) {
+            ASSERT_OK(fleet.balancer().drain(fleet.address(3), io::after(1min)));
+            fleet.crash(3);
+          } else {
+            const io::Address joining = fleet.address(fleet.add_keeper());
+            ASSERT_OK(fleet.balancer().replace_keeper(fleet.address(0), joining, io::after(1min)));
+            fleet.crash(0);
+          }
+        });
+        EXPECT_EQ(report.problems, std::vector<std::string>());
+        EXPECT_EQ(report.copies + report.uncompared_copies, 3 * fleet.model().pages().size());
+      });
+    }
+  }
+}
+
+TEST(Verify, AStoreWhoseShardsWereMovedBecauseItWasLostIsStillNamed) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    spread_over_five(fleet);
+    const ReplicaReport report = verify_around(simulation, fleet, 100ms, [&] {
+      fleet.crash(3);
+      ASSERT_TRUE(fleet.settle_on(4));
+    });
+    EXPECT_THAT(report.problems, testing::Contains(testing::HasSubstr(fleet.address(3).to_string())));
+  });
+}
+
 TEST(Verify, NamesDamageToTheManifestsAndHasItMended) {
   using Harm = void (*)(io::Machine&, const std::string&);
   const std::array<Harm, 4> harms{

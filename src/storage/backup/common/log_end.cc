@@ -44,7 +44,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     RETURN_IF_ERROR(refusal);
     return error(Code::unavailable, "no majority of the storage nodes is up");
   }
-  LogEnd end{.synced = latest.end, .lineage = lineage};
+  LogEnd end{.synced = latest.end, .lineage = lineage, .members = membership.voting_members()};
   for (const auto& [keeper, report] : reports) {
     end.durable = std::max(end.durable, report.durable);
     end.keepers.push_back(keeper);

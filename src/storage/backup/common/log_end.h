@@ -14,6 +14,7 @@ struct LogEnd {
   Lsn synced{};
   log::Lineage lineage;
   std::vector<io::Address> keepers;  // Those that answered.
+  std::vector<io::Address> members;  // All that vote.
 };
 
 // For tools. It needs a majority of the keepers, and changes nothing. Some of `keepers` may have been

@@ -30,9 +30,9 @@ std::vector<StoreSurvey::Store> holders_in(const Placement& placement,
 
 }  // namespace
 
-Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
-                                  const std::vector<io::Address>& keepers, Lsn position,
-                                  io::Deadline deadline, const Peers::Vet& vet) {
+Result<StoreSurvey> find_holders(io::Environment& environment, ClusterId cluster,
+                                 const std::vector<io::Address>& keepers, Lsn position, io::Deadline deadline,
+                                 const Peers::Vet& vet) {
   Placement placement;
   Peers keeper_links(environment, cluster, vet);
   RETURN_IF_ERROR(try_until(deadline, [&] {
@@ -43,6 +43,16 @@ Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluste
   }));
 
   StoreSurvey survey{holders_in(placement, keepers)};
+  for (const Placement::Store& store : placement.stores) {
+    if (store.is_awaited) survey.awaited.push_back(store.identity.address);
+  }
+  return survey;
+}
+
+Result<StoreSurvey> survey_stores(io::Environment& environment, ClusterId cluster,
+                                  const std::vector<io::Address>& keepers, Lsn position,
+                                  io::Deadline deadline, const Peers::Vet& vet) {
+  ASSIGN_OR_RETURN(StoreSurvey survey, find_holders(environment, cluster, keepers, position, deadline, vet));
   io::TaskGroup questions(environment);
   for (StoreSurvey::Store& store : survey.stores) {
     questions.spawn([&] {

@@ -18,7 +18,13 @@ struct StoreSurvey {
   };
 
   std::vector<Store> stores;
+  std::vector<io::Address> awaited;  // They are lost, and may have no shards left (L4).
 };
+
+// Only what the placement says, as of `position` or later. No store is asked for its list.
+Result<StoreSurvey> find_holders(io::Environment& environment, ClusterId cluster,
+                                 const std::vector<io::Address>& keepers, Lsn position, io::Deadline deadline,
+                                 const Peers::Vet& vet);
 
 // Asks all stores at once, and each until `deadline`, but at least once. A store that answers has applied
 // the log up to `position`.
