@@ -373,10 +373,17 @@ TEST(Archiver, TheOneKeeperThatOutlivedTheOthersDatesTheirLastCommits) {
   with_archive_on_servers([](BackupStory& story) {
     pass(15s);
     story.write(5);
-    pass(20ms);
-    story.write(5);
-    pass(20ms);
-    for (const size_t node : {1, 2}) story.fleet().crash(node);
+    pass(500ms);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).crash();
+    story.change(PageId{1});
+    pass(100ms);
+    for (const size_t node : {1, 2}) {
+      story.fleet().crash(node);
+      story.fleet().machine(node).restart();
+      story.fleet().machine(node).disk().remove("/node/archive-times").ignore();  // A kill saves none so
+                                                                                  // soon.
+    }
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.start_server(server);
     pass(10s);
     const io::WallTime time = io::wall_time();
     const Lsn end = story.fleet().model().end();

@@ -69,19 +69,17 @@ void spread_over_five(SimulatedFleet& fleet) {
   pass(5s);
 }
 
-// The check has a slow machine of its own, which stands still from `delay` until the end of `meanwhile`.
+// The check is so far away that it takes many seconds, and `meanwhile` begins after `delay`.
 ReplicaReport verify_around(io::Simulation& simulation, SimulatedFleet& fleet, io::Duration delay,
                             absl::FunctionRef<void()> meanwhile) {
   io::Machine& tool = simulation.add_machine("tool");
-  simulation.network().slow_down("tool", {2ms, 2ms});
+  simulation.network().slow_down("tool", {80ms, 80ms});
   std::optional<Result<ReplicaReport>> report;
   tool.start([&] {
     report = verify_replicas(tool, fleet.options(0).cluster, fleet.keepers(), Layout::tiny(), quietly);
   });
   pass(delay);
-  tool.pause();
   meanwhile();
-  tool.resume();
   while (!report) pass(10ms);
   tool.crash();
   return must(*std::move(report));
@@ -90,7 +88,7 @@ ReplicaReport verify_around(io::Simulation& simulation, SimulatedFleet& fleet, i
 TEST(Verify, PagesThatMoveAreCheckedWhereTheyHaveGoneAndANodeThatHasLeftIsNotMissed) {
   enum class Order : uint8_t { add, drain, replace_keeper };
   for (const Order order : {Order::add, Order::drain, Order::replace_keeper}) {
-    for (io::Duration delay = 30ms; delay < 400ms; delay += 45ms) {
+    for (const io::Duration delay : {0s, 1s, 2s, 4s}) {
       SCOPED_TRACE(fmt::format("order {} after {} s", static_cast<int>(order), io::to_seconds(delay)));
       with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
         spread_over_five(fleet);
@@ -117,7 +115,7 @@ TEST(Verify, PagesThatMoveAreCheckedWhereTheyHaveGoneAndANodeThatHasLeftIsNotMis
 TEST(Verify, AStoreWhoseShardsWereMovedBecauseItWasLostIsStillNamed) {
   with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
     spread_over_five(fleet);
-    const ReplicaReport report = verify_around(simulation, fleet, 100ms, [&] {
+    const ReplicaReport report = verify_around(simulation, fleet, 2s, [&] {
       fleet.crash(3);
       ASSERT_TRUE(fleet.settle_on(4));
     });
