@@ -57,7 +57,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |
 | A transaction with one snapshot reads a table that was truncated since | It gets `40001`, as promised. It used to get the old rows |
 | A serial column is widened | Its sequence keeps the old limit until `ALTER SEQUENCE ... AS bigint`, as in PostgreSQL |
-| The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, no primary starts until there is room to seal them |
+| The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, the takeover waits for one commit to be refused. They are sealed once there is room |
 | Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |
 | A copy of the storage nodes' directories is put back, or a restore is repeated under the same id | Users and orders that were changed in the abandoned history do not count until a database node is started with `--adopt-users` |
 | The row of orders is lost, as in a repeated restore or when a storage node spoils its seal | The memory nodes and stores that it had removed are listed again, and have to be drained again |

@@ -164,6 +164,7 @@ among the README's [known issues](../../README.md#known-issues).
 | security 10 | [A memory node that was taken over made itself a user, and gave orders](security-10-forged-users-and-orders.md) |
 |  | [A storage node could bring back a dropped user or an old order](security-replayed-seals.md) |
 |  | [Users vanished after a second restore, a copy that was put back, or a missed secret](users-vanish-after-going-back.md) |
+|  | [No primary started while a full log kept it from sealing users](no-primary-while-sealing-waits.md) |
 | security 11 | [A forged row made the primary hand out its heap, and a forged pointer crashed it](security-11-forged-rows-and-pointers.md) |
 | security 12 | [A stranger could make any node take a gigabyte through its monitoring port](security-12-monitoring-port-memory.md) |
 | security 13 | [Too many tasks failed a CHECK in a storage node, or in the primary](security-13-too-many-tasks.md) |

@@ -49,5 +49,5 @@ The replay of a row that was replaced earlier than that has [its own entry](secu
 ## Cost
 
 A miss on one of these few pages is a read from storage, for the first tree always, and fails if no page store has it. They also hold the
-sequences. Each login checks one signature. The takeover that adopts users or orders writes to the log, and so fails while that is full. Users
+sequences. Each login checks one signature. The takeover that adopts users or orders writes to the log, at once or [when there is room](no-primary-while-sealing-waits.md). Users
 that an older version has changed since take `--adopt-users`. Going back to older rows took it too, which [was a bug](users-vanish-after-going-back.md).

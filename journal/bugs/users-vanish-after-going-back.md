@@ -23,6 +23,10 @@ These were rejected:
 - Comparing epochs or positions with the last that were seen: one failed takeover, or a later `--until`, passes them again.
 - Trusting every former seal for good: a change of the secret would no longer revoke a database node's key.
 
+## What cannot be had
+A node that missed a whole secret, and is alone, sees rows signed by a key of which it has never heard. A forger's would look the same, and what etcd has from
+that time is signed by that very key. So it waits for a node that knows, and `status` says so. That is the known issue (missed secret).
+
 ## Tests
 `test/backup/test_users_come_back.py`; `test_a_copy_that_is_put_back_has_its_users` and `test_status_names_a_user_that_is_ignored` in
 `test/security/test_storage_node_forgeries.py`; `Election.OneKeeperCannotRewriteThePast`; and `src/sql/catalog/seal_test.cc`.

@@ -5,6 +5,7 @@ import pytest
 
 from harness import eventually, run_spillway
 from harness.machines import DATABASE, KEEPERS, SERVERS, create_cluster
+from harness.marks import known_bug
 
 SPARE = 41
 
@@ -50,26 +51,34 @@ def test_a_second_restore_under_the_same_id_has_the_users(machines, secret):
     assert has_clerk(machines)
 
 
-def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
-    def start_database(node):
-        machines.start("database", node, "--clients", machines.address(node, 2))
+def start_database(machines, node):
+    machines.start("database", node, "--clients", machines.address(node, 2))
 
-    def restart_under_new_secret(running, leader):
+
+def let_the_spare_lead_after_a_secret_that_it_missed(machines):
+    create_cluster(machines)
+    start_database(machines, SPARE)
+    machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
+    for node in (DATABASE, SPARE):
+        await_memory(machines, node, '"former"')
+    for running, leader in ([DATABASE, SPARE], DATABASE), ([DATABASE], SPARE):
         machines.kill(*running, *KEEPERS)
         change_secret(machines)
         for node in KEEPERS:
             machines.start("storage", node)
-        start_database(leader)
+        start_database(machines, leader)
         await_memory(machines, leader, '"former"', times=2)
 
-    create_cluster(machines)
-    start_database(SPARE)
-    machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
-    for node in (DATABASE, SPARE):
-        await_memory(machines, node, '"former"')
-    restart_under_new_secret([DATABASE, SPARE], DATABASE)
-    restart_under_new_secret([DATABASE], SPARE)
-    start_database(DATABASE)
+
+def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
+    let_the_spare_lead_after_a_secret_that_it_missed(machines)
+    start_database(machines, DATABASE)
     await_memory(machines, SPARE, '"former"', times=4)
     machines.kill(SPARE)
+    assert has_clerk(machines)
+
+
+@known_bug("missed secret")
+def test_it_has_the_users_before_another_has_started(machines):
+    let_the_spare_lead_after_a_secret_that_it_missed(machines)
     assert has_clerk(machines)

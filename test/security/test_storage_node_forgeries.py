@@ -2,6 +2,7 @@
 import json
 import secrets
 import shutil
+import signal
 
 import psycopg
 import pytest
@@ -81,6 +82,30 @@ def test_the_operator_can_have_unsealed_users_adopted(start_cluster):
     command = command_of(cluster, "database-0")
     cluster.kill("database-0")
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
+    assert logs_in(cluster, FORGED)
+
+
+def test_users_are_adopted_while_the_log_is_full(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="16MiB")
+    stop_and_forge(cluster)
+    cluster.up()
+    cluster.sql("CREATE TABLE t (body text); INSERT INTO t VALUES ('')")
+    command = command_of(cluster, "database-0")
+    for i in range(3):
+        cluster.signal(f"storage-{i}", signal.SIGUSR1)
+    for size in (20_000, 20):  # The second takes the room that the first has left.
+        with cluster.connect() as connection, pytest.raises(psycopg.errors.InsufficientResources):
+            while True:
+                connection.execute("UPDATE t SET body = %s", [secrets.token_hex(size)])
+    cluster.kill("database-0")
+    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
+    assert logs_in(cluster, FORGED)
+
+    for i in range(3):
+        cluster.signal(f"storage-{i}", signal.SIGUSR2)
+    eventually(lambda: (cluster.directory / "database-0/roster.json").read_text().count('"former"') == 2)
+    cluster.kill("database-0")
+    start_by_hand(cluster, "database-0", command)
     assert logs_in(cluster, FORGED)
 
 

@@ -5,7 +5,6 @@
 
 #include "cluster/orders/order_book.h"
 #include "sql/users/accounts.h"
-#include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
 namespace {
@@ -14,23 +13,21 @@ constexpr size_t longest_name_shown = 63;
 
 }  // namespace
 
-Status adopt_users_and_orders(Database& database, const io::Credentials& credentials, bool trusts_all,
-                              sql::SealMemory& memory) {
-  if (!credentials.keyring) return {};
-  const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
-  sql::Seal seal(credentials, lineage, memory);
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, bool trusts_all) {
   for (const std::string& former : trusts_all ? std::set<std::string>{""} : seal.former_seals()) {
-    Transaction transaction(database);
-    RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
-    ASSIGN_OR_RETURN(const size_t users, seal.adopt(transaction, sql::account_keys, former));
-    ASSIGN_OR_RETURN(const size_t orders, seal.adopt(transaction, OrderBook::keys, former));
-    RETURN_IF_ERROR(transaction.commit());
-    memory.sealings.insert({txn::DatabaseParts::durable_end_of(database), lineage.current(), former,
-                            sql::Seal::name_for(credentials)});
-    if (users + orders > 0) {
-      spdlog::warn("sealed {} users{}, as is due after an upgrade, a restore or a change of the secret",
-                   users, orders > 0 ? " and the orders" : "");
-    }
+    RETURN_IF_ERROR(seal.adopt(database, sql::account_keys, former));
+    RETURN_IF_ERROR(seal.adopt(database, OrderBook::keys, former));
+  }
+  return {};
+}
+
+Status seal_users_and_orders(Database& database, sql::Seal& seal) {
+  if (!seal.is_adopting()) return {};
+  ASSIGN_OR_RETURN(const size_t rows, seal.sign_adopted(database));
+  if (rows > 0) {
+    spdlog::warn(
+        "sealed {} rows of users and orders, as is due after an upgrade, a restore or a change of the secret",
+        rows);
   }
   return {};
 }

@@ -5,15 +5,15 @@
 
 #include <string>
 
-#include "io/credentials.h"
 #include "spillway/database.h"
 #include "sql/catalog/seal.h"
 
 namespace spillway::cluster {
 
-// Before any of them is read. It adds to `memory` what it has done. `trusts_all` is the operator's word.
-Status adopt_users_and_orders(Database& database, const io::Credentials& credentials, bool trusts_all,
-                              sql::SealMemory& memory);
+// Before any of them is read. `trusts_all` is the operator's word.
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, bool trusts_all);
+// They count already, so if this fails, as while the log is full, it can be tried again later.
+Status seal_users_and_orders(Database& database, sql::Seal& seal);
 
 // For people: the users and orders that are there and do not count. Empty if there are none.
 Result<std::string> describe_ignored_rows(Database& database, const sql::Seal& seal);

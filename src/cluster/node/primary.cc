@@ -1,5 +1,7 @@
 #include "cluster/node/primary.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cluster/node/adoption.h"
@@ -30,17 +32,19 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               bool adopts_all, sql::SealMemory seal_memory,
+                                               bool adopts_all, const sql::SealMemory& seal_memory,
                                                io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
-  RETURN_IF_ERROR(adopt_users_and_orders(*database, environment.credentials(), adopts_all, seal_memory)
-                      .with_context("sealing users and orders"));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
                    sql::Engine::open(environment, *database,
                                      {.temporary_directory = options.temporary_directory,
                                       .temporary_file_bytes = temporary_file_bytes,
                                       .seal_memory = seal_memory}));
+  RETURN_IF_ERROR(adopt_users_and_orders(*database, engine->seal(), adopts_all)
+                      .with_context("adopting users and orders"));
+  if (const Status sealed = seal_users_and_orders(*database, engine->seal()); !sealed.ok())
+    spdlog::warn("users and orders will be sealed later: {}", sealed);
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
                                                                       engine->seal(), options.memory_nodes));
   return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));
@@ -54,6 +58,12 @@ Primary::Primary(io::Environment& environment, std::unique_ptr<Database> databas
       orders_(std::move(orders)),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
+  tasks_.spawn(
+      [this] {
+        while (engine_->seal().is_adopting() && io::sleep_for(1s).ok())
+          seal_users_and_orders(*database_, engine_->seal()).ignore();
+      },
+      io::StackSize::large);
   tasks_.spawn([this] { watch_for_ignored_rows(); }, io::StackSize::large);
   tasks_.spawn(
       [this] {

@@ -23,10 +23,10 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
 
 class Primary {
  public:
-  // See adoption.h for `adopts_all` and `seal_memory`.
+  // See adoption.h for `adopts_all`.
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               bool adopts_all, sql::SealMemory seal_memory,
+                                               bool adopts_all, const sql::SealMemory& seal_memory,
                                                io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,

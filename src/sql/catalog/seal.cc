@@ -55,6 +55,12 @@ Result<std::string> seal_in(const View& view, Bytes key) {
   return found ? seal : "";
 }
 
+io::Digest digest_of(Bytes value, Bytes seal) {
+  std::string text;
+  Encoder(text).put_sized(value).put_raw(seal);
+  return io::sha256(text);
+}
+
 SealStamp after(SealStamp stamp) { return SealStamp{raw(stamp) + 1}; }
 
 }  // namespace
@@ -106,7 +112,8 @@ SealStamp Seal::floor_of(Bytes key) const {
 Seal::Stamp Seal::check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
   if (!keyring_) return found ? Stamp(SealStamp{}) : std::nullopt;
   // An absent row takes as long, or a stranger could tell from a login's time which users there are.
-  const Stamp stamp = stamp_if_ours(key, value, found ? seal : decoy_seal_, floor);
+  Stamp stamp = stamp_if_ours(key, value, found ? seal : decoy_seal_, floor);
+  if (!stamp && found) stamp = stamp_if_adopted(key, value, seal, floor);
   if (!stamp && found && !has_warned_.exchange(true)) {
     spdlog::error(
         "ignoring users or orders that no database node has sealed, or that have been changed since. A "
@@ -121,6 +128,15 @@ Seal::Stamp Seal::stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp fl
   const bool is_signed =
       keyring.is_signed_by(keyring.principal(), text_to_sign(key, value, stamp), signature);
   return is_signed && stamp >= floor ? Stamp(stamp) : std::nullopt;
+}
+
+Seal::Stamp Seal::stamp_if_adopted(Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
+  const io::Digest digest = digest_of(value, seal);
+  const std::lock_guard lock(mutex_);
+  const auto found = adopted_.find(key);
+  if (found == adopted_.end() || found->second.digest != digest || found->second.stamp < floor)
+    return std::nullopt;
+  return found->second.stamp;
 }
 
 Status Seal::put(Transaction& transaction, Bytes key, Bytes value) {
@@ -167,25 +183,57 @@ Result<std::vector<std::string>> Seal::find_ignored(Database& database, const Ke
 std::set<std::string> Seal::former_seals() const {
   if (!keyring_) return {};
   const std::lock_guard lock(mutex_);
+  if (!adopting_from_.empty()) return {};
   return memory_.former_seals(lineage_, name_for({keyring_}));
 }
 
-Result<size_t> Seal::adopt(Transaction& transaction, const KeyRange& range, std::string_view former) {
-  size_t adopted = 0;
-  if (!keyring_) return adopted;
+Status Seal::adopt(Database& database, const KeyRange& range, const std::string& former) {
+  if (!keyring_) return {};
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
   ASSIGN_OR_RETURN(const View view, transaction.view());
   ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, range));
   while (true) {
     ASSIGN_OR_RETURN(const bool found, cursor.next());
-    if (!found) return adopted;
+    if (!found) break;
     RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
     ASSIGN_OR_RETURN(const std::string seal, seal_in(view, cursor.key()));
     const SealStamp floor = floor_of(cursor.key());
     if (stamp_if_ours(cursor.key(), cursor.value(), seal, floor)) continue;
     if (!former.empty() && !bears_seal(former, cursor.key(), cursor.value(), seal, floor)) continue;
-    RETURN_IF_ERROR(sign(transaction, cursor.key(), cursor.value()));
-    ++adopted;
+    const std::lock_guard lock(mutex_);
+    adopted_[std::string(cursor.key())] = {digest_of(cursor.value(), seal), floor};
   }
+  const std::lock_guard lock(mutex_);
+  adopting_from_.insert(former);
+  return {};
+}
+
+bool Seal::is_adopting() const {
+  const std::lock_guard lock(mutex_);
+  return !adopting_from_.empty();
+}
+
+Result<size_t> Seal::sign_adopted(Database& database) {
+  std::unique_lock lock(mutex_);
+  const auto adopted = adopted_;
+  lock.unlock();
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  for (const auto& [key, row] : adopted) {
+    RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
+    RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));  // So it is in no deadlock.
+    std::string value;
+    ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
+    if (stamp) RETURN_IF_ERROR(sign(transaction, key, value));
+  }
+  RETURN_IF_ERROR(transaction.commit());
+  lock.lock();
+  for (const std::string& former : std::exchange(adopting_from_, {})) {
+    memory_.sealings.insert(
+        {txn::DatabaseParts::durable_end_of(database), lineage_.current(), former, name_for({keyring_})});
+  }
+  return adopted.size();
 }
 
 Status Seal::note_change(Transaction& transaction, Bytes key) {

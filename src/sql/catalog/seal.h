@@ -1,6 +1,6 @@
 // Seal reads and writes those rows of the first tree that grant rights: users and orders. Storage nodes hold
 // them like all others, so each has a signature in a row beside it. docs/security.md has the threat model.
-//   SE1. A row that no database node has signed under that very key counts as absent.
+//   SE1. A row that no database node has signed under that very key counts as absent, unless it is adopted.
 //   SE2. So does one whose stamp is below its key's floor, unless the log has abandoned that floor (SM1).
 //   SE3. A floor is raised only for a change that is durable. Otherwise a crash would lock out a true user.
 // In a cluster without a secret nothing is signed, and every row counts. Any thread may call it.
@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "io/credentials.h"
+#include "io/crypto.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/seal_memory.h"
 
@@ -40,11 +41,14 @@ class Seal {
   Result<std::vector<std::string>> find_ignored(Database& database, const KeyRange& range) const;
   bool has_ignored_any() const { return has_warned_; }
 
-  // Those from which rows have yet to be adopted.
+  // Those from which rows have yet to be adopted. None while an adoption is under way.
   std::set<std::string> former_seals() const;
-  // Signs the rows in `range` that count under the seal named `former`, or all of them if that is empty.
-  // Returns how many did not count already.
-  Result<size_t> adopt(Transaction& transaction, const KeyRange& range, std::string_view former);
+  // The rows in `range` that count under the seal named `former`, or all of them if that is empty, count here
+  // from now on, as they are. It writes nothing, so it works while the log is full.
+  Status adopt(Database& database, const KeyRange& range, const std::string& former);
+  bool is_adopting() const;
+  // Ends the adoption, and returns how many rows it took in. It may be tried again.
+  Result<size_t> sign_adopted(Database& database);
 
   // Raises the floors of the rows whose change has ended since the last call. One task calls it now and then.
   void raise_floors(Database& database);
@@ -54,10 +58,16 @@ class Seal {
  private:
   using Stamp = std::optional<SealStamp>;  // None if the row does not count.
 
+  struct Adopted {
+    io::Digest digest;  // Of the row and the seal that it had.
+    SealStamp stamp;
+  };
+
   SealStamp floor_of(Bytes key) const;
   Result<Stamp> lock_stamp(Transaction& transaction, Bytes key, std::string& value) const;
   Stamp check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Stamp stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
+  Stamp stamp_if_adopted(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Status note_change(Transaction& transaction, Bytes key);
   void note_replaced(Bytes key, SealStamp stamp);
   Status raise_floor(Database& database, Bytes key, SealStamp replaced);
@@ -72,6 +82,8 @@ class Seal {
   mutable std::mutex mutex_;
   SealMemory memory_;
   SealStamp latest_stamp_;
+  std::map<std::string, Adopted, std::less<>> adopted_;  // Kept once signed, for old views.
+  std::set<std::string> adopting_from_;
   std::map<std::string, SealStamp> replaced_;  // By transactions that may be open, or have been rolled back.
 };
 
