@@ -1,6 +1,7 @@
 """Restores and changes of the secret give back all users, with no care by the operator (docs/security.md)."""
 import shutil
 
+import psycopg
 import pytest
 
 from harness import eventually, run_spillway
@@ -10,8 +11,10 @@ from harness.marks import known_bug
 SPARE = 41
 
 
-def has_clerk(machines):
-    return ("clerk",) in machines.sql("SELECT rolname FROM pg_roles")
+def has_clerk(machines, node=DATABASE):
+    host, port = machines.address(node, 2).split(":")
+    with eventually(lambda: psycopg.connect(host=host, port=port, user="spillway"), tolerate=psycopg.OperationalError) as connection:
+        return ("clerk",) in connection.execute("SELECT rolname FROM pg_roles").fetchall()
 
 
 def change_secret(machines):
@@ -81,4 +84,4 @@ def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
 @known_bug("missed secret")
 def test_it_has_the_users_before_another_has_started(machines):
     let_the_spare_lead_after_a_secret_that_it_missed(machines)
-    assert has_clerk(machines)
+    assert has_clerk(machines, SPARE)
