@@ -85,6 +85,45 @@ TEST_F(Folding, ADropGetsItsTurnAmongLargeCommitsThatNeverPause) {
   }
 }
 
+// Row 0 has an older value in the base, and the others are new.
+TEST_F(Folding, IsNoConflictForASnapshotThatHasTheLargeCommit) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    Client writer = client();
+    EXPECT_EQ(writer.start(Isolation::snapshot).value(key_of(0)), loaded_.at(key_of(0)));
+    leave_room(1 * GiB);
+    std::string value;
+    EXPECT_OK(client().start().get_for_update(first_tree, key_of(899), value));  // It moves the row.
+    finish_fold();
+    for (const uint64_t row : {0, 500, 899}) EXPECT_OK(writer.put(first_tree, key_of(row), "newer")) << row;
+    EXPECT_OK(writer.commit());
+  });
+}
+
+TEST_F(Folding, HidesNoChangeThatCameAfterTheSnapshot) {
+  for (const bool is_folded_first : {false, true}) {
+    tell(options_, [&] {
+      commit_with_a_stuck_fold();
+      Client writer = client();
+      writer.start(Isolation::snapshot).value(key_of(0));
+      is_folded_first ? finish_fold() : leave_room(1 * GiB);
+      const auto erase = [&](uint64_t row) {
+        Client eraser = client();
+        CHECK_OK(eraser.start().erase(first_tree, key_of(row)));
+        CHECK_OK(eraser.commit());
+      };
+      commit_rows({{key_of(0), "old"}, {key_of(899), "changed"}, {key_of(898), "changed and changed back"}});
+      erase(897);
+      erase(896);
+      for (const uint64_t row : {898, 896}) commit_rows({{key_of(row), loaded_.at(key_of(row))}});
+      commit_rows(numbered_rows(800, 50, 1500));  // Another large one.
+      finish_fold();
+      for (const uint64_t row : {0, 899, 898, 897, 896, 800})
+        EXPECT_CODE(writer.put(first_tree, key_of(row), "lost"), Code::conflict) << row;
+    });
+  }
+}
+
 TEST_F(Folding, LeavesOfTheBaseAreStillFetchedAhead) {
   tell(options_, [&] {
     for (uint64_t first = 1000; first < 2000; first += 5) commit_rows(numbered_rows(first, 5, 2000));

@@ -1,6 +1,7 @@
 #include "txn/writes/writer.h"
 
 #include "btree/access/prefetcher.h"
+#include "txn/reads/folded_rows.h"
 
 namespace spillway::txn {
 namespace {
@@ -149,8 +150,13 @@ Result<bool> Writer::has_changed_since_snapshot() {
   if (std::ranges::count(then.overlays, row_.former_overlay) != 0) return false;
   // Ascending keys all go to one leaf, whose history since the snapshot is that of every other client.
   if (!row_.found.exists && !row_.tree->may_have_erased_since(snapshot)) return false;
-  return reader_.changed_keys().contains(then.base, row_.stored_key, snapshot, context_.deadline(),
-                                         row_.found.leaf);
+  ASSIGN_OR_RETURN(const bool was_edited,
+                   reader_.changed_keys().contains(then.base, row_.stored_key, snapshot, context_.deadline(),
+                                                   row_.found.leaf));
+  if (!was_edited || then.overlays.empty()) return was_edited;
+  ASSIGN_OR_RETURN(const bool was_folded,
+                   was_only_folded(context_.forest(), then, snapshot, row_.stored_key, context_.deadline()));
+  return !was_folded;
 }
 
 Result<bool> Writer::exists_in_snapshot(std::string& scratch) {
