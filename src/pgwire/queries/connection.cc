@@ -52,6 +52,7 @@ void Connection::serve() {
 void Connection::receive() {
   pass_.reset();
   session_.become_idle();
+  if (link_.inbox().unread().empty()) session_.end_request();
   work_.reset();
   const bool in_transaction = session_.status() != sql::TransactionStatus::idle;
   // A client that stops between an Execute and its Sync holds its locks just as one does after BEGIN.

@@ -50,6 +50,50 @@ TEST(Waits, AStatementThatWaitsForAPageEndsWithACancelRequest) {
   });
 }
 
+TEST(Waits, ACancelRequestIsNotLostBetweenTheMessagesOfAPipeline) {
+  with_server({}, [](TestServer& server) {
+    TestClient client = server.log_in();
+    client.query("CREATE TABLE t (id int PRIMARY KEY)");
+    const auto run = [](std::string_view text) {
+      return parse_message("", text) + bind_message("", "") + execute_message();
+    };
+    server.database.storage().pause();
+    // The Flush waits for the log.
+    client.send(run("BEGIN") + run("INSERT INTO t VALUES (1)") + run("COMMIT") + frame('H') +
+                run("SELECT pg_sleep(60)") + frame('S'));
+    ASSERT_THAT(client.replies(200ms), EndsWith("silence"));
+    cancel(server, client);
+    server.database.storage().resume();
+    EXPECT_THAT(client.replies(), EndsWith("C(COMMIT) E(ERROR 57014) Z(I)"));
+
+    // One that comes while the client has sent nothing is not for its next message, even without a Sync.
+    client.send(run("SELECT 1") + frame('H'));
+    ASSERT_THAT(client.replies(200ms), EndsWith("C(SELECT 1) silence"));
+    cancel(server, client);
+    client.send(run("SELECT 2") + frame('S'));
+    EXPECT_THAT(client.replies(), EndsWith("D(2) C(SELECT 1) Z(I)"));
+  });
+}
+
+TEST(Waits, ANextvalThatStoresItsCounterEndsWithItsTimeoutOrACancelRequest) {
+  for (const bool has_timeout : {true, false}) {
+    with_server({}, [&](TestServer& server) {
+      TestClient client = server.log_in();
+      TestClient behind = server.log_in();
+      client.query("CREATE TABLE t (id serial PRIMARY KEY)");
+      if (has_timeout) client.query("SET statement_timeout = 300");
+      server.database.storage().pause();
+      client.send(query_message("SELECT nextval('t_id_seq')"));
+      ASSERT_THAT(client.replies(100ms), EndsWith("silence"));
+      behind.send(query_message("SELECT nextval('t_id_seq')"));
+      if (!has_timeout) cancel(server, client);
+      EXPECT_THAT(client.replies(500ms), EndsWith("E(ERROR 57014) Z(I)"));
+      server.database.storage().resume();
+      EXPECT_EQ(behind.replies(), "T D(1) C(SELECT 1) Z(I)");
+    });
+  }
+}
+
 TEST(Waits, ClientsThatQueueForASequenceAllHearSoonThatTheLogStandsStill) {
   with_server({}, [](TestServer& server) {
     server.log_in().query("CREATE TABLE t (id serial PRIMARY KEY)");

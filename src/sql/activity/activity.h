@@ -94,7 +94,14 @@ class Activity {
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;
 
-  void cancel() { transaction_.cancel(); }
+  void cancel() {
+    has_cancel_request_ = true;
+    transaction_.cancel();
+  }
+  // The engine forgets a cancel request at each step of a statement. This lasts for the client's whole
+  // request.
+  bool has_cancel_request() const { return has_cancel_request_; }
+  void forget_cancel_request() { has_cancel_request_.store(false, std::memory_order_relaxed); }
   // Fails the running statement and every later one, and wakes the session if it waits for its client.
   void terminate();
   bool is_terminated() const { return is_terminated_.load(); }
@@ -108,6 +115,7 @@ class Activity {
   alignas(cache_line_bytes) std::atomic<ActivityState> state_ = ActivityState::idle;
   std::atomic<WaitEvent> wait_ = WaitEvent::client_read;
   std::atomic<bool> is_terminated_ = false;
+  std::atomic<bool> has_cancel_request_ = false;
   bool is_in_statement_ = false;
   mutable Latch latch_;  // Guards lent_query_, query_ and application_name_.
   std::atomic<QueryId> query_id_{};

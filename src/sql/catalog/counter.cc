@@ -3,11 +3,21 @@
 #include <algorithm>
 #include <mutex>
 
+#include "io/tasks/preemption.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 
 namespace spillway::sql {
+namespace {
+
+// A wait that our own statement has cut short is no outage, and must not fail those behind us (AQ1).
+Status interrupt_or(const Status& failure) {
+  RETURN_IF_ERROR(io::check_for_interrupt());
+  return failure;
+}
+
+}  // namespace
 
 Int128 Counter::take(int64_t step, int64_t last) {
   while (true) {
@@ -29,7 +39,7 @@ Status Counter::reserve_block(int64_t step) {
   if (reserved_ > 0) return {};
   const Int128 end = next_ + Int128{step} * block_;
   held.unlock();
-  RETURN_IF_ERROR(store(end));
+  if (Status stored = store(end, Commit::may_be_left); !stored.ok()) return interrupt_or(stored);
   held.lock();
   reserved_ = std::exchange(block_, std::min(2 * block_, largest_block));
   return {};
@@ -40,7 +50,7 @@ void Counter::restart_at(Int128 next) {
     std::unique_lock held(latch_);
     reserved_ = 0;
     held.unlock();
-    RETURN_IF_ERROR(store(next));
+    RETURN_IF_ERROR(store(next, Commit::is_finished));
     held.lock();
     next_ = next;
     block_ = first_block;
@@ -49,12 +59,17 @@ void Counter::restart_at(Int128 next) {
   or_fail(storing_.run(io::no_deadline, restart));  // Unbounded: as in take().
 }
 
-Status Counter::store(Int128 next_after_crash) {
+Status Counter::store(Int128 next_after_crash, Commit commit) {
   Transaction transaction(database_);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
-  RETURN_IF_ERROR(
-      transaction.put(first_tree, record_key(RecordKind::counter, id_), encode_counter(next_after_crash)));
-  Status committed = transaction.commit();
+  const Status written =
+      transaction.put(first_tree, record_key(RecordKind::counter, id_), encode_counter(next_after_crash));
+  if (!written.ok()) return interrupt_or(written);
+  const auto finish = [&] {
+    const auto scope = io::InterruptScope::uninterruptible();
+    return transaction.commit();
+  };
+  Status committed = commit == Commit::is_finished ? finish() : transaction.commit();
   // Whatever became of this commit, the client's own transaction has not been committed.
   if (committed.is(Code::outcome_unknown)) return {Code::unavailable, std::string(committed.message())};
   return committed;

@@ -36,8 +36,12 @@ class Counter {
   static constexpr int64_t first_block = 32;
   static constexpr int64_t largest_block = 1 << 16;
 
+  // When the statement is interrupted. A block that was reserved in vain is only a gap, but a setval that
+  // was reported as cancelled must not take effect at the next restart.
+  enum class Commit : uint8_t { may_be_left, is_finished };
+
   Status reserve_block(int64_t step);
-  Status store(Int128 next_after_crash);
+  Status store(Int128 next_after_crash, Commit commit);
 
   Database& database_;
   const ObjectId id_;

@@ -66,6 +66,9 @@ void SessionState::begin_statement(Message message) {
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();
   }
+  if (activity.has_cancel_request()) [[unlikely]] {
+    fail(Status(Code::cancelled, "the statement was cancelled"));
+  }
   if (begins_transaction) block.begin(statement_start_);
 }
 

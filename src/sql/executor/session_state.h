@@ -26,15 +26,15 @@ class SessionState final : public FunctionHost {
                Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
                Settings& its_settings, int32_t backend_id, io::Socket* socket);
 
-  // The statement's timeout counts from here, and earlier cancel requests are forgotten. Parse, Bind and
-  // Execute share one timeout, so the first two end with pause_timer(), which carries their time over.
+  // The statement's timeout counts from here. Parse, Bind and Execute
+  // share one timeout, so the first two end with pause_timer(), which carries their time over.
   void start_timer();
   void pause_timer();
   void reset_timer() { time_carried_over_ = {}; }
-  // For the gap between two statements of one query, where a cancel request must not be forgotten.
   void fail_if_cancelled() const;
-  // Starts the timer, notes the time, and begins a transaction unless one is open.
-  // The statements of one message all have its time, as in PostgreSQL.
+  // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
+  // request has been cancelled, also between two of its statements or messages. The statements of one message
+  // all have its time, as in PostgreSQL.
   enum class Message : uint8_t { next, same };
   void begin_statement(Message message = Message::next);
   // For AND CHAIN. It does not fail, not even in a session that has been terminated.

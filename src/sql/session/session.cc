@@ -1,5 +1,7 @@
 #include "sql/session/session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <new>
 
 #include "base/preload.h"
@@ -64,6 +66,7 @@ Failure Session::guarded(Action action) {
   Failure failure;
   bool has_run_out = false;
   has_only_prepared_ = false;
+  if (!std::exchange(is_amid_request_, true)) state_->activity.forget_cancel_request();
   try {
     const auto check = [&] {
       if (!is_out_of_memory(grace_within_statement_bytes) || state_->is_memory_waived) [[likely]] {
@@ -90,6 +93,7 @@ Failure Session::guarded(Action action) {
   if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
     *failure = termination_error();
   fail();
+  end_request();
   state_->activity.fail_statement(failure->state);
   return failure;
 }
@@ -130,6 +134,7 @@ Failure Session::query(std::string_view text) {
   state_->activity.show_query(text);
   Failure failure = guarded([&] { simple_query_.run(text); });
   statements_.forget_newest();
+  end_request();
   return failure;
 }
 
@@ -215,6 +220,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
 }
 
 Failure Session::sync() {
+  const absl::Cleanup end = [this] { end_request(); };
   state_->activity.note_pause();
   state_->reset_timer();
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
@@ -297,7 +303,7 @@ Failure Session::confirm() {
   return nullptr;
 }
 
-void Session::cancel() { state_->transaction.cancel(); }
+void Session::cancel() { state_->activity.cancel(); }
 
 void Session::terminate() { state_->activity.terminate(); }
 

@@ -109,7 +109,11 @@ class Session {
   // See S2. It may be called from within the Client's methods, and does not fail the transaction.
   [[nodiscard]] Failure confirm();
 
+  // Ends the request that is under way: a query, or the messages up to a sync(). Between requests it does
+  // nothing.
   void cancel();
+  // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
+  void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.
   void terminate();
 
@@ -142,6 +146,7 @@ class Session {
   std::vector<Value> prefetch_values_;
   std::string prefetch_key_;
   bool has_only_prepared_ = false;
+  bool is_amid_request_ = false;
 };
 
 }  // namespace spillway::sql

@@ -25,7 +25,6 @@ void SimpleQuery::run(std::string_view text) {
 
   session_.pause_timer();
   for (size_t i = 0; i < pieces_.size(); ++i) {
-    if (i > 0) session_.fail_if_cancelled();
     const std::string_view piece = pieces_[i];
     if (i > 0 && i % statements_ahead == 0) {
       prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));

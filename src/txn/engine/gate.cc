@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "io/tasks/interruptible.h"
 
 namespace spillway::txn {
 namespace {
@@ -33,7 +34,9 @@ Status Gate::confirm() {
 Status Gate::confirm_once() {
   const io::Deadline deadline = take_deadline();
   const Lsn seen = dependency();
-  Status status = engine_.tail().confirm(seen, deadline);
+  const auto wait = [&](io::Deadline until) { return engine_.tail().confirm(seen, until); };
+  // An automatic one may be a part of somebody's statement, as when nextval stores its counter.
+  Status status = is_automatic_ ? io::wait_interruptibly(deadline, wait) : wait(deadline);
   const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
   if (status.ok()) [[likely]] {
     CHECK(seen <= engine_.tail().durable());  // R5.
