@@ -212,7 +212,7 @@ std::vector<bool> RowConversion::needed_old_columns(Planner& planner) const {
   };
   std::ranges::for_each(required_columns_, need);
   for (const NewCheck& check : checks_) {
-    sql::visit(*bind_check(StoredExpression(check.check->text).node(), table_, planner),
+    sql::visit(*bind_check(StoredExpression(check.check->text), table_, planner),
                [&](const Expression& node) {
                  if (node.kind == ExpressionKind::column) need(static_cast<uint16_t>(node.index));
                  return true;

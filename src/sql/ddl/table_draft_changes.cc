@@ -57,7 +57,7 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
 
 bool TableDraft::mentions(const Check& check, const Table& table, size_t column) {
   bool is_found = false;
-  sql::visit(*bind_check(StoredExpression(check.text).node(), table, planner_), [&](const Expression& node) {
+  sql::visit(*bind_check(StoredExpression(check.text), table, planner_), [&](const Expression& node) {
     is_found |= node.kind == ExpressionKind::column && node.index == column;
     return true;
   });
@@ -83,7 +83,7 @@ void TableDraft::rename_in_checks(std::string_view old_name, std::string_view ne
 // that much.
 void TableDraft::spell_out_types(size_t position) {
   const size_t old_position = *origins_[position].column;
-  const DefinitionWriter writer(execution_, *old_, Brackets::all);
+  const DefinitionWriter writer(execution_, *old_, Brackets::all, DefinitionWriter::IfUnreadable::fail);
   for (Check& check : table_.checks) {
     if (!mentions(check, *old_, old_position)) continue;
     const StoredExpression shown(writer.condition_of(check));
@@ -138,13 +138,13 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   // The default must still make sense.
   if (!column.sequence && !column.default_text.empty()) {
     const StoredExpression written(column.default_text);
-    const Expression* const as_it_was = bind_default(written.node(), old_->columns[*origin.column], planner_);
+    const Expression* const as_it_was = bind_default(written, old_->columns[*origin.column], planner_);
     const bool is_null = as_it_was->kind == ExpressionKind::constant && as_it_was->constant.is_null();
     if (!is_null && planner_.binder().coerce(as_it_was, column.type, Coercion::assignment) == nullptr) {
       fail(sqlstate::datatype_mismatch, R"(default for column "{}" cannot be cast automatically to type {})",
            column.name, to_string(column.type.unmodified()));
     }
-    bind_default(written.node(), column, planner_);
+    bind_default(written, column, planner_);
   }
 }
 
@@ -195,7 +195,7 @@ void TableDraft::validate_constraints() {
   // A new type may have left one without an operator. Otherwise one that no longer binds must not keep
   // another from being dropped.
   if (!has_new_type_) return;
-  for (const Check& check : table_.checks) bind_check(StoredExpression(check.text).node(), table_, planner_);
+  for (const Check& check : table_.checks) bind_check(StoredExpression(check.text), table_, planner_);
 }
 
 void TableDraft::rename_table(std::string_view name) {

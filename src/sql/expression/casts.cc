@@ -195,7 +195,9 @@ const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, 
 
 bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
   if (category_of(type.element()) != TypeCategory::date_time) return false;
-  const TimeContext elsewhere{TimeZone::fixed(1), 1000 * micros_per_day};
+  // It has been accepted already.
+  const TimeContext elsewhere{
+      .zone = TimeZone::fixed(1), .transaction_start = 1000 * micros_per_day, .is_stored_text = true};
   try {
     const Value other = parse_text(type, text, elsewhere, arena);
     return type.is_array ? other.bytes() != in_utc_at_zero.bytes()
@@ -246,9 +248,10 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
               immutable, arena);
 }
 
-const Expression* make_literal(const Expression& quoted, Type type, Arena& arena) {
+const Expression* make_literal(const Expression& quoted, Type type, bool is_stored_text, Arena& arena) {
   if (quoted.constant.is_null()) return make_constant(type, Value::null(), arena);
-  const Value value = parse_text(type, quoted.constant.bytes(), {}, arena);
+  const Value value =
+      parse_text(type, quoted.constant.bytes(), {.zone = {}, .is_stored_text = is_stored_text}, arena);
   if (!depends_on_session(type, quoted.constant.bytes(), value, arena)) {
     return make_constant(type, value, arena);
   }

@@ -59,13 +59,19 @@ std::string DefinitionWriter::create_index(const Index& index) const {
 }
 
 TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type) const {
-  const DefinitionContext context{
+  DefinitionContext context{
       .type_of_column =
           [&](std::string_view name) { return table_.columns[target_column(table_, name)].type; },
       .name_of_sequence =
           [&](std::string_view text) { return relation_name(read_qualified_name(text).name); },
       .time = execution_.time()};
-  return Analyzer(context).analyze_as(StoredExpression(stored_text).node(), type);
+  context.time.is_stored_text = true;
+  try {
+    return Analyzer(context).analyze_as(StoredExpression(stored_text).node(), type);
+  } catch (const SqlError& error) {
+    if (if_unreadable_ == IfUnreadable::fail || error.state == sqlstate::out_of_memory) throw;
+    return std::make_shared<Term>(Term{TermKind::word, type, stored_text});
+  }
 }
 
 std::string DefinitionWriter::key_of(const Index& index) const {

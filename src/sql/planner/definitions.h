@@ -14,9 +14,14 @@ namespace spillway::sql {
 
 class DefinitionWriter {
  public:
+  // For stored text that this version cannot make sense of. The catalog's relations are computed whole, so
+  // one such definition would fail the queries about every table.
+  enum class IfUnreadable : uint8_t { show_as_stored, fail };
+
   // The text depends on the session's time zone and search path.
-  DefinitionWriter(const Execution& execution, const Table& table, Brackets brackets)
-      : execution_(execution), table_(table), brackets_(brackets) {}
+  DefinitionWriter(const Execution& execution, const Table& table, Brackets brackets,
+                   IfUnreadable if_unreadable = IfUnreadable::show_as_stored)
+      : execution_(execution), table_(table), brackets_(brackets), if_unreadable_(if_unreadable) {}
 
   // Nothing if there is none. As in PostgreSQL, DEFAULT NULL is none.
   std::optional<std::string> default_of(const Column& column) const;
@@ -37,6 +42,7 @@ class DefinitionWriter {
   const Execution& execution_;
   const Table& table_;
   const Brackets brackets_;
+  const IfUnreadable if_unreadable_;
 };
 
 }  // namespace spillway::sql

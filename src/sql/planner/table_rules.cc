@@ -1,5 +1,7 @@
 #include "sql/planner/table_rules.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/executor/sequences.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
@@ -30,6 +32,11 @@ class DefaultClause final : public CheckClause {
   }
 };
 
+auto read_stored_text(Binder& binder) {
+  binder.set_reads_stored_text(true);
+  return absl::Cleanup([&binder] { binder.set_reads_stored_text(false); });
+}
+
 }  // namespace
 
 StoredExpression::StoredExpression(const std::string& text) : tree_("SELECT " + text) {
@@ -50,6 +57,16 @@ const Expression* bind_default(const ast::Expr& expression, const Column& column
 const Expression* bind_check(const ast::Expr& expression, const Table& table, Planner& planner) {
   const Names names(table.name, columns_of(table, 0, planner.arena()));
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
+}
+
+const Expression* bind_default(const StoredExpression& stored, const Column& column, Planner& planner) {
+  const auto lenience = read_stored_text(planner.binder());
+  return bind_default(stored.node(), column, planner);
+}
+
+const Expression* bind_check(const StoredExpression& stored, const Table& table, Planner& planner) {
+  const auto lenience = read_stored_text(planner.binder());
+  return bind_check(stored.node(), table, planner);
 }
 
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,
@@ -80,7 +97,7 @@ const Expression* plan_default(const Column& column, Planner& planner) {
     return make_external(*next, "nextval", column.type, {}, planner.arena());
   }
   if (column.default_text.empty()) return make_constant(column.type, Value::null(), planner.arena());
-  return planner.fold(bind_default(StoredExpression(column.default_text).node(), column, planner));
+  return planner.fold(bind_default(StoredExpression(column.default_text), column, planner));
 }
 
 std::string next_value_text(const Sequence& sequence) {
@@ -88,7 +105,7 @@ std::string next_value_text(const Sequence& sequence) {
 }
 
 const Expression* plan_check(const Check& check, const Table& table, Planner& planner) {
-  return planner.fold(bind_check(StoredExpression(check.text).node(), table, planner));
+  return planner.fold(bind_check(StoredExpression(check.text), table, planner));
 }
 
 TableWriter plan_writer(const Table& table, Planner& planner) {

@@ -24,6 +24,9 @@ class StoredExpression {
 const Expression* bind_default(const ast::Expr& expression, const Column& column, Planner& planner);
 // Over a frame that is just the table's row.
 const Expression* bind_check(const ast::Expr& expression, const Table& table, Planner& planner);
+// These also read the literals that only an earlier version accepted.
+const Expression* bind_default(const StoredExpression& stored, const Column& column, Planner& planner);
+const Expression* bind_check(const StoredExpression& stored, const Table& table, Planner& planner);
 
 // What ALTER COLUMN ... TYPE gives `column`, over a frame that is just the old table's row.
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,

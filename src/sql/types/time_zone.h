@@ -42,6 +42,8 @@ struct TimeContext {
   int64_t statement_start = 0;
   // For a prepared statement or a cursor.
   std::optional<LiteralTime> of_literals = std::nullopt;
+  // The text comes from the catalog, where an earlier version may have left what a client is now refused.
+  bool is_stored_text = false;
 
   LiteralTime for_literals() const { return of_literals.value_or(LiteralTime{zone, transaction_start}); }
 };

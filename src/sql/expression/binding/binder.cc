@@ -48,7 +48,7 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     return make_cast(name, type, Coercion::explicit_cast, arena_);
   }
   if (expression.kind == ExpressionKind::constant) {
-    const Expression* literal = make_literal(expression, type, arena_);
+    const Expression* literal = make_literal(expression, type, reads_stored_text_, arena_);
     has_time_literals_ |= literal->kind != ExpressionKind::constant;
     return literal;
   }

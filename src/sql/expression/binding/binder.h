@@ -77,6 +77,9 @@ class Binder {
 
   const Expression* parameter(int32_t number);
 
+  // See TimeContext::is_stored_text.
+  void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
+
   Arena& arena() { return arena_; }
   // Whether it has made a cast that reads the catalog, as one to regclass does.
   bool looks_up_objects() const { return looks_up_objects_; }
@@ -90,6 +93,7 @@ class Binder {
   ParameterTypes& parameters_;
   bool looks_up_objects_ = false;
   bool has_time_literals_ = false;
+  bool reads_stored_text_ = false;
 };
 
 }  // namespace spillway::sql

@@ -49,7 +49,7 @@ class MomentParser {
       if (std::ranges::none_of(text_, is_digit)) reject();
     }
     read_day();
-    if (scanner_.peek() == '-') reject();  // A fourth field, and no zone.
+    if (scanner_.peek() == '-' && !time.is_stored_text) reject();  // A fourth field, and no zone.
     const bool marked = (scanner_.peek() | 0x20) == 't' && is_digit(scanner_.peek(1));
     if (marked) scanner_.take(1);
     if ((marked || scanner_.skip_spaces()) && is_digit(scanner_.peek())) read_clock();
