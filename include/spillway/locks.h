@@ -16,8 +16,8 @@ class Session;
 class TreeLock;
 }  // namespace txn
 
-// A lock on something that the application keeps outside the trees (Transaction::lock()). It behaves as that
-// of a tree does, also in deadlocks. Reports show it as a lock on the tree `TreeId{}`.
+// A lock on something that the application keeps outside the trees (Transaction::lock()). It behaves as a
+// tree's, but outlasts rollback_to() in mode `shared`. Reports show it as a lock on the tree `TreeId{}`.
 class ExternalLock {
  public:
   ExternalLock();

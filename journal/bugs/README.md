@@ -111,6 +111,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 |  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
+|  | [REPEATABLE READ got `40001` for a row that only a fold had written](txn-fold-counted-as-a-change.md) |
+|  | [SERIALIZABLE forgot what it had read through an index that it then rolled back](txn-reads-through-an-undone-copy.md) |
 |  | [Overlapping reports filled the disk with history that nobody needed, and then got 72000](txn-history-of-overlapping-snapshots.md) |
 
 ## SQL
@@ -131,6 +133,9 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Two differences that docs/sql.md listed silently gave another text than PostgreSQL](sql-listed-differences.md) |
 |  | [A literal in a prepared statement followed a later SET TIME ZONE](sql-prepared-time-literals.md) |
 |  | [ALTER TYPE of a serial column moved the limit of its sequence](sql-serial-limit.md) |
+|  | [After the upgrade, one stored literal broke the writes of its table and the catalog of all tables](sql-old-definition-did-not-bind.md) |
+|  | [ROLLBACK TO let TRUNCATE restart a sequence from which the transaction had drawn](sql-rollback-released-a-sequence.md) |
+|  | [An INSERT gave `23505` at once for a row that another transaction was changing](sql-unique-key-did-not-wait.md) |
 |  | [A write that was bound while its transaction was read-only missed a new unique index](sql-bound-write-missed-an-index.md) |
 |  | [After ALTER TYPE, a new Parse got the old types of its parameters, and values were stored wrong](sql-new-parse-with-old-types.md) |
 |  | [A bound write went to the table that had taken the name, if its own was changed further](sql-bound-write-followed-a-name.md) |
@@ -147,6 +152,8 @@ among the README's [known issues](../../README.md#known-issues).
 | clients 7 | [No document said how to build against the library](clients-07-no-way-to-build-against-the-library.md) |
 |  | [A statement that asyncpg had prepared for later kept its table locked](clients-prepared-for-later.md) |
 |  | [Some random pipelines left another table than in PostgreSQL](clients-random-pipelines.md) |
+|  | [`nextval` ignored a cancel request and its timeout while it stored its counter](clients-nextval-ignored-a-cancel.md) |
+|  | [A cancel request was lost between the messages of a pipeline](clients-cancel-lost-in-a-pipeline.md) |
 |  | [COMMIT AND CHAIN answered 57P01 for a transaction that was committed](clients-chain-denied-its-commit.md) |
 
 ## Security

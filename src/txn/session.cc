@@ -120,8 +120,10 @@ Result<std::vector<Session::Mark>::iterator> Session::find(Savepoint savepoint) 
 Status Session::rollback_to(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
   reader_.end_views_after(mark->step);
+  reader_.note_reads_of_copies_after(mark->step);
   writer_.forget_rows();
   if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
+  LockManager::keep_external_locks(context_.locker(), mark->locks);
   context_.locks().release_since(context_.locker(), mark->locks);
   savepoints_.erase(std::next(mark), savepoints_.end());
   return {};

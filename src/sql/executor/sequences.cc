@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/expression.h"
@@ -42,8 +43,19 @@ std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string
   return {owner, sequence};
 }
 
-Value next_value(SessionState& session, const Sequence& sequence) {
+// A number outlasts ROLLBACK TO, and so does the counter's lock, but not the table's (V6). We may not wait
+// for it, since DDL that has the counter is waiting for our table.
+void keep_past_savepoints(Execution& execution, const Sequence& sequence) {
+  if (execution.has_helpers() || !execution.session().block.has_savepoints()) return;
+  const Status locked =
+      execution.transaction().lock(sequence.counter->lock(), LockMode::shared, LockWait::no_wait);
+  if (!locked.is(Code::lock_unavailable)) or_fail(locked);
+}
+
+Value next_value(Execution& execution, const Sequence& sequence) {
+  SessionState& session = execution.session();
   session.block.require_writable("nextval()");
+  keep_past_savepoints(execution, sequence);
   const bool rises = sequence.increment > 0;
   const int64_t last = rises ? sequence.maximum : sequence.minimum;
   const Int128 wide = sequence.counter->take(sequence.increment, last);
@@ -96,7 +108,7 @@ Value sequence_of_column(SessionState& session, std::string_view table_text, std
 
 Value NextValue::evaluate(const Expression& call, EvaluationContext& context) const {
   // A serial column may have become narrower than its sequence.
-  return checked_integer(call.type.id, next_value(Execution::of(context).session(), sequence_).integer());
+  return checked_integer(call.type.id, next_value(Execution::of(context), sequence_).integer());
 }
 
 Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context) const {
@@ -108,7 +120,7 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
   SessionState& session = execution.session();
   switch (function_) {
     case Function::next_value:
-      return next_value(session, *sequence_named(execution, arguments[0].bytes()));
+      return next_value(execution, *sequence_named(execution, arguments[0].bytes()));
     case Function::current_value:
       return current_value(session, *sequence_named(execution, arguments[0].bytes()));
     case Function::last_value:

@@ -44,6 +44,7 @@ class TransactionBlock {
   // Fails it for good: no savepoint is left to roll back to.
   void abort();
 
+  bool has_savepoints() const { return !marks_.empty(); }
   void savepoint(std::string_view name);
   void release(std::string_view name);
   void rollback_to(std::string_view name);

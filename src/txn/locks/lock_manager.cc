@@ -1,5 +1,6 @@
 #include "txn/locks/lock_manager.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
@@ -48,6 +49,15 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   rows_.release(locker, mark.rows);
   trees_.release(locker, mark.trees);
   if (mark.trees == 0 && locker.priority != nullptr) locker.priority->give_back();
+}
+
+void LockManager::keep_external_locks(Locker& locker, LockMark& mark) {
+  for (auto hold = locker.trees.begin() + static_cast<ptrdiff_t>(mark.trees); hold != locker.trees.end();
+       ++hold) {
+    if (hold->lock->tree() != TreeId{} || hold->mode != TreeMode::read) continue;
+    const std::lock_guard guard(locker.latch);
+    std::rotate(locker.trees.begin() + static_cast<ptrdiff_t>(mark.trees++), hold, std::next(hold));
+  }
 }
 
 LockReport LockManager::report_on(Locker& locker) {

@@ -55,6 +55,9 @@ class LockManager {
   // It may suspend if the locks are very many.
   void release_since(Locker& locker, LockMark mark);
 
+  // Moves the shared holds on external locks that were taken since `mark` before it.
+  static void keep_external_locks(Locker& locker, LockMark& mark);
+
   // About a locker that another task may be using.
   LockReport report_on(Locker& locker);
   std::vector<TransactionTag> blockers_of(const Locker& locker) { return waits_.blockers_of(locker); }

@@ -114,6 +114,25 @@ ReadSet* Reader::read_set_for(const Tree& tree, const Stack& stack) {
   return &context_.reads();
 }
 
+// A loaded tree, such as a new index, is a copy of a tree that we have locked against writers. What we read
+// in it is not recorded, since that lock vouches for it. Once the lock is gone, all of the original counts as
+// read.
+void Reader::note_reads_of_copies_after(Step step) {
+  const auto is_undone_copy = [&](const Draft& draft) {
+    return draft.loaded != no_root && draft.first_step > step;
+  };
+  if (!snapshot_ || std::ranges::none_of(context_.writes().drafts(), is_undone_copy)) return;
+  for (const TreeHold& hold : context_.locker().trees) {
+    const Tree* const tree =
+        hold.mode >= TreeMode::all_rows ? context_.find_tree(hold.lock->tree()) : nullptr;
+    if (tree == nullptr) continue;
+    Stack stack(context_.forest(), nullptr, latest_step);
+    stack.add_committed({.base = tree->base()}, *snapshot_);
+    if (ReadSet* reads = read_set_for(*tree, stack))
+      reads->add(stack.base(), make_row_span({}, stored_key_, stored_end_));
+  }
+}
+
 Result<bool> Reader::get_durable(TreeId tree_id, Bytes key, std::string& value) {
   ASSIGN_OR_RETURN(const Tree* const tree, context_.use_tree(tree_id, TreeMode::read));
   Engine& engine = context_.engine();

@@ -43,6 +43,8 @@ class Reader {
 
   Context& context() { return context_; }
   PastRows& past_rows() { return past_; }
+  // Call it before the writes after `step` are undone, and their locks released.
+  void note_reads_of_copies_after(Step step);
   ChangedKeys& changed_keys() { return changed_keys_; }
   void preload() const {
     preload_object(*slot_);
