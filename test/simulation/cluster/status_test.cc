@@ -67,7 +67,7 @@ TEST_F(Health, APageStoreThatTheOthersCannotReachIsNamed) {
     const NodeMachine& store = *cluster.nodes(NodeKind::storage).back();
     for (NodeMachine* node : cluster.nodes()) simulation_.network().cut(store.name(), node->name());
     pass(10s);
-    EXPECT_THAT(complaint(), HasSubstr(store.name() + " is up is not in touch"));
+    EXPECT_THAT(complaint(), HasSubstr(store.name() + " is catching-up reaches too few of the keepers"));
   });
 }
 
