@@ -62,12 +62,18 @@ void TransactionBlock::abort() {
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
-                    settings_.mark(), cursors_.mark(), portals_.mark(), revoked_users_.size()});
+                    settings_.mark(), cursors_.mark(), portals_.mark(), revoked_users_.size(),
+                    options_.read_only});
 }
 
 void TransactionBlock::release(std::string_view name) {
   require_explicit("RELEASE SAVEPOINT");
   const size_t position = find_mark(name);
+  // As in PostgreSQL, and unlike other settings, READ ONLY ends with the savepoint in which it was set.
+  if (options_.read_only && !marks_[position].read_only) {
+    settings_.set("transaction_read_only", "off", /*local=*/true);
+    options_.read_only = false;
+  }
   or_fail(transaction_.release(marks_[position].savepoint));
   marks_.resize(position);
 }

@@ -71,6 +71,7 @@ class TransactionBlock {
     Cursors::Mark cursors;
     Portals::Mark portals;
     size_t revoked_users = 0;
+    bool read_only = false;
   };
 
   void require_explicit(std::string_view statement) const;

@@ -210,6 +210,16 @@ TEST(Portal, AWriteFollowsItsSessionsDdlSinceItsBind) {
   });
 }
 
+TEST(Session, ReadOnlyEndsWithTheSavepointInWhichItWasSet) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    sql.must("BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; SAVEPOINT b; RELEASE b");
+    EXPECT_EQ(sql("SHOW transaction_read_only"), "on");
+    EXPECT_EQ(sql("RELEASE a; SHOW transaction_read_only"), "off");
+    EXPECT_EQ(sql("INSERT INTO t (n) VALUES (9)"), "INSERT 0 1");
+    EXPECT_EQ(sql("SET TRANSACTION READ ONLY; SAVEPOINT a; RELEASE a; DELETE FROM t"), "25006");
+  });
+}
+
 TEST(Session, AStatementThatCannotWriteDoesNotHoldUpAnIndexBuild) {
   with_numbers([](TestSession& sql, TestSession& other) {
     other.must("SET lock_timeout = 10");
