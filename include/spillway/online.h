@@ -77,7 +77,8 @@ class ChangeFeed {
     // It ends a lap: the feed has taken in all that was committed before the lap's first step began. A lap
     // has one step, unless the feed has fallen far behind.
     bool reaches_present;
-    uint64_t bytes_behind;  // Of log, from the step's beginning to the present.
+    uint64_t bytes_behind;   // Of log, from the step's beginning to the present.
+    double share_of_others;  // Of the log that the step has read: what is not the tree's own edits.
   };
 
   ChangeFeed(ChangeFeed&&) noexcept;

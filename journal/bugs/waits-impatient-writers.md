@@ -24,4 +24,5 @@ A debt for each session was rejected: a client can reconnect, and behind a pool 
 ## Cost
 
 While a build has to slow its writers, those with a timeout shorter than their wait fail, where they used to commit. That can hit small
-commits too, if they alone outrun the build. And after one wait has been cut short, the others who are slowed hold their locks for twice as long as it lasted.
+commits too, if they alone outrun the build. And after one wait has been cut short, the others who are slowed hold their locks for twice as long as it lasted,
+unless [somebody waits for them](txn-payments-behind-a-held-batch.md).

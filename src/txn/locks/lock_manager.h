@@ -61,6 +61,7 @@ class LockManager {
   // About a locker that another task may be using.
   LockReport report_on(Locker& locker);
   std::vector<TransactionTag> blockers_of(const Locker& locker) { return waits_.blockers_of(locker); }
+  bool is_waited_for(const Locker& locker) { return waits_.is_waited_for(locker, lockers_); }
   std::vector<AbandonedWait> take_abandoned_waits() { return waits_.take_abandoned(); }
 
   void report(MetricsVisitor& visitor) const;

@@ -111,6 +111,23 @@ void LockWaits::leave_graph(Locker& locker) {
   locker.long_wait = nullptr;
 }
 
+bool LockWaits::is_waited_for(const Locker& locker, SlotPool<Locker>& all) {
+  const ChargedTo nobody(nullptr);  // The survey outlives the client.
+  const std::lock_guard guard(graph_latch_);
+  if (io::now() >= next_survey_) {
+    // A list of blockers may itself go through all lockers.
+    std::vector<const ListBlockers*> waits;
+    all.for_each([&](const Locker& each) {
+      if (each.long_wait != nullptr && !each.is_bystander) waits.push_back(each.long_wait);
+    });
+    waited_for_.clear();
+    for (const ListBlockers* list_blockers : waits) (*list_blockers)(waited_for_);
+    std::ranges::sort(waited_for_);
+    next_survey_ = io::after(longest_age_of_survey);
+  }
+  return std::ranges::binary_search(waited_for_, &locker);
+}
+
 bool LockWaits::is_waited_for_by(Locker& locker, const Locker& waiter) {
   const std::lock_guard guard(graph_latch_);
   return waiter.long_wait != nullptr && all_in_the_way(*waiter.long_wait).contains(&locker);

@@ -14,6 +14,7 @@
 #include "base/metrics.h"
 #include "base/status.h"
 #include "txn/common/interrupt.h"
+#include "txn/common/slot_pool.h"
 #include "txn/locks/locker.h"
 
 namespace spillway::txn {
@@ -22,13 +23,16 @@ class LockWaits {
  public:
   // Most waits on a hot row are over by then, and never touch the graph's latch.
   static constexpr io::Duration long_wait_threshold = std::chrono::milliseconds(5);
+  static constexpr io::Duration longest_age_of_survey = std::chrono::milliseconds(10);
 
   // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker. It is
   // also asked at `next_try`, which it may move.
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
               ListBlockers list_blockers, const io::Deadline& next_try = io::no_deadline);
 
-  // These three see only long waits.
+  // These four see only long waits.
+  // By any of `all`. Thousands may keep asking, so they share one survey.
+  bool is_waited_for(const Locker& locker, SlotPool<Locker>& all);
   bool is_waited_for_by(Locker& locker, const Locker& waiter);  // Directly or not.
   void describe_wait(const Locker& locker, LockReport& report);
   std::vector<TransactionTag> blockers_of(const Locker& locker);
@@ -44,6 +48,8 @@ class LockWaits {
   void leave_graph(Locker& locker);
 
   Latch graph_latch_;
+  std::vector<Locker*> waited_for_;  // Sorted. The graph's latch guards it and the next.
+  io::Deadline next_survey_ = io::Instant::min();
   Latch abandoned_latch_;
   std::vector<AbandonedWait> abandoned_;
   Histogram wait_time_;

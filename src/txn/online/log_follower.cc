@@ -83,6 +83,7 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   RETURN_IF_ERROR(context_.interrupt().check());
   copies_.reset();
   step_.edits.clear();
+  own_log_bytes_ = 0;
   has_edited_chunks_ = false;
   step_.new_overlays.clear();
   const Lsn end = engine_.tail().end();
@@ -96,9 +97,12 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
     drop_ignored_rows();
   }
   RETURN_IF_ERROR(cut_into_parts(wanted_parts));
-  return ChangeFeed::Step{.parts = step_.bounds.size() - 1,
-                          .reaches_present = step_.after.position >= lap_end_,
-                          .bytes_behind = end - step_.before.position};
+  const uint64_t log_bytes = std::max<uint64_t>(step_.after.position - step_.before.position, 1);
+  return ChangeFeed::Step{
+      .parts = step_.bounds.size() - 1,
+      .reaches_present = step_.after.position >= lap_end_,
+      .bytes_behind = end - step_.before.position,
+      .share_of_others = 1 - static_cast<double>(own_log_bytes_) / static_cast<double>(log_bytes)};
 }
 
 Status LogFollower::compare_layouts() {
@@ -161,6 +165,7 @@ Status LogFollower::collect_edits(Lsn until) {
     while (const std::optional<page::Record> record = reader.next()) {
       RETURN_IF_ERROR(io::preemption_point());
       if (record->root != base_ || !page::holds_edits(record->kind)) continue;
+      own_log_bytes_ += record->payload.size();
       Decoder payload(record->payload);
       while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
         has_edited_chunks_ |= edit->key.starts_with(chunk_prefix);

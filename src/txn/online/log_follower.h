@@ -78,6 +78,7 @@ class LogFollower {
   std::vector<ChangeFeed::ByteSpan> ignored_;
   Step step_;
   Lsn lap_end_ = no_lsn;            // Where the log ended when the present lap began.
+  uint64_t own_log_bytes_ = 0;      // Of the step.
   bool has_edited_chunks_ = false;  // In this step.
   std::string groups_;
   BumpAllocator copies_;

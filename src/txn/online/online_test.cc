@@ -113,6 +113,20 @@ TEST_F(Online, AStepFarBehindGoesBackOnEachLeafAFewTimesAndNotForEachRow) {
   });
 }
 
+TEST_F(Online, AStepTellsHowMuchOfItsLogIsOfOtherTrees) {
+  tell([&] {
+    const TreeId elsewhere = commit_new_tree();
+    Client owner = client();
+    ChangeFeed feed = must(owner.start().follow_tree(first_tree));
+    commit_rows(numbered_rows(0, 5, 1000));
+    EXPECT_LT(must(feed.begin_step(1)).share_of_others, 0.25);
+    feed.end_step();
+    commit_rows({{"payment", "1"}});
+    commit_rows(numbered_rows(0, 5, 1000), elsewhere);
+    EXPECT_GT(must(feed.begin_step(1)).share_of_others, 0.9);
+  });
+}
+
 TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
   tell([&] {
     const TreeId tree = commit_new_tree();
@@ -181,6 +195,63 @@ TEST_F(Online, WritersThatCutTheirWaitsShortSoonCommitNothingUntilTheyAreLetGo) 
     EXPECT_OK(write(100, 100ms));
     EXPECT_CODE(write(100, 100ms), Code::timed_out);
     EXPECT_OK(write(1, 100ms));
+  });
+}
+
+// Bulk writers are held, and one of them has cut its wait short after a minute.
+class HeldBatch : public Online {
+ protected:
+  // Returns the outcome of a batch that is cancelled after a minute, unless it has timed out by then.
+  Status write_batch(StatementLimits limits, bool meets_a_payment = true) {
+    Client batch = client();
+    const Rows rows = numbered_rows(0, 300, ++value_bytes_);
+    Status committed;
+    meanwhile([&] {
+      batch.start().begin_statement(limits);
+      EXPECT_OK(batch.put_all(rows));
+      committed = batch.commit();
+    });
+    CHECK_OK(io::sleep_for(1s));
+    const io::Instant start = io::now();
+    if (meets_a_payment) commit_rows({*rows.begin()});
+    EXPECT_LT(io::now() - start, 50ms);
+    CHECK_OK(io::sleep_until(start + 59s));
+    batch.cancel();
+    join_others();
+    EXPECT_EQ(committed.ok(), committed_rows().rbegin()->second == rows.rbegin()->second);
+    return committed;
+  }
+
+  void with_held_writers(const std::function<void(ChangeFeed&)>& story) {
+    tell([&] {
+      Client owner = client();
+      ChangeFeed feed = must(owner.start().follow_tree(first_tree));
+      feed.hold_bulk_writers();
+      EXPECT_OK(write_batch({}));
+      story(feed);
+    });
+  }
+
+ private:
+  size_t value_bytes_ = 10;
+};
+
+TEST_F(HeldBatch, OneThatWouldTimeOutFailsAsSoonAsAPaymentWaitsForIt) {
+  with_held_writers([&](ChangeFeed&) {
+    for (int round = 0; round < 5; ++round) EXPECT_CODE(write_batch({.timeout = 30s}), Code::timed_out);
+    EXPECT_OK(write_batch({}));
+  });
+}
+
+TEST_F(HeldBatch, OthersCommitForAPaymentUnlessTheyKeepCancellingTheRestOfTheirWait) {
+  with_held_writers([&](ChangeFeed& feed) {
+    EXPECT_CODE(write_batch({}, /*meets_a_payment=*/false), Code::cancelled);
+    for (int round = 0; round < 3; ++round) EXPECT_OK(write_batch({}));
+    EXPECT_CODE(write_batch({}), Code::conflict);
+
+    feed.let_writers_go();
+    feed.hold_bulk_writers();
+    for (int round = 0; round < 2; ++round) EXPECT_OK(write_batch({}));
   });
 }
 

@@ -8,7 +8,12 @@
 //        is lifted, longer waits begin before the commit, for twice as long as that one had lasted. Whoever
 //        is as impatient then commits nothing. That part has an end of its own, since the writer holds its
 //        locks.
+//   BP5. That part also ends within moments if somebody waits for one of those locks. A writer whose time
+//        would have run out in it fails then, and any other commits. Who will cancel cannot be known. So if
+//        several have got through in this way and then cancelled, those who are in somebody's way all fail.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 
@@ -30,6 +35,12 @@ class BackPressure {
     bool is_bulk() const { return is_staged || rows >= 256 || bytes >= 128 * KiB; }
   };
 
+  // How far the wait of one commit has got.
+  struct Wait {
+    io::Duration passed{};
+    bool has_given_way = false;  // BP5.
+  };
+
   // ---- For the follower
 
   uint64_t bulk_commits() const { return bulk_commits_; }
@@ -43,21 +54,22 @@ class BackPressure {
     return commit.is_bulk() || pause_for_a_row_.load(std::memory_order_relaxed) != io::Duration::zero();
   }
   void note(const Commit& commit) { bulk_commits_ += commit.is_bulk() ? 1 : 0; }
-  // Both are parts of one wait, of which `waited` has passed. The first fails if it is interrupted.
-  Status wait_before(const Commit& commit, io::Duration& waited, log::Tail& tail,
-                     const Interrupt& interrupt) const;
-  void wait_after(const Commit& commit, io::Duration waited, log::Tail& tail, const Interrupt& interrupt);
+  // The two parts of one wait. If the first fails, the writer must not commit.
+  Status wait_before(const Commit& commit, Wait& wait, log::Tail& tail, const Interrupt& interrupt,
+                     absl::FunctionRef<bool()> is_waited_for) const;
+  void wait_after(const Commit& commit, Wait wait, log::Tail& tail, const Interrupt& interrupt);
 
  private:
   // Of the whole wait, as things stand.
   io::Duration length_of_wait(const Commit& commit) const;
-  Status wait(const Commit& commit, io::Duration& waited, io::Duration at_most, log::Tail& tail,
-              const Interrupt& interrupt) const;
+  Status sleep(const Commit& commit, io::Duration& passed, absl::FunctionRef<io::Duration()> at_most,
+               log::Tail& tail, const Interrupt& interrupt) const;
 
   std::atomic<io::Duration> pause_for_a_row_{};
   std::atomic<io::Duration> longest_pause_{};
   std::atomic<io::Deadline> hold_start_ = io::no_deadline;
   std::atomic<io::Duration> longest_wait_cut_short_{};  // BP4.
+  std::atomic<int> cancels_after_giving_way_ = 0;       // BP5.
   std::atomic<uint64_t> bulk_commits_ = 0;
 };
 

@@ -36,8 +36,9 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   }
   for (Written& written : written_) {
     if (!planned.ok()) break;
-    planned = written.tree->back_pressure().wait_before(written.commit, written.waited, context_.tail(),
-                                                        context_.interrupt());
+    planned = written.tree->back_pressure().wait_before(
+        written.commit, written.wait, context_.tail(), context_.interrupt(),
+        [this] { return context_.locks().is_waited_for(context_.locker()); });
   }
   if (!changes_.empty()) [[unlikely]] {
     announce_changes();
@@ -243,7 +244,7 @@ void Committer::forget_dropped_trees() {
 
 void Committer::yield_to_builds() {
   for (const Written& written : written_) {
-    written.tree->back_pressure().wait_after(written.commit, written.waited, context_.tail(),
+    written.tree->back_pressure().wait_after(written.commit, written.wait, context_.tail(),
                                              context_.interrupt());
   }
   written_.clear();

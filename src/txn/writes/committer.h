@@ -50,7 +50,7 @@ class Committer {
   struct Written {
     TreeHandle tree;
     BackPressure::Commit commit;
-    io::Duration waited{};
+    BackPressure::Wait wait{};
   };
 
   Result<Lsn> attempt(std::optional<Lsn> validate_since);

@@ -30,6 +30,13 @@ void WriterThrottle::begin_lap() {
   if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work);
 }
 
+void WriterThrottle::note_time_for_others(io::Duration time) {
+  const std::lock_guard guard(latch_);
+  laps_.time_for_others += time;
+  if (stretch_) stretches_.time_for_others += time;
+  if (is_about_to_end()) rounds_.time_for_others += time;
+}
+
 void WriterThrottle::note_step(uint64_t bytes_behind) {
   const std::lock_guard guard(latch_);
   if (stretch_) {
@@ -43,6 +50,7 @@ void WriterThrottle::note_step(uint64_t bytes_behind) {
 void WriterThrottle::end_lap(io::Duration time) {
   const std::lock_guard guard(latch_);
   stretch_.reset();
+  stretches_.time_for_others = {};
   if (time <= longest_short_lap) stretches_.setbacks = stretches_.setbacks_without_bulk_work = 0;
   if (time >= longest_lap_beside_bulk_work) hold_bulk_writers();
   judge(laps_, time);
@@ -102,9 +110,10 @@ void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   trend.since_bulk_work = sees_bulk_work ? 0 : std::min(trend.since_bulk_work + 1, laps_with_its_traces);
 
   const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces;
+  const bool is_due_to_others = std::exchange(trend.time_for_others, {}) > time - time / 4;  // WT6.
   trend.setbacks = is_setback ? trend.setbacks + 1 : 0;
   trend.setbacks_without_bulk_work =
-      is_setback && is_without_bulk_work ? trend.setbacks_without_bulk_work + 1 : 0;
+      is_setback && is_without_bulk_work && !is_due_to_others ? trend.setbacks_without_bulk_work + 1 : 0;
 
   if (trend.setbacks >= setbacks_to_hold_bulk_writers) hold_bulk_writers();  // WT2.
   if (trend.setbacks_without_bulk_work < setbacks_to_pause_writers) return;  // WT3.

@@ -8,6 +8,8 @@
 //        transaction, and even for one whose client is waiting for the commit that is being held.
 //   WT5. A long lap is judged while it runs, by whether the feed falls further behind. A feed that lags gets
 //        slower the more it lags, so the lap might never end, and the writers would never be slowed.
+//   WT6. The log holds the changes of all tables. Ground that is lost mostly by reading those of the others
+//        makes nobody pause, since that would not win it back.
 #pragma once
 
 #include <optional>
@@ -23,6 +25,7 @@ class WriterThrottle {
   explicit WriterThrottle(ChangeFeed& feed) : feed_(feed) {}
 
   void begin_lap();
+  void note_time_for_others(io::Duration time);  // WT6.
   void note_step(uint64_t bytes_behind);
   void end_lap(io::Duration time);
 
@@ -37,6 +40,7 @@ class WriterThrottle {
   // Of the laps, of the stretches of long laps, or of the rounds.
   struct Trend {
     io::Duration previous{};
+    io::Duration time_for_others{};  // Since it was last judged.
     uint64_t bulk_commits = 0;
     int since_bulk_work = 0;
     int setbacks = 0;  // In a row.

@@ -105,12 +105,13 @@ TEST(WriterThrottle, ABuildEndsBesideSmallCommitsThatOutrunIt) {
 class LongLap : public txn::Story {
  protected:
   // The lap does not end. It takes a step each second.
-  io::Duration payment_after_half_a_minute(int64_t growth_of_lag_bytes) {
+  io::Duration payment_after_half_a_minute(int64_t growth_of_lag_bytes, io::Duration time_for_others = {}) {
     txn::Client builder = client();
     ChangeFeed feed = must(builder.start().follow_tree(first_tree));
     WriterThrottle throttle(feed);
     throttle.begin_lap();
     for (int second = 0; second < 30; ++second) {
+      throttle.note_time_for_others(time_for_others);
       throttle.note_step(1 * GiB + second * growth_of_lag_bytes);
       CHECK_OK(io::sleep_for(1s));
     }
@@ -124,6 +125,13 @@ TEST_F(LongLap, PaymentsPauseBeforeItEndsButOnlyIfTheFeedFallsFurtherBehind) {
   tell([&] {
     EXPECT_GT(payment_after_half_a_minute(1000), 100ms);
     EXPECT_LT(payment_after_half_a_minute(-1000), 1ms);
+  });
+}
+
+TEST_F(LongLap, PaymentsDoNotPauseForTheLogOfOtherTables) {
+  tell([&] {
+    EXPECT_LT(payment_after_half_a_minute(1000, 900ms), 1ms);
+    EXPECT_GT(payment_after_half_a_minute(2000, 500ms), 100ms);
   });
 }
 
