@@ -210,7 +210,10 @@ class Transaction {
   // The same, for a tree whose writers also write those that are about to be dropped or truncated. That has
   // to wait until any large commit to them has been finished, and this call waits for it without the lock.
   // Only if new ones keep coming does it keep the lock in the end.
-  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
+  // It takes the locks `with` too, exclusively, and holds none for more than moments while it waits for
+  // another. Their users may go on to use the tree, but not the other way round.
+  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped,
+                                   std::span<const ExternalLock> with = {});
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait = LockWait::wait);

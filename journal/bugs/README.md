@@ -114,6 +114,11 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [REPEATABLE READ got `40001` for a row that only a fold had written](txn-fold-counted-as-a-change.md) |
 |  | [SERIALIZABLE forgot what it had read through an index that it then rolled back](txn-reads-through-an-undone-copy.md) |
 |  | [Overlapping reports filled the disk with history that nobody needed, and then got 72000](txn-history-of-overlapping-snapshots.md) |
+|  | [A change that waited for an idle transaction kept every nextval out](txn-nextval-behind-a-waiting-change.md) |
+|  | [Payments could be paused for a build that was behind with the log of other tables](txn-pause-for-other-tables.md) |
+|  | [Payments waited for seconds behind the row locks of a batch that a build held](txn-payments-behind-a-held-batch.md) |
+|  | [READ ONLY that was set inside a savepoint survived RELEASE](txn-read-only-after-release.md) |
+|  | [A setval outlived the rolled-back ALTER that it needed, and an identity could be narrowed below its counter](txn-setval-behind-an-alter.md) |
 
 ## SQL
 

@@ -26,5 +26,5 @@
 
 ## Cost
 
-A transaction that has called `nextval` by name holds up the statements that drop or restart that sequence, as in PostgreSQL. While one of
-those waits for the table's users, new calls may wait behind it. The default of a serial column costs what it did.
+A transaction that has called `nextval` by name holds up the statements that drop or restart that sequence, as in PostgreSQL.
+The default of a serial column costs what it did.

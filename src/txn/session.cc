@@ -1,6 +1,7 @@
 #include "txn/session.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/preload.h"
 
@@ -10,6 +11,8 @@ namespace {
 // Bans do not keep out batches that are quick, or that each come over a new connection. Then payments have
 // to wait for one fold, or the statement would never end (R11).
 constexpr int most_interludes_for_folds = 3;
+constexpr io::Duration first_wait_with_external_locks = std::chrono::milliseconds(40);
+constexpr int most_doublings = 16;
 
 TreeMode tree_mode_for(LockMode mode) {
   switch (mode) {
@@ -146,30 +149,68 @@ Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
-// The usual case is a DROP INDEX that has waited for a bulk load, and so gets the lock just as the fold
-// begins.
-Status Session::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
-  const auto is_being_folded = [this](TreeId id) {
+// It alternates between waiting for the tree alone and for the others alone. With the tree in hand it does
+// not wait for them at all, since their users may be waiting for the tree. With them in hand it waits for the
+// tree briefly, and twice as long each time, or overlapping reports could keep it from ever having both.
+Status Session::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped,
+                                          std::span<const ExternalLock> with) {
+  const LockMark before = LockManager::mark(context_.locker());
+  const auto let_go = [&] { context_.locks().release_since(context_.locker(), before); };
+  for (int round = 0;; ++round) {
+    RETURN_IF_ERROR(lock_tree_after_folds(tree, mode, dropped));
+    Status locked = lock_all(with, LockWait::no_wait);
+    if (!locked.is(Code::lock_unavailable)) return locked;
+
+    for (const ExternalLock& each : with | std::views::reverse) {  // It keeps the first.
+      let_go();
+      RETURN_IF_ERROR(lock(each, LockMode::exclusive, LockWait::wait));
+    }
+    const io::Duration patience = first_wait_with_external_locks * (1 << std::min(round, most_doublings));
+    const Interrupt::Attempt attempt(context_.interrupt(), io::after(patience));
+    locked = lock_all(with, LockWait::wait);
+    if (locked.ok()) locked = lock_tree(tree, mode, LockWait::wait);
+    if (!locked.is(Code::lock_unavailable)) RETURN_IF_ERROR(locked);
+    if (locked.ok() && (round >= most_interludes_for_folds || !is_any_being_folded(dropped))) {
+      return await_folds(dropped);
+    }
+    let_go();
+  }
+}
+
+Status Session::lock_all(std::span<const ExternalLock> locks, LockWait wait) {
+  for (const ExternalLock& each : locks) RETURN_IF_ERROR(lock(each, LockMode::exclusive, wait));
+  return {};
+}
+
+bool Session::is_any_being_folded(std::span<const TreeId> trees) {
+  return std::ranges::any_of(trees, [this](TreeId id) {
     const Tree* const found = context_.find_tree(id);
     return found != nullptr && !found->is_settled();
-  };
-  const auto await_folds = [&]() -> Status {
-    for (const TreeId id : dropped) {
-      if (!is_being_folded(id)) continue;
-      RETURN_IF_ERROR(context_.engine().folder().await(*context_.find_tree(id), context_.interrupt()));
-    }
-    return {};
-  };
+  });
+}
+
+Status Session::await_folds(std::span<const TreeId> trees) {
+  for (const TreeId id : trees) {
+    if (!is_any_being_folded({&id, 1})) continue;
+    RETURN_IF_ERROR(context_.engine().folder().await(*context_.find_tree(id), context_.interrupt()));
+  }
+  return {};
+}
+
+// The usual case is a DROP INDEX that has waited for a bulk load, and so gets the lock just as the fold
+// begins.
+Status Session::lock_tree_after_folds(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
   int interludes = 0;
   const auto should_step_back = [&] {
-    return std::ranges::any_of(dropped, is_being_folded) && ++interludes <= most_interludes_for_folds;
+    return is_any_being_folded(dropped) && ++interludes <= most_interludes_for_folds;
   };
-  const Interlude interlude{should_step_back, await_folds};
+  const auto wait = [&] { return await_folds(dropped); };
+  const Interlude interlude{should_step_back, wait};
 
   RETURN_IF_ERROR(context_.enter());
   if (mode >= LockMode::sole_writer) context_.note_lock();
   RETURN_IF_ERROR(context_.use_tree(tree, tree_mode_for(mode), LockWait::wait, &interlude).status());
-  return await_folds();
+  return await_folds(dropped);
 }
 
 Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {

@@ -35,7 +35,8 @@ class Session {
 
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait);
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
-  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
+  Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped,
+                                   std::span<const ExternalLock> with);
 
   // Call it before each write or lock of a row. It keeps the write sets and the locks within their bounds.
   Status make_room(TreeId tree, Bytes key, size_t value_bytes = 0);
@@ -47,6 +48,10 @@ class Session {
     LockMark locks;
   };
 
+  bool is_any_being_folded(std::span<const TreeId> trees);
+  Status await_folds(std::span<const TreeId> trees);
+  Status lock_tree_after_folds(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
+  Status lock_all(std::span<const ExternalLock> locks, LockWait wait);
   Status spill();
   Result<Lsn> place();
   Result<std::vector<Mark>::iterator> find(Savepoint savepoint);

@@ -8,6 +8,17 @@
 #include "sql/catalog/records.h"
 
 namespace spillway::sql {
+namespace {
+
+std::vector<ExternalLock> locks_of_sequences(const Table& table) {
+  std::vector<ExternalLock> locks;
+  for (const Column& column : table.columns) {
+    if (column.sequence) locks.push_back(column.sequence->counter->lock());
+  }
+  return locks;
+}
+
+}  // namespace
 
 CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
     : catalog_(catalog), transaction_(transaction) {
@@ -41,29 +52,21 @@ std::shared_ptr<const Table> CatalogView::lock_owner(std::string_view name, Lock
 // deadlocks with us, we do not wait for a counter while we hold the table, and who holds that needs no more.
 std::shared_ptr<const Table> CatalogView::lock_owner_and_sequences(std::string_view name) {
   const Savepoint before = or_fail(transaction_.savepoint());
-  std::shared_ptr<const Table> table = lock_owner(name, LockMode::exclusive);
+  std::shared_ptr<const Table> table = owner_of(name);
   while (table) {
-    const Status locked = lock_sequences_of(*table, LockWait::no_wait);
-    if (locked.ok()) break;
-    if (!locked.is(Code::lock_unavailable)) or_fail(locked);
+    const Status locked = transaction_.lock_tree_before_dropping(table->tree, LockMode::exclusive,
+                                                                 table->trees(), locks_of_sequences(*table));
+    if (!locked.is(Code::not_found)) or_fail(locked);
+    std::shared_ptr<const Table> latest = owner_of(name);
+    if (latest == table) {
+      or_fail(locked);
+      break;
+    }
     or_fail(transaction_.rollback_to(before));
-    or_fail(lock_sequences_of(*table, LockWait::wait));
-    table = lock_owner(name, LockMode::exclusive);
+    table = std::move(latest);
   }
   or_fail(transaction_.release(before));
   return table;
-}
-
-Status CatalogView::lock_sequences_of(const Table& table, LockWait wait) {
-  for (const Column& column : table.columns) {
-    if (!column.sequence) continue;
-    RETURN_IF_ERROR(transaction_.lock(column.sequence->counter->lock(), LockMode::exclusive, wait));
-  }
-  return {};
-}
-
-void CatalogView::lock_before_dropping(const Sequence& sequence) {
-  or_fail(transaction_.lock(sequence.counter->lock(), LockMode::exclusive));
 }
 
 std::shared_ptr<const Table> CatalogView::lock_sequence(std::string_view name) {

@@ -49,8 +49,6 @@ class CatalogView {
 
   // As lock_owner() in mode `exclusive`, for taking away all the table's counters (V6).
   std::shared_ptr<const Table> lock_owner_and_sequences(std::string_view name);
-  // The same for one, before the table is locked against its users.
-  void lock_before_dropping(const Sequence& sequence);
 
   // For a user of the sequence of that name (V6), who may have to wait for DDL in the middle of a statement.
   // It gives the owner of the name as it is by then, without taking that in (V1).
@@ -83,7 +81,6 @@ class CatalogView {
   void hide_indexes_newer_than_snapshot();
   std::shared_ptr<const Table> owner_of(std::string_view name);
   std::shared_ptr<const Table> latest_owner_of(std::string_view name) const;
-  Status lock_sequences_of(const Table& table, LockWait wait);
 
   Catalog& catalog_;
   Transaction& transaction_;

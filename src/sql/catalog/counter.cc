@@ -34,6 +34,11 @@ Int128 Counter::take(int64_t step, int64_t last) {
   }
 }
 
+Int128 Counter::peek() {
+  const std::lock_guard held(latch_);
+  return next_;
+}
+
 Status Counter::reserve_block(int64_t step) {
   std::unique_lock held(latch_);
   if (reserved_ > 0) return {};

@@ -29,6 +29,7 @@ class Counter {
   // `step` is the same in every call. The result is wide so that the caller can see an overflow. A number
   // beyond `last` is not spent, since the limit may be raised.
   Int128 take(int64_t step = 1, int64_t last = INT64_MAX);
+  Int128 peek();  // At the next number.
   void restart_at(Int128 next);
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/catalog/counter.h"
 #include "sql/planner/planner.h"
 #include "sql/types/object_reference.h"
 
@@ -110,6 +111,13 @@ void fit_sequence(Sequence& sequence, Type from, Type to) {
   if (sequence.maximum > largest_of(to) || sequence.minimum < -largest_of(to) - 1 ||
       sequence.start > sequence.maximum || sequence.start < sequence.minimum) {
     fail(sqlstate::invalid_parameter_value, "START, MINVALUE and MAXVALUE must fit type {}", to_string(to));
+  }
+  if (largest_of(to) >= largest_of(from)) return;
+  const auto fits = [&](Int128 number) { return number >= sequence.minimum && number <= sequence.maximum; };
+  // It may have just given its last number.
+  if (const Int128 next = sequence.counter->peek(); !fits(next) && !fits(next - sequence.increment)) {
+    fail(sqlstate::invalid_parameter_value, R"(sequence "{}" has gone beyond type {})", sequence.name,
+         to_string(to));
   }
 }
 

@@ -43,7 +43,6 @@ void refuse_identity(const Column& column, const Table& table) {
 void TableDraft::drop_column(const ast::DropColumn& drop) {
   const size_t position = target_column(table_, drop.column);
   if (const auto& sequence = table_.columns[position].sequence) {
-    execution_.session().catalog.lock_before_dropping(*sequence);
     dropped_sequences_.push_back({sequence->name, drop.cascade});
   }
   std::erase_if(table_.checks, [&](const Check& check) { return mentions(check, table_, position); });

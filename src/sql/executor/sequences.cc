@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/identifiers.h"
@@ -81,15 +82,51 @@ Value last_value(SessionState& session) {
   fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
 
-Value set_value(SessionState& session, const Sequence& sequence, int64_t value, bool is_spent) {
+// A number that was set for new limits must be rolled back with them. So the sequence gets a new counter, as
+// at TRUNCATE RESTART IDENTITY.
+std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& sequence) {
+  SessionState& session = execution.session();
+  const std::shared_ptr<const Schema> committed = session.catalog.catalog().current();
+  const auto has_new_limits = [&](const auto& change) {
+    const auto& [id, table] = change;
+    if (!table || !table->find_sequence(sequence.name) || !committed->tables().contains(id)) return false;
+    return std::ranges::any_of(committed->tables().at(id)->columns, [&](const Column& old) {
+      return old.sequence && old.sequence->counter == sequence.counter &&
+             (old.sequence->minimum != sequence.minimum || old.sequence->maximum != sequence.maximum);
+    });
+  };
+  if (std::ranges::none_of(session.catalog.changes(), has_new_limits)) return sequence.counter;
+  // Its plan may go on drawing from the old counter.
+  if (execution.has_helpers() || !execution.plan().written_tables.empty()) {
+    fail(sqlstate::feature_not_supported,
+         "after its sequence has been altered, setval is not supported in a statement that changes rows");
+  }
+  Table table = *session.catalog.lock_owner_and_sequences(sequence.name);
+  std::shared_ptr<Counter> counter = session.catalog.catalog().new_counter(sequence.start);
+  for (Column& column : table.columns) {
+    if (column.sequence && column.sequence->counter == sequence.counter) column.sequence->counter = counter;
+  }
+  session.catalog.store(std::move(table));
+  if (const auto drawn = session.sequence_values.find(sequence.counter->id());
+      drawn != session.sequence_values.end()) {
+    const int64_t value = drawn->second;
+    session.sequence_values[counter->id()] = value;
+  }
+  if (session.last_sequence == sequence.counter->id()) session.last_sequence = counter->id();
+  return counter;
+}
+
+Value set_value(Execution& execution, const Sequence& sequence, int64_t value, bool is_spent) {
+  SessionState& session = execution.session();
   session.block.require_writable("setval()");
   if (value < sequence.minimum || value > sequence.maximum) {
     fail(sqlstate::numeric_value_out_of_range,
          R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value, sequence.name,
          sequence.minimum, sequence.maximum);
   }
-  sequence.counter->restart_at(Int128{value} + (is_spent ? sequence.increment : 0));
-  if (is_spent) session.sequence_values[sequence.counter->id()] = value;
+  const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence);
+  counter->restart_at(Int128{value} + (is_spent ? sequence.increment : 0));
+  if (is_spent) session.sequence_values[counter->id()] = value;
   return Value::of_integer(value);
 }
 
@@ -126,7 +163,7 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
     case Function::last_value:
       return last_value(session);
     case Function::set_value:
-      return set_value(session, *sequence_named(execution, arguments[0].bytes()), arguments[1].integer(),
+      return set_value(execution, *sequence_named(execution, arguments[0].bytes()), arguments[1].integer(),
                        arguments.size() < 3 || arguments[2].boolean());
     case Function::sequence_of_column:
       return sequence_of_column(session, arguments[0].bytes(), arguments[1].bytes(), *context.arena);

@@ -231,10 +231,11 @@ Status Transaction::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   return answer_about_lock(*session_, [&] { return session_->lock_tree(tree, mode, wait); });
 }
 
-Status Transaction::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped) {
+Status Transaction::lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped,
+                                              std::span<const ExternalLock> with) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer_about_lock(*session_,
-                           [&] { return session_->lock_tree_before_dropping(tree, mode, dropped); });
+                           [&] { return session_->lock_tree_before_dropping(tree, mode, dropped, with); });
 }
 
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {

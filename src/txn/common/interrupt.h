@@ -29,6 +29,18 @@ class Interrupt {
     io::Deadline deadline_ = io::no_deadline;
   };
 
+  // While it lives, no wait for a lock goes on beyond `end`.
+  class Attempt {
+   public:
+    Attempt(Interrupt& interrupt, io::Deadline end) : interrupt_(interrupt) { interrupt.attempt_end_ = end; }
+    Attempt(const Attempt&) = delete;
+    Attempt& operator=(const Attempt&) = delete;
+    ~Attempt() { interrupt_.attempt_end_ = io::no_deadline; }
+
+   private:
+    Interrupt& interrupt_;
+  };
+
   void begin_statement(const StatementLimits& limits) {
     // Longer ones would overflow the clock, which counts nanoseconds.
     constexpr std::chrono::milliseconds longest = std::chrono::years(100);
@@ -53,14 +65,15 @@ class Interrupt {
 
   // For a wait that starts now.
   io::Deadline lock_deadline() const {
-    if (lock_timeout_.count() <= 0) return io::no_deadline;
-    const io::Deadline deadline = io::after(lock_timeout_);
+    if (lock_timeout_.count() <= 0) return attempt_end_;
+    const io::Deadline deadline = std::min(io::after(lock_timeout_), attempt_end_);
     return request_ == nullptr ? deadline : request_->deadline_ = std::min(request_->deadline_, deadline);
   }
 
  private:
   io::Deadline deadline_ = io::no_deadline;
   io::Duration lock_timeout_{0};
+  io::Deadline attempt_end_ = io::no_deadline;
   LockRequest* request_ = nullptr;
   std::atomic<bool> cancelled_ = false;
 };

@@ -50,7 +50,8 @@ class OnlineBuild {
         throttle_(feed_),
         helpers_(execution) {}
 
-  std::vector<TreeId> run(LockMode final_mode, std::span<const TreeId> replaced) {
+  std::vector<TreeId> run(LockMode final_mode, std::span<const TreeId> replaced,
+                          std::span<const ExternalLock> with) {
     while (trees_.size() < derivation_.targets().size()) trees_.push_back(or_fail(transaction_.load_tree()));
     plan_work();
     const Savepoint unlocked = or_fail(transaction_.savepoint());
@@ -60,7 +61,7 @@ class OnlineBuild {
     };
     helpers_.start([this] { follow(); }, wake_session);
     helpers_.start([this] { build(); }, wake_session);
-    while (!try_to_finish(final_mode, replaced)) or_fail(transaction_.rollback_to(unlocked));
+    while (!try_to_finish(final_mode, replaced, with)) or_fail(transaction_.rollback_to(unlocked));
     helpers_.join();
     helpers_.rethrow_failure();
     or_fail(transaction_.release(unlocked));
@@ -120,14 +121,14 @@ class OnlineBuild {
   }
 
   // On failure the table may be locked, and must be let go.
-  bool try_to_finish(LockMode mode, std::span<const TreeId> replaced) {
+  bool try_to_finish(LockMode mode, std::span<const TreeId> replaced, std::span<const ExternalLock> with) {
     CHECK(mode >= LockMode::sole_writer);  // OB2.
     // Unbounded: the throttle sees to it that the build catches up. An interrupt fails a helper, which sets
     // this.
     require(is_ready_.wait(io::no_deadline));
     progress_.phase = BuildPhase::waiting_for_lock;
     throttle_.note_lock_request();
-    require(transaction_.lock_tree_before_dropping(table_, mode, replaced));
+    require(transaction_.lock_tree_before_dropping(table_, mode, replaced, with));
 
     uint64_t hold = ++holds_;
     hold_ = hold;
@@ -171,7 +172,10 @@ class OnlineBuild {
     throttle_.begin_lap();
     const io::Instant start = io::now();
     for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
+      const io::Instant step_start = io::now();
       step = or_fail(feed_.begin_step(parts_of_a_step));
+      throttle_.note_time_for_others(
+          std::chrono::duration_cast<io::Duration>((io::now() - step_start) * step.share_of_others));
       throttle_.note_step(step.bytes_behind);
       ++step_;
       while (recorders_.size() < step.parts) recorders_.emplace_back(derivation_);
@@ -300,8 +304,8 @@ class OnlineBuild {
 
 std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
                                  LockMode final_mode, std::span<const TreeId> replaced,
-                                 BuildRegistry::Progress& progress) {
-  return OnlineBuild(execution, table, derivation, progress).run(final_mode, replaced);
+                                 std::span<const ExternalLock> with, BuildRegistry::Progress& progress) {
+  return OnlineBuild(execution, table, derivation, progress).run(final_mode, replaced, with);
 }
 
 }  // namespace spillway::sql

@@ -8,8 +8,8 @@
 //        the trees agree with the table as the transaction will commit it.
 //   OB3. Until it returns, the trees belong to nothing. A failure or a crash leaves none of their pages in
 //        use.
-//   OB4. It ends whatever others write, unless their timeouts cut every wait short (a known issue). For
-//        that, and despite OB1, it slows the writers that it cannot keep up with (writer_throttle.h).
+//   OB4. It ends whatever others write. For that, and despite OB1, it slows the writers that it cannot keep
+//        up with (writer_throttle.h).
 #pragma once
 
 #include <vector>
@@ -21,9 +21,10 @@
 namespace spillway::sql {
 
 // Returns the transaction's new trees, one for each target, with the table locked in `final_mode`. That must
-// exclude other writers. The caller can then drop the trees that are `replaced` without waiting.
+// exclude other writers. The caller can then drop the trees that are `replaced` without waiting. The locks
+// `with` are taken together with the table's.
 std::vector<TreeId> build_online(Execution& execution, TreeId table, Derivation& derivation,
                                  LockMode final_mode, std::span<const TreeId> replaced,
-                                 BuildRegistry::Progress& progress);
+                                 std::span<const ExternalLock> with, BuildRegistry::Progress& progress);
 
 }  // namespace spillway::sql
