@@ -123,3 +123,11 @@ SHOW transaction_read_only
 SHOW transaction_isolation
 ROLLBACK
 RESET default_transaction_read_only; RESET default_transaction_isolation
+
+-- READ ONLY ends with the savepoint in which it was set.
+BEGIN
+SAVEPOINT a
+SET TRANSACTION READ ONLY
+RELEASE a
+SHOW transaction_read_only
+ROLLBACK
