@@ -206,6 +206,7 @@ among the README's [known issues](../../README.md#known-issues).
 | simulation 2 | [DROP INDEX, TRUNCATE and DROP TABLE starved beside clients that update in batches](simulation-02-drops-starved.md) |
 |  | [The simulation gave work of many groups the five seconds that are promised for one](simulation-five-seconds-for-many-groups.md) |
 |  | [The simulation could not see what goes wrong under faults that last](simulation-blind-to-lasting-faults.md) |
+|  | [A serializable commit failed with `72000` although its history was kept](txn-commit-outrun-by-the-tail.md) |
 |  | [Tests could fail by chance, and one red test keeps every fix from landing](simulation-tests-that-failed-by-chance.md) |
 
 ## Others

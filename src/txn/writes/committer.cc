@@ -187,14 +187,20 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
     validated = end;
   }
-  for (int round = 0; round < max_validation_rounds; ++round) {
-    if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
-    RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
-  }
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
-  // Unbounded: K3.
-  return engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
+  // While the write waits, others may log more than the tail holds. The history still has that.
+  for (int attempt = 1;; ++attempt) {
+    for (int round = 0; round < max_validation_rounds; ++round) {
+      if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
+      RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
+    }
+    const Lsn validated_before = validated;
+    // Unbounded: K3.
+    Result<Lsn> end = engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
+    if (!end.status().is(Code::snapshot_too_old) || attempt == max_validation_rounds) return end;
+    validated = validated_before;
+  }
 }
 
 void Committer::install(const TreeChange& change, Lsn position) {
