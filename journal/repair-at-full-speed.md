@@ -68,7 +68,7 @@ Our reading, which we did not test, is a circle: whole pages from storage fill t
 The refill would end that, since its pages do not pass the primary, but it waited for a home that was late, and after five such
 seconds the node was no home at all. A simulation in which every answer takes 120 to 180 ms showed that: after 20 s only 1,147 of 2,000 pages were back. Now a node that
 answers, and is no slower than the others, keeps its pages and is refilled, and all 2,000 come back. We have not repeated the run on separate machines. The other half of the circle
-was [mended later](bugs/pool-races-keep-a-link-full.md): beyond a round trip of 100 ms every fetch was raced against storage, whether or not storage was any quicker.
+is still there: beyond a round trip of 100 ms every fetch is raced against storage, whether or not storage is any quicker.
 
 ## On the standard rig
 

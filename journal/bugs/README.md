@@ -90,6 +90,7 @@ among the README's [known issues](../../README.md#known-issues).
 | pool 3 | [A small cache deadlocked for good under a crowd of clients](pool-03-cache-deadlock.md) |
 | pool 4 | [Sound data was reported as corrupt when a memory node was late](pool-04-false-corruption.md) |
 |  | [Races against storage kept a full link full, and failed reads](pool-races-keep-a-link-full.md) |
+|  | [A memory node that froze among slow ones stalled payments for 2 s](pool-frozen-among-slow-ones.md) |
 
 ## Transactions and schema changes
 

@@ -13,8 +13,8 @@ a read timed out, it failed the fetch.
 
 ## Fix
 
-While the typical memory node takes over 40 ms, `RaceGate` lets fetches be raced only if storage has lately been quicker than that. Four a second try
-whether it is. One run each, on a busy machine:
+None. This one was tried, and undone: while the typical memory node took over 40 ms, a gate let fetches be raced only if storage had lately been quicker
+than that. One run each, on a busy machine:
 
 | | 20 Mbit/s, before | after | 10 Mbit/s, before | after |
 |---|---|---|---|---|
@@ -23,15 +23,17 @@ whether it is. One run each, on a busy machine:
 | Errors in the 32 s after the loss | 670 | 1,608 | 2,456 | 1,625 |
 | The refill had ended after | 12 s | 28 s | 8 s | not in 32 s |
 
-Still open: misses that only storage can serve fail in the same way. Up to 192 are under way at once, each is repeated at other stores, and each has 4 s
+So errors came after the loss instead of before it, and the refill was slower, for a cause that we did not find. The tester of that fix then found that
+[a frozen node stalled payments](pool-frozen-among-slow-ones.md). That is worse than the old bug.
+
+Misses that only storage can serve fail in the same way. Up to 192 are under way at once, each is repeated at other stores, and each has 4 s
 even while others are answered. Their number should follow what the link carries. On a narrower link the keepers' answers queue behind the pages, so the
 lease lapses, and the error is "no majority of the storage nodes". `test/log/test_many_misses_on_a_narrow_link.py` shows that, as an expected failure.
 
 ## Tests
 
-`MemoryNodeFailure.WhenAllAreLateStorageIsRacedOnlyIfItIsQuicker`.
+That file has a case for the races too.
 
 ## Cost
 
-While the memory nodes and storage are all that slow, a fetch from a node that freezes waits until the primary hangs up, after 2 s. The refill was slower in
-these runs, and so lost pages failed for longer; we have not looked for the cause.
+None.

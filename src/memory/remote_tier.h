@@ -56,8 +56,6 @@ class RemoteTier {
   io::Address address_of(Holder holder) const {
     return link_in(holder.slot())->address().value_or(io::Address());
   }
-  // The median over the nodes. It saturates at 100 ms.
-  io::Duration typical_round_trip() const { return context_.typical_round_trip; }
 
   // The listener hears of it if, and only if, this returns true. A fetch for a node that is late
   // already is not reported as overdue, so look at the node's health afterwards.

@@ -95,22 +95,16 @@ TEST(MemoryNodeFailure, WhenAllNodesAreSlowTheirLoadDoesNotFallOnStorage) {
   });
 }
 
-TEST(MemoryNodeFailure, WhenAllAreLateStorageIsRacedOnlyIfItIsQuicker) {
-  SimulatedPool::run({.frames = 64}, [](SimulatedPool& rig) {
-    rig.simulation().network().slow_down("primary", {60ms, 90ms});
-    rig.storage().delay_answers(150ms);
-    ASSERT_OK(rig.work_for(10s));
-    const double raced_before = rig.metric("raced_reads_total");
-    ASSERT_OK(rig.work_for(10s));
-    EXPECT_LE(rig.metric("raced_reads_total") - raced_before, 41);
-
-    rig.machine(2).pause();
-    EXPECT_LT(must(rig.work_for(5s)), 3s);
-
-    rig.storage().delay_answers(1ms);
-    ASSERT_OK(rig.work_for(1s));
-    EXPECT_LT(must(rig.work_for(2s)), 120ms);
-  });
+TEST(MemoryNodeFailure, NorDoesOneThatFreezesAmongSlowOnesHoldUpAnything) {
+  for (const io::Duration storage_delay : {1ms, 50ms}) {
+    SimulatedPool::run({.frames = 64}, [&](SimulatedPool& rig) {
+      rig.simulation().network().slow_down("primary", {22ms, 25ms});
+      ASSERT_OK(rig.work_for(10s));
+      rig.storage().delay_answers(storage_delay);
+      rig.machine(2).pause();
+      EXPECT_LT(must(rig.work_for(3s)), 500ms);
+    });
+  }
 }
 
 TEST(MemoryNodeFailure, NodesThatAllRestartEmptyRefillByThemselvesAtTheirPace) {

@@ -182,7 +182,7 @@ void Loader::begin_fetch(PageId id, Entry& entry, const Need& need, Purpose purp
   const bool can_wait = purpose == Purpose::scan && keys.empty();
   const bool is_sent = can_wait ? remote_.defer(holder, fetch) : remote_.submit(holder, fetch);
   // If the node turns late after this, the link reports the fetch as overdue.
-  if (is_sent && (remote_.health_of(holder) == memory::Health::up || !may_race())) return;
+  if (is_sent && remote_.health_of(holder) == memory::Health::up) return;
   if (is_sent) counters_.raced_reads.add();
   ask_storage(id, entry);
 }
@@ -261,7 +261,6 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   }
   RETURN_IF_ERROR(read);
   storage_answered_at_ = io::now();
-  race_gate_.on_storage_read(start, io::now());
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
   if (!screen_.is_safe(*copy)) return error(Code::corrupt, "it holds what no primary would write");
@@ -361,7 +360,7 @@ void Loader::disown(PageId id, Holder holder) {
 }
 
 void Loader::on_overdue(const memory::Operation& fetch) {
-  if (may_race() && ask_storage(fetch.page)) counters_.raced_reads.add();
+  if (ask_storage(fetch.page)) counters_.raced_reads.add();
 }
 
 void Loader::on_unanswered(const memory::Operation& operation, Holder holder) {

@@ -17,7 +17,6 @@
 #include "pool/eviction/evictor.h"
 #include "pool/local/guards.h"
 #include "pool/misses/install.h"
-#include "pool/misses/race_gate.h"
 #include "pool/misses/read_queue.h"
 #include "pool/misses/screen.h"
 #include "pool/misses/versions.h"
@@ -67,7 +66,6 @@ class Loader : public memory::Listener {
   void ask_storage(PageId id, Entry& entry);
   void end_fetch(PageId id, Entry& entry, const Status& outcome);
 
-  bool may_race() { return race_gate_.allows(remote_.typical_round_trip(), io::now()); }
   bool ask_storage(PageId id);
   void read_from_storage(PageId id, io::Instant queued_at);
   io::Deadline deadline_of_read(io::Instant queued_at) const;
@@ -90,7 +88,6 @@ class Loader : public memory::Listener {
   const Screen& screen_;
   Waiters waiters_;
   std::atomic<io::Instant> storage_answered_at_{};
-  RaceGate race_gate_;
   ReadQueue demands_;
   ReadQueue background_reads_;
 };
