@@ -89,7 +89,9 @@ Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io
   RETURN_IF_ERROR(final_refusal_);
   const Lsn limit = limit_for(bytes);
   const bool queue_is_short = paid_at_ < io::after(patience);
-  if (queue_is_short && try_acquire(bytes, limit)) return std::optional(pay_for_granted_bytes());
+  // What seemed too large a moment ago may fit now, since bytes are given back without the latch.
+  if (queue_is_short && try_acquire(bytes, std::min(limit, space_.prepared_until)))
+    return std::optional(pay_for_granted_bytes());
   // A small log never has room for a large group, however well the checkpoint keeps up.
   if (bytes > max_awaited_bytes && limit == space_.refuse_from && space_.code == Code::overloaded) {
     return error(Code::too_large, "the log has no room for {} bytes in one piece", bytes);
