@@ -23,6 +23,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Reads waited while a large commit crossed a slow link](log-reads-on-a-slow-link.md) |
 |  | [A keeper halted when it ran out of descriptors](log-out-of-descriptors.md) |
 |  | [Commits were given room that the keepers' disks lacked, and full disks deposed the primary every second](log-room-that-the-disks-lack.md) |
+|  | [A keeper that was catching up outvoted one whose disk was full](log-room-of-a-keeper-behind.md) |
 |  | [Two requests that raced could be granted log for which no keeper had a file](log-grant-beyond-the-files.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
 |  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |

@@ -101,6 +101,26 @@ TEST_F(Rejoin, AKeeperThatAFullDiskHasLeftBehindHasNoFilesToOffer) {
   });
 }
 
+TEST_F(Rejoin, NorHasOneThatIsStillCatchingUp) {
+  run({.limit_bytes = 8 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    keepers.node(2).machine.pause();
+    ASSERT_OK(first.commit_bytes(4 * MiB));
+    pass(1s);
+    io::SimulatedDisk& full = keepers.node(1).machine.disk();
+    full.set_capacity(full.used_bytes());
+    io::SimulatedDisk& nearly_full = keepers.node(2).machine.disk();
+    nearly_full.set_capacity(nearly_full.used_bytes() + 2 * MiB);
+    nearly_full.set_delay({100ms, 100ms});
+    keepers.node(2).machine.resume();
+    pass(200ms);
+    EXPECT_CODE(first.commit_bytes(3 * MiB), Code::disk_full);
+    first.crash();
+    EXPECT_OK(keepers.add_primary().take_over());
+  });
+}
+
 TEST_F(Rejoin, TheRoomOfAKeeperWhoseDiskHangsDoesNotCount) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();

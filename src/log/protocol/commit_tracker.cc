@@ -172,8 +172,17 @@ CommitTracker::Space CommitTracker::space(io::Instant now) const {
   };
   // Without a majority that answers, the end of the lease will refuse commits, and give the true reason.
   const bool has_majority = membership_.majority(answers);
-  const auto counts = [&](const io::Address& node) {
+  const auto is_there = [&](const io::Address& node) {
     return has_majority ? answers(node) : keeper(node).votes();
+  };
+  // No file backs the room of one that is far behind, so it must not outvote one that has the log and no
+  // room.
+  const auto keeps_up = [&](const io::Address& node) {
+    return is_there(node) && report_of(node).prepared >= durable_;
+  };
+  const bool do_enough_keep_up = membership_.majority(keeps_up);
+  const auto counts = [&](const io::Address& node) {
+    return do_enough_keep_up ? keeps_up(node) : is_there(node);
   };
   const auto [refuse_from, shortage] = membership_.majority([&](const io::Address& node) {
     const Report& report = report_of(node);
