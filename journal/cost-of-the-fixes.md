@@ -46,6 +46,8 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A commit of over 128 KiB follows a pause | It takes a further round trip to the keepers for each doubling of its size |
 | The round trip to a keeper rises beyond 0.18 s and stays there | Until it is connected anew, that keeper may be sent less: in a simulation at 0.25 s, 24 MiB took 5.6 s instead of 4.3 |
 | One keeper of three is far behind, and another is short of room | Commits are slowed or refused until the first has caught up |
+| The lease ran out while log was on its way | For 15 s, a large commit that follows a pause takes up to three further round trips |
+| The lease was out for one second of the last five | `status` says Degraded |
 | A store cannot flush, and was restarted with a smaller `--buffer` | It may use three times the earlier size |
 | A store or a keeper is of another history | It is not used, until it is emptied or restored again |
 | A backup was continued in two ways, or a clock was slow | A restore refuses until the operator moves one side's files away |

@@ -21,6 +21,8 @@ among the README's [known issues](../../README.md#known-issues).
 | log 11 | [`status` said Healthy while the primary was cut off from the page stores, or the log was full](log-11-status-blind.md) |
 | log 12 | [Nodes without a log lost the keepers once all of those had been replaced](log-12-stores-lost-the-keepers.md) |
 |  | [Reads waited while a large commit crossed a slow link](log-reads-on-a-slow-link.md) |
+|  | [`status` said Healthy while a flapping link stopped payments](status-flapping-link.md) |
+|  | [On a link of 12 Mbit/s or less, an UPDATE of 2 MB deposed the primary](log-floor-on-a-very-narrow-link.md) |
 |  | [A keeper halted when it ran out of descriptors](log-out-of-descriptors.md) |
 |  | [Commits were given room that the keepers' disks lacked, and full disks deposed the primary every second](log-room-that-the-disks-lack.md) |
 |  | [A keeper that was catching up outvoted one whose disk was full](log-room-of-a-keeper-behind.md) |

@@ -1,11 +1,12 @@
 """One ordinary DELETE makes a group of 15 MiB, which takes seconds to send on a slow link. Meanwhile the keepers must not take
 the writer for dead, nor the writer the keepers (R11)."""
+import contextlib
 import time
 
 import psycopg
 import pytest
 
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -42,3 +43,14 @@ def test_a_delete_does_not_stop_the_log_for_good():
         except psycopg.Error as failure:
             print(failure)
         rig.sql_somewhere([PRIMARY], "INSERT INTO t VALUES (0, 'later')", timeout_s=45)
+
+
+@needs_root
+@known_bug("commit on a very narrow link", case="1-mbit", strict=False)
+@pytest.mark.parametrize("megabits", [10, 1], ids=["10-mbit", "1-mbit"])
+def test_nor_does_one_that_is_too_large_to_be_waited_for_depose_the_primary(megabits):
+    with private_network(), Rig() as rig:
+        start(rig, [PRIMARY, STANDBY], megabits)
+        with contextlib.suppress(psycopg.OperationalError):  # It may end in doubt.
+            rig.sql(PRIMARY, "DELETE FROM t WHERE id <= 2500")
+        assert rig.status()["epoch"] == 1

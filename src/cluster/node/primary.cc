@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/node/adoption.h"
+#include "log/protocol/timing.h"
 #include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
 
@@ -17,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr io::Duration memory_of_trouble = 6s;
 // Damage stays when statements stop meeting it, but nothing tells us when its table has been dropped.
 constexpr io::Duration memory_of_damage = 60s;
+// Of the last five seconds. A busy machine loses the lease for a moment, and a link that flaps again and
+// again.
+constexpr uint64_t worrying_rounds_without_lease = 1s / log::Timing().heartbeat;
 constexpr io::Duration interval_of_floors = 100ms;
 
 Result<std::string> to_answer(const Result<Order>& order) {
@@ -151,6 +155,9 @@ std::string Primary::trouble(Readings& readings) const {
   if (!ignored_rows_.empty())
     return fmt::format("ignores {} for want of a valid seal; see docs/security.md", ignored_rows_);
   if (!database_->knows_page_stores()) return "is finding out which storage nodes hold the pages";
+  if (readings.level("rounds_without_lease_total") >=
+      recent_rounds_without_lease_.front() + worrying_rounds_without_lease)
+    return "has kept statements waiting: the keepers' answers came too late; look at its link to them";
   // Stores that have much log to apply slow commits too, however much room the log has.
   return io::now() < throttling_until_ ? "slows commits: storage is not keeping up with the log" : "";
 }
@@ -183,6 +190,8 @@ void Primary::sample_commits() {
     if (is_throttling_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
     std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
     recent_log_ends_.back() = latest.level("log_end_bytes");
+    std::shift_left(recent_rounds_without_lease_.begin(), recent_rounds_without_lease_.end(), 1);
+    recent_rounds_without_lease_.back() = latest.level("rounds_without_lease_total");
     earlier = std::move(latest);
   }
 }

@@ -53,7 +53,8 @@ class Primary {
   const std::unique_ptr<sql::Engine> engine_;
   const std::unique_ptr<OrderBook> orders_;
   io::Duration recent_commit_p99_{};
-  std::array<uint64_t, 4> recent_log_ends_{};  // One for each second, the oldest first.
+  std::array<uint64_t, 4> recent_log_ends_{};              // One for each second, the oldest first.
+  std::array<uint64_t, 5> recent_rounds_without_lease_{};  // Likewise.
   io::Instant refusing_until_;
   io::Instant throttling_until_;
   io::Instant damaged_until_;

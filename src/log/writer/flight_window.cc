@@ -4,16 +4,37 @@
 #include <utility>
 
 namespace spillway::log {
+namespace {
+
+constexpr io::Duration doubling_time = std::chrono::seconds(5);
+
+}  // namespace
 
 uint64_t FlightWindow::room(io::Instant now) {
+  for (; floor_bytes_ < least_bytes && now - floor_changed_at_ >= doubling_time;
+       floor_changed_at_ += doubling_time)
+    floor_bytes_ *= 2;
   const io::Duration span = std::max(longest_flight, best_round_trip_.value_or(io::Duration()) * 5 / 4);
   for (; !arrivals_.empty() && now - arrivals_.front().at > span; arrivals_.pop_front())
     arrived_bytes_ -= arrivals_.front().bytes;
-  const uint64_t allowed = least_bytes + arrived_bytes_;
+  const uint64_t allowed = floor_bytes_ + arrived_bytes_;
   const uint64_t in_flight = flying_bytes_ + unechoed_bytes_;
-  if (in_flight + least_bytes / 4 > allowed) return 0;
+  if (in_flight + floor_bytes_ / 4 > allowed) return 0;
   // A message arrives all at once, so large ones would make the link look quicker than it is.
-  return std::min(allowed - in_flight, std::max(least_bytes / 2, allowed / 8));
+  return std::min(allowed - in_flight, std::max(floor_bytes_ / 2, allowed / 8));
+}
+
+void FlightWindow::on_lease_lapse(io::Instant now) {
+  if (flights_.empty() || arrived_bytes_ > 2 * least_bytes) return;  // The floor is not to blame.
+  floor_bytes_ = least_bytes / 8;
+  floor_changed_at_ = lapsed_at_ = now;
+  // The queue is left to drain, since the best round trip so far may be one that stood in it.
+  arrivals_.clear();
+  arrived_bytes_ = 0;
+}
+
+bool FlightWindow::needs_echo() const {
+  return unechoed_bytes_ >= std::clamp(arrived_bytes_ / 8, floor_bytes_ / 2, least_bytes / 2);
 }
 
 void FlightWindow::on_echo_sent(io::Instant now) {
@@ -26,9 +47,10 @@ void FlightWindow::on_echo(io::Instant now) {
   const auto [sent_at, bytes] = flights_.front();
   flights_.pop_front();
   flying_bytes_ -= bytes;
+  best_round_trip_ = std::min(now - sent_at, best_round_trip_.value_or(io::Duration::max()));
+  if (sent_at < lapsed_at_) return;
   arrived_bytes_ += bytes;
   arrivals_.push_back({now, bytes});
-  best_round_trip_ = std::min(now - sent_at, best_round_trip_.value_or(io::Duration::max()));
 }
 
 }  // namespace spillway::log

@@ -4,6 +4,9 @@
 //   FW1. No more is in flight than has arrived in the last `longest_flight`, plus `least_bytes`.
 //   FW2. So with a shorter round trip it grows until the link is full, and doubles each time on a quick one.
 //   FW3. For a keeper so far away that no round trip is that short, the time is a quarter more than its best.
+//   FW4. On a very narrow link `least_bytes` alone is too long a queue. So it is an eighth as much once the
+//   lease
+//        has run out, and doubles again every few seconds.
 #pragma once
 
 #include <deque>
@@ -22,10 +25,11 @@ class FlightWindow {
 
   // How much the next message may carry: nothing, or enough to be worth a message.
   uint64_t room(io::Instant now);
+  void on_lease_lapse(io::Instant now);
   void on_sent(uint64_t bytes) { unechoed_bytes_ += bytes; }
 
   // An Echo that is sent behind the log comes back when that has arrived.
-  bool needs_echo() const { return unechoed_bytes_ >= least_bytes / 2; }
+  bool needs_echo() const;
   void on_echo_sent(io::Instant now);
   void on_echo(io::Instant now);
 
@@ -35,6 +39,9 @@ class FlightWindow {
     uint64_t bytes;
   };
 
+  uint64_t floor_bytes_ = least_bytes;  // FW4.
+  io::Instant floor_changed_at_;
+  io::Instant lapsed_at_;
   uint64_t unechoed_bytes_ = 0;
   std::deque<Stretch> flights_;  // The log before each Echo that is under way.
   uint64_t flying_bytes_ = 0;

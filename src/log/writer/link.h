@@ -43,6 +43,7 @@ class Link {
   // Also sends the durable position, if there was no log to take it along.
   void announce_durable();
 
+  void on_lease_lapse(io::Instant now) { connection_.window.on_lease_lapse(now); }
   void resign();
 
  private:

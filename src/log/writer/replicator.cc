@@ -20,6 +20,9 @@ constexpr io::Duration announcement_delay = std::chrono::milliseconds(1);
 
 // Less than a client waits for its commit, so that none comes back with a second one.
 constexpr io::Duration longest_standstill = std::chrono::seconds(3);
+// FW4. Any change in the round trip may cost the lease for a moment, and a queue takes time to drain.
+constexpr io::Duration longest_harmless_lapse = std::chrono::milliseconds(100);
+constexpr io::Duration time_between_narrowings = std::chrono::seconds(1);
 
 SpaceLimit limit_for(const CommitTracker::Space& space) {
   switch (space.shortage) {
@@ -124,6 +127,7 @@ void Replicator::keep_time() {
       // Example: a copy has been put back beside us. We cannot fill it up, and would keep any successor away.
       if (tracker_.has_lost_log_before(tail_.oldest())) stop_as_left_over();
       tracker_.begin_round(now);
+      watch_lease(now);
       update_space_limit(now);
       ship();
       summarise();
@@ -176,6 +180,15 @@ void Replicator::on_durable(io::Instant now) {
   }
   batch_finished_.notify();
   if (batches_.empty()) fell_idle_.notify();
+}
+
+void Replicator::watch_lease(io::Instant now) {
+  const io::Instant lease_end = tracker_.lease_end();
+  if (!is_settled_ || now < lease_end) return;
+  rounds_without_lease_.add();
+  if (now < lease_end + longest_harmless_lapse || now < narrowed_at_ + time_between_narrowings) return;
+  narrowed_at_ = now;
+  for (const auto& [keeper, link] : links_) link->on_lease_lapse(now);
 }
 
 void Replicator::update_space_limit(io::Instant now) {
@@ -300,6 +313,8 @@ void Replicator::report(MetricsVisitor& visitor) const {
                 static_cast<double>(summary.kept_bytes));
   visitor.gauge("checkpoint_lag_bytes", "Log after the checkpoint of a majority",
                 static_cast<double>(end - summary.checkpoint));
+  visitor.counter("rounds_without_lease_total", "Heartbeats at which the lease had run out",
+                  rounds_without_lease_.value());
   visitor.histogram("log_batch_seconds", "Time from sending a batch of log to its being durable",
                     batch_time_);
   tail_.report(visitor);

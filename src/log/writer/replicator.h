@@ -67,6 +67,7 @@ class Replicator {
   void on_other_history(const io::Address& keeper);
   void stop_as_left_over();
   void on_durable(io::Instant now);
+  void watch_lease(io::Instant now);
   void update_space_limit(io::Instant now);
   void ship();
   void match_links_to_members();
@@ -80,6 +81,7 @@ class Replicator {
   const Link::Context link_context_;
 
   bool is_settled_ = false;
+  io::Instant narrowed_at_;                    // The links' windows.
   std::set<io::Address> strangers_;            // The keepers that are of another history.
   std::deque<Batch> batches_;                  // Released, and not yet durable.
   std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
@@ -91,6 +93,7 @@ class Replicator {
   mutable Latch summary_latch_;
   Summary summary_;
   Histogram batch_time_;
+  Counter rounds_without_lease_;
 
   std::map<io::Address, std::unique_ptr<Link>> links_;
   io::TaskGroup tasks_;

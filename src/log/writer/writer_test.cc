@@ -213,6 +213,24 @@ TEST_F(Lease, AndWhileGroupsOfAnySizeFillANarrowOne) {
   }
 }
 
+TEST_F(Lease, IsSeldomLostOnALinkThatIsTooNarrowForTheUsualWindow) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    network().limit_bandwidth(primary.machine().name(), 256 * KiB);
+    pass(1s);
+    const io::Instant began = io::now();
+    const Lsn end = must(primary.append(std::string(6 * MiB, 'l')));
+    io::Duration waited{};
+    for (; primary.writer().tail().durable() < end; pass(10ms)) {
+      const io::Instant asked_at = io::now();
+      ASSERT_OK(primary.confirm_read(1s));
+      waited += io::now() - asked_at;
+      ASSERT_LT(io::now() - began, 28s) << "the link was not kept full";
+    }
+    EXPECT_LT(waited, 3s);
+  });
+}
+
 TEST_F(Lease, AndALinkThatIsOnlyLongIsFilledAllTheSame) {
   run({.limit_bytes = 256 * MiB, .tail_bytes = 128 * MiB}, [&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -62,6 +62,20 @@ TEST_F(Health, KeepersWhoseDisksHangAreNamed) {
   });
 }
 
+TEST_F(Health, APrimaryWhoseLinksFlapIsNamed) {
+  run([&](Cluster& cluster) {
+    const std::string primary = cluster.primary()->name();
+    for (int flap = 0; flap < 8; ++flap) {
+      for (NodeMachine* node : cluster.keepers()) simulation_.network().cut(primary, node->name());
+      pass(650ms);
+      simulation_.network().heal();
+      pass(200ms);
+      if (flap >= 4) EXPECT_THAT(complaint(), HasSubstr(primary + " is up has kept statements waiting"));
+    }
+    await_health();
+  });
+}
+
 TEST_F(Health, APageStoreThatTheOthersCannotReachIsNamed) {
   run([&](Cluster& cluster) {
     const NodeMachine& store = *cluster.nodes(NodeKind::storage).back();
