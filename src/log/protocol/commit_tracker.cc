@@ -175,8 +175,7 @@ CommitTracker::Space CommitTracker::space(io::Instant now) const {
   const auto is_there = [&](const io::Address& node) {
     return has_majority ? answers(node) : keeper(node).votes();
   };
-  // No file backs the room of one that is far behind, so it must not outvote one that has the log and no
-  // room.
+  // No file backs the room of one that is far behind, so it must not outvote one whose disk is full.
   const auto keeps_up = [&](const io::Address& node) {
     return is_there(node) && report_of(node).prepared >= durable_;
   };

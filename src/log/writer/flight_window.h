@@ -4,9 +4,8 @@
 //   FW1. No more is in flight than has arrived in the last `longest_flight`, plus `least_bytes`.
 //   FW2. So with a shorter round trip it grows until the link is full, and doubles each time on a quick one.
 //   FW3. For a keeper so far away that no round trip is that short, the time is a quarter more than its best.
-//   FW4. On a very narrow link `least_bytes` alone is too long a queue. So it is an eighth as much once the
-//   lease
-//        has run out, and doubles again every few seconds.
+//   FW4. On a very narrow link `least_bytes` alone is too long a queue. So it is an eighth as much once
+//        the lease has run out, and doubles again every few seconds.
 #pragma once
 
 #include <deque>
