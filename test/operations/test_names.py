@@ -106,3 +106,43 @@ def test_a_storage_node_that_died_before_it_had_a_part_is_removed(machines, keep
     machines.kill(4)
     insist(machines, "drain-storage", "storage-127.0.2.4")
     machines.wait_until_healthy_with(4)
+
+
+def test_a_dead_store_is_drained_although_a_memory_node_has_its_address(machines):
+    create_cluster(machines, (4,))
+    eventually(lambda: shards_of(machines, 4) > 0)
+    machines.wait_until_healthy_with(5)
+    machines.kill(4)
+    machines.start_memory_node(4)
+    wait_until_known(machines, "memory-127.0.2.4", 4)
+    insist(machines, "drain-storage", "storage-127.0.2.4")
+    assert shards_of(machines, 4) == 0
+    machines.wait_until_healthy_with(5)
+
+
+def test_the_former_name_of_a_store_that_is_away_does_not_drain_it(machines):
+    create_cluster(machines, (4,))
+    eventually(lambda: shards_of(machines, 4) > 0)
+    machines.wait_until_healthy_with(5)
+    machines.kill(4)
+    start_store(machines, 4, "--name", "renamed")
+    wait_until_known(machines, "renamed", 4)
+    machines.kill(4)
+    assert "no longer listed" in machines.operate("drain-storage", "storage-127.0.2.4").stdout
+
+
+@pytest.mark.parametrize("still_runs", [False, True])
+def test_a_keeper_is_listed_again_after_an_unused_newcomer_had_its_name(machines, still_runs):
+    name = "storage-127.0.2.3"
+    create_cluster(machines)
+    machines.wait_until_healthy_with(4)
+    machines.kill(3)
+    machines.start("storage", 4, "--name", name)
+    wait_until_known(machines, name, 4)
+    if not still_runs:
+        machines.kill(4)
+    insist(machines, "drain-storage", name)
+    if still_runs:
+        machines.kill(4)
+    machines.start("storage", 3)
+    machines.wait_until_healthy_with(4)

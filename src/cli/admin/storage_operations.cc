@@ -61,11 +61,17 @@ Result<NodeRecord> find_keeper(Target& target, const std::string& name) {
   return NodeRecord{.name = name, .kind = NodeKind::storage, .address = *address};
 }
 
-// Then an order about this record would hit a node that the operator has not named.
-bool has_another_name_now(const cluster::Survey& survey, const NodeRecord& node) {
+bool is_listed_as_down(const cluster::Survey& survey, const NodeRecord& node) {
+  const cluster::Finding* const found = survey.find(node.name);
+  return found != nullptr && found->status.state == cluster::NodeState::down;
+}
+
+// Then an order about this record could hit a node that the operator has not named, even if that is away just
+// now. The other name stays, by which whatever is at this address can be drained or replaced.
+bool has_another_name(const cluster::Survey& survey, const NodeRecord& node) {
   return std::ranges::any_of(survey.nodes, [&](const cluster::Finding& other) {
     return other.record.address == node.address && other.record.name != node.name &&
-           other.status.state != cluster::NodeState::down;
+           other.record.kind == NodeKind::storage && other.record.keeps_log == node.keeps_log;
   });
 }
 
@@ -95,8 +101,11 @@ Status add_storage_node(Target& target, const std::string& zone) {
 Status drain_storage_node(Target& target, const std::string& name) {
   ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::storage));
   ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
-  if (survey.find(name) != nullptr && has_another_name_now(survey, node)) return target.strike_off(node);
+  const bool is_down = is_listed_as_down(survey, node);
+  if (is_down && has_another_name(survey, node)) return target.strike_off(node);
   if (survey.primary() != nullptr && is_unused_keeper(survey.primary()->status, node)) {
+    // Its name is not barred then, which may be that of a keeper, or one that an old order has brought in.
+    if (is_down && target.local() == nullptr) return target.strike_off(node);
     RETURN_IF_ERROR(target.dismiss_node(name));
     fmt::print("{} had no part in the log or the pages, and has left the cluster.\n", name);
     return {};

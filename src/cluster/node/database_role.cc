@@ -134,6 +134,7 @@ class DatabaseRole final : public Role {
     // The intents depend on where the stores are, and which keepers count depends on the intents.
     orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
     watcher_.follow_orders(orders.intents());
+    watcher_.note_intents(watcher_.roster().returns_among(primary_->database().storage_nodes()));
     orders.set_memory_nodes(watcher_.roster().memory_members());
     orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
   }
