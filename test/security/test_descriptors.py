@@ -56,3 +56,13 @@ def test_a_reader_with_many_temporary_files(cramped):
                 reader.execute(f"SAVEPOINT s; DECLARE c{number} CURSOR FOR {sort}; FETCH 1 FROM c{number}")
         check_that_descriptors_are_left(cramped, primary["pid"])
         cramped.sql(f"SET work_mem = '64kB'; {sort}")
+
+
+def test_groupings_that_spill_need_one_descriptor_each(cramped):
+    """A reader may have 32 files open here, and each of these groupings writes more runs than that."""
+    grouping = "SELECT n, count(*) FROM generate_series(1, 40000) n GROUP BY n"
+    with cramped.connect(user="analyst", password="a") as reader:
+        reader.execute("SET work_mem = '64kB'; BEGIN")
+        for number in range(8):
+            reader.execute(f"DECLARE c{number} CURSOR FOR {grouping}; FETCH 1 FROM c{number}")
+        assert len(set(reader.execute("FETCH ALL FROM c0"))) == 39999

@@ -88,15 +88,28 @@ TemporaryFile::~TemporaryFile() {
   if (taken_bytes_ > 0) space_.give_back(user_, taken_bytes_);
 }
 
-void TemporaryFile::append(Bytes bytes) {
+uint64_t TemporaryFile::bytes_to_take(uint64_t more_bytes) const {
   constexpr uint64_t step_bytes = 1 * MiB;
+  return round_up(io::ScratchFile::disk_bytes_for(file_->size() - discarded_bytes_ + more_bytes), step_bytes);
+}
+
+void TemporaryFile::append(Bytes bytes) {
   const ChargedTo nobody(nullptr);  // A simulated disk keeps the file on the heap.
-  const uint64_t disk_bytes = io::ScratchFile::disk_bytes_for(file_->size() + bytes.size());
-  if (const uint64_t end = round_up(disk_bytes, step_bytes); end > taken_bytes_) {
+  if (const uint64_t end = bytes_to_take(bytes.size()); end > taken_bytes_) {
     space_.take(user_, taken_bytes_, end - taken_bytes_);
     taken_bytes_ = end;
   }
   or_fail(file_->append(bytes));
+}
+
+void TemporaryFile::discard(uint64_t from, uint64_t to, uint64_t new_bytes) {
+  const ChargedTo nobody(nullptr);
+  if (!file_->discard(from, to).ok()) return;  // Then they still count.
+  discarded_bytes_ += new_bytes;
+  if (const uint64_t end = bytes_to_take(0); end < taken_bytes_) {
+    space_.give_back(user_, taken_bytes_ - end);
+    taken_bytes_ = end;
+  }
 }
 
 void TemporaryFile::read(uint64_t offset, std::span<char> buffer) const {

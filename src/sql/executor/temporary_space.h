@@ -69,12 +69,17 @@ class TemporaryFile {
   void append(Bytes bytes);
   // Fails with XX001 if the bytes have been damaged.
   void read(uint64_t offset, std::span<char> buffer) const;
+  // Gives the range back to the disk, if that can take it. Only `new_bytes` of it were not discarded before.
+  void discard(uint64_t from, uint64_t to, uint64_t new_bytes);
 
  private:
+  uint64_t bytes_to_take(uint64_t more_bytes) const;
+
   TemporarySpace& space_;
   const User user_;
   const TemporarySpace::Place place_;
   std::optional<io::ScratchFile> file_;
+  uint64_t discarded_bytes_ = 0;
   uint64_t taken_bytes_ = 0;
 };
 

@@ -13,16 +13,16 @@ constexpr size_t least_runs_of_a_merge = 32;
 }  // namespace
 
 void CombinedRuns::begin_run() {
-  runs_.emplace_back(execution_.workspace().temporary_space(), execution_.settings().user());
+  if (!file_) file_.emplace(execution_.workspace().temporary_space(), execution_.settings().user());
 }
 
 void CombinedRuns::append(const Record& record) {
   longest_record_bytes_ = std::max(longest_record_bytes_, record.key.size() + record.payload.size());
-  runs_.back().file.append(record);
+  file_->append(record);
 }
 
 void CombinedRuns::end_run() {
-  runs_.back().extent = runs_.back().file.finish_run();
+  runs_.push_back(file_->finish_run());
   merge_runs_of_like_size();
 }
 
@@ -30,8 +30,8 @@ void CombinedRuns::end_run() {
 // is written again a logarithmic number of times, and if they repeat, few copies of each are ever kept.
 void CombinedRuns::merge_runs_of_like_size() {
   uint64_t newer_bytes = 0;
-  for (const SpilledRun& run : runs_) newer_bytes += run.bytes();
-  const auto first = std::ranges::find_if(runs_, [&](const SpilledRun& run) {
+  for (const SpillFile::Extent& run : runs_) newer_bytes += run.bytes();
+  const auto first = std::ranges::find_if(runs_, [&](const SpillFile::Extent& run) {
     newer_bytes -= run.bytes();
     return run.bytes() <= newer_bytes;
   });
@@ -51,15 +51,18 @@ void CombinedRuns::finish() {
 void CombinedRuns::merge_newest(size_t count) {
   const auto first = std::prev(runs_.end(), static_cast<ptrdiff_t>(count));
   begin_merge(first);
-  begin_run();
   while (next()) append(record());
-  runs_.back().extent = runs_.back().file.finish_run();
+  const SpillFile::Extent merged = file_->finish_run();
   merger_ = RunMerger();
-  runs_.erase(first, std::prev(runs_.end()));
+  uint64_t freed_bytes = 0;
+  for (auto run = first; run != runs_.end(); ++run) freed_bytes += run->bytes();
+  runs_.erase(first, runs_.end());
+  file_->discard({runs_.empty() ? 0 : runs_.back().end, merged.begin}, freed_bytes);
+  runs_.push_back(merged);
 }
 
 void CombinedRuns::begin_merge(Runs::iterator first) {
-  for (; first != runs_.end(); ++first) merger_.add(first->file, first->extent);
+  for (; first != runs_.end(); ++first) merger_.add(*file_, *first);
   has_record_ = merger_.next();
 }
 

@@ -1,7 +1,8 @@
-// CombinedRuns keeps sorted runs in temporary files, and combines the records that have one key. It merges
-// while it is written, so its files grow with the number of keys and not with the number of records.
+// CombinedRuns keeps sorted runs in a temporary file, and combines the records that have one key. It merges
+// while it is written, so its space grows with the number of keys and not with the number of records.
 // Write all the runs, finish, then read.
 //   CR1. The records of one key are combined in the order in which they were written.
+//   CR2. It holds one descriptor, however many runs it has. A merge leaves a hole in the file.
 #pragma once
 
 #include <functional>
@@ -31,15 +32,7 @@ class CombinedRuns {
   Record record() const { return {key_, payload_}; }
 
  private:
-  // Each has a file of its own, so that a merge gives space back.
-  struct SpilledRun {
-    SpilledRun(TemporarySpace& space, const User& user) : file(space, user) {}
-    uint64_t bytes() const { return extent.end - extent.begin; }
-
-    SpillFile file;
-    SpillFile::Extent extent;
-  };
-  using Runs = std::list<SpilledRun>;
+  using Runs = std::list<SpillFile::Extent>;
 
   void merge_runs_of_like_size();
   void merge_newest(size_t count);
@@ -47,7 +40,8 @@ class CombinedRuns {
 
   Execution& execution_;
   const Combiner combine_;
-  Runs runs_;  // Oldest first.
+  std::optional<SpillFile> file_;
+  Runs runs_;  // Oldest first, which is their order in the file.
   size_t longest_record_bytes_ = 0;
   RunMerger merger_;
   bool has_record_ = false;  // In the merger.

@@ -34,7 +34,7 @@ void SpillFile::put(Bytes bytes) {
 
 SpillFile::Extent SpillFile::finish_run() {
   flush();
-  std::string().swap(buffer_);  // A grouping keeps dozens of finished files.
+  std::string().swap(buffer_);
   return std::exchange(run_, {run_.end, run_.end});
 }
 

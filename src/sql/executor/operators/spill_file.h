@@ -30,6 +30,8 @@ class SpillFile {
   struct Extent {
     uint64_t begin = 0;
     uint64_t end = 0;
+
+    uint64_t bytes() const { return end - begin; }
   };
 
   class Reader {
@@ -55,6 +57,8 @@ class SpillFile {
   void append(const Record& record);
   // The records appended since the last call.
   Extent finish_run();
+  // No run in the range will be read again. Only `new_bytes` of it were not discarded before.
+  void discard(Extent range, uint64_t new_bytes) { file_.discard(range.begin, range.end, new_bytes); }
 
  private:
   void put(Bytes bytes);
