@@ -75,7 +75,8 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |
 | A database node's limit on descriptors is below 15,000 | It takes fewer than 10,000 clients, and an eighth of that limit in temporary files |
 | `DROP USER` or `REVOKE` finds the account locked | That user's connections are closed at once, also if the change is rolled back |
-| Strangers flood the port for nodes | An honest handshake is pushed out sooner, since unfinished ones have a share of memory |
+| Strangers flood the port for nodes | An honest caller may be pushed out before its greeting is read, since unfinished handshakes have a share of memory. It tries up to 8 times. Half of the greeting's random number is now a ticket, in the same format |
+| A grouping spills | It has one file, and so the share of the disk of one sort. Where holes cannot be punched, merged runs keep their space until it ends |
 | Clients leave more than 16 MiB of holes in the heap | Those count against the budget. Every block of a client is watched for that, at a cost that a busy machine did not show |
 | An archive of an earlier version has one stamp on time and only late ones beside it | A restore to a time between them is refused until the late nodes' files are moved away. It used to lack commits. New archives mark late stamps, at 32 bytes a chunk |
 | An incremental backup | It reads its bases as a restore would, so that it inherits no damage, and takes at least that long |

@@ -149,6 +149,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A write that was bound while its transaction was read-only missed a new unique index](sql-bound-write-missed-an-index.md) |
 |  | [After ALTER TYPE, a new Parse got the old types of its parameters, and values were stored wrong](sql-new-parse-with-old-types.md) |
 |  | [A bound write went to the table that had taken the name, if its own was changed further](sql-bound-write-followed-a-name.md) |
+|  | [A few groupings used up their user's share of descriptors](sql-groupings-take-many-files.md) |
 
 ## Clients and the library
 
@@ -192,6 +193,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A user who may write took the primary beyond its bound, by fragmenting the heap](security-holes-of-writers.md) |
 |  | [A memory node that was taken over steered a write or a drop to another table's page](security-redirected-writes.md) |
 |  | [An acknowledged DROP USER IF EXISTS left a user who was younger than its snapshot](security-drop-passed-over-a-young-user.md) |
+|  | [Idle connections kept everybody from logging in](security-sessions-charged-to-strangers.md) |
+|  | [A stranger at the port for nodes blocked `switchover`](security-strangers-push-out-handshakes.md) |
 
 ## Found by checking the promises
 

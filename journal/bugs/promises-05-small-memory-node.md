@@ -25,4 +25,4 @@ The long run that reached 59 MiB was not repeated.
 ## Cost
 
 A flood can push out an honest caller's handshake sooner: at a database node, when 512 others arrive during it, or 64 with TLS.
-The caller tries again. Transfers of pages read 64 KiB at a time instead of 256; that was not measured.
+That [blocked switchovers](security-strangers-push-out-handshakes.md), and was mended. Transfers of pages read 64 KiB at a time instead of 256; that was not measured.

@@ -2,27 +2,29 @@
 
 namespace spillway::io {
 
-Lobby::Stay::Stay(Lobby& lobby, Socket& socket) : lobby_(lobby), socket_(socket) {
+Lobby::Stay::Stay(Lobby& lobby, Socket& socket, bool has_ticket)
+    : lobby_(lobby), queue_(has_ticket ? lobby.with_ticket_ : lobby.without_ticket_), socket_(socket) {
   const std::lock_guard lock(lobby_.mutex_);
-  if (lobby_.stays_.size() >= lobby_.places_) lobby_.evict_front();
-  position_ = lobby_.stays_.insert(lobby_.stays_.end(), this);
+  position_ = queue_.insert(queue_.end(), this);
+  if (lobby_.size() > lobby_.places_) lobby_.evict_front();
 }
 
 Lobby::Stay::~Stay() {
   const std::lock_guard lock(lobby_.mutex_);
-  if (!is_evicted_) lobby_.stays_.erase(position_);
+  if (!is_evicted_) queue_.erase(position_);
 }
 
-bool Lobby::evict_oldest() {
+bool Lobby::evict_oldest(size_t spared) {
   const std::lock_guard lock(mutex_);
-  if (stays_.empty()) return false;
+  if (size() <= spared) return false;
   evict_front();
   return true;
 }
 
 void Lobby::evict_front() {
-  Stay& oldest = *stays_.front();
-  stays_.pop_front();
+  std::list<Stay*>& queue = without_ticket_.empty() ? with_ticket_ : without_ticket_;
+  Stay& oldest = *queue.front();
+  queue.pop_front();
   oldest.is_evicted_ = true;
   oldest.socket_.shutdown();
 }

@@ -52,6 +52,9 @@ class Socket {
   virtual bool has_peer_closed() const = 0;
 
   virtual Address peer() const = 0;
+
+  // Frees the buffers that it has grown. No write may be under way.
+  virtual void release_buffers() {}
 };
 
 class Listener {

@@ -132,6 +132,7 @@ class TlsSocket final : public Socket {
   void stop_reading() override { plain_->stop_reading(); }
   bool has_peer_closed() const override { return plain_->has_peer_closed(); }
   Address peer() const override { return plain_->peer(); }
+  void release_buffers() override { sending_ = {}; }
 
  private:
   // Small enough for 5,000 connections to have buffers of this size, which never shrink.

@@ -18,6 +18,8 @@ namespace sqlstate = sql::sqlstate;
 constexpr size_t stack_bytes = 16 * KiB;
 constexpr size_t tls_bytes = 16 * KiB;
 
+constexpr size_t fewest_places_for_strangers = 32;
+
 MemoryRank rank_of(sql::Access access) {
   switch (access) {
     case sql::Access::read_only:
@@ -35,6 +37,10 @@ bool is_unusually_large(const Startup& startup) {
   for (const auto& setting : startup.settings)
     bytes += sizeof setting + setting.first.size() + setting.second.size();
   return bytes > 2 * KiB;
+}
+
+sql::Revocations::Watch hang_up_if_revoked(Link& link, sql::Engine& engine, const std::string& user) {
+  return {engine.revocations(), user, [&link] { link.socket().shutdown(); }};
 }
 
 sql::Failure apply(const Startup& startup, sql::Settings& settings) {
@@ -63,32 +69,46 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       sessions_(options_.max_connections),
       turnstiles_(workers.worker_count()) {}
 
+// What a client has said and proved as a stranger.
+struct Reception::Login {
+  // Before the account is read (U1).
+  Login(Startup said, Link& link, sql::Engine& engine)
+      : startup(std::move(said)), hang_up(hang_up_if_revoked(link, engine, startup.user)) {}
+
+  const Startup startup;
+  const sql::Revocations::Watch hang_up;
+  sql::User user;
+};
+
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
-  const MemoryAccount::Handle account = MemoryAccount::open(memory_of_strangers_);
-  const ChargedTo stranger(account.get());
-  MemoryReservation unseen_memory;
-  unseen_memory.resize(stack_bytes + (tls_ ? tls_bytes : 0));
-  make_room_among_strangers();
-  Link link(workers_, std::move(socket), large_message_budget_, options_);
-  const sql::Failure refusal = admit(link, engine, unseen_memory);
-  if (!refusal) return;
-  (refusal->state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
-  log_refusal(link.socket().peer(), *refusal);
-  link.replies().report(Severity::fatal, *refusal);
-  link.send_replies().ignore();
+  std::optional<Link> link;
+  std::optional<Login> login;
+  {
+    const MemoryAccount::Handle account = MemoryAccount::open(memory_of_strangers_);
+    const ChargedTo stranger(account.get());
+    MemoryReservation unseen_memory;
+    unseen_memory.resize(stack_bytes + (tls_ ? tls_bytes : 0));
+    make_room_among_strangers();
+    link.emplace(workers_, std::move(socket), large_message_budget_, options_);
+    if (const sql::Failure refusal = identify(*link, engine, login)) return turn_away(*link, *refusal);
+  }
+  if (!login) return;
+  const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
+  const ChargedTo connection(account.get());
+  if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal);
 }
 
 // Turning the newcomer away instead would let strangers keep the administrator out.
 void Reception::make_room_among_strangers() {
-  if (!has_memory_for(0, MemoryNeed::vital)) lobby_.evict_oldest();
+  if (!has_memory_for(0, MemoryNeed::vital)) lobby_.evict_oldest(fewest_places_for_strangers);
 }
 
-sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger) {
+sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<Login>& login) {
   const io::Deadline deadline = io::after(options_.login_timeout);
-  std::optional<io::Lobby::Stay> stay(std::in_place, lobby_, link.socket());
+  const io::Lobby::Stay stay(lobby_, link.socket());
   // Anyone can ask for handshakes, and those of TLS take as long as thirty payments.
-  std::optional<io::BackgroundScope> background(std::in_place);
-  const auto greeting = read_startup(link, tls(), deadline);
+  const io::BackgroundScope background;
+  auto greeting = read_startup(link, tls(), deadline);
   if (!greeting.ok()) return link_failure(greeting.status());
   if (const auto* key = std::get_if<CancelKey>(&*greeting)) {
     sessions_.cancel(*key);
@@ -96,37 +116,43 @@ sql::Failure Reception::admit(Link& link, sql::Engine* engine, MemoryReservation
   }
   if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "this node is a standby");
 
-  const auto& startup = std::get<Startup>(*greeting);
+  login.emplace(std::get<Startup>(std::move(*greeting)), link, *engine);
   // It has grown by what it has said. An ordinary client must not do this, since it may be the oldest itself.
-  if (is_unusually_large(startup)) make_room_among_strangers();
-  // Before the account is read (U1).
-  const sql::Revocations::Watch hang_up(engine->revocations(), startup.user,
-                                        [&] { link.socket().shutdown(); });
-  sql::User user;
-  if (sql::Failure refusal = authenticator_.authenticate(link, *engine, startup.user, deadline, user)) {
-    return refusal;
-  }
-  stay.reset();
-  memory_as_stranger.resize(0);
-  const MemoryAccount::Handle account = MemoryAccount::open(memory_of(user));
-  const ChargedTo connection(account.get());
+  if (is_unusually_large(login->startup)) make_room_among_strangers();
+  return authenticator_.authenticate(link, *engine, login->startup.user, deadline, login->user);
+}
+
+sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
+                              std::optional<Login>& login) {
+  std::optional<io::BackgroundScope> background(std::in_place);
   MemoryReservation unseen_memory;
   unseen_memory.resize(stack_bytes + (link.is_encrypted() ? tls_bytes : 0));
+  link.renew_buffers();
   link.replies().authentication(Authentication::ok);
-  sql::Settings settings(std::move(user), startup.database);
-  const auto defaults = sql::find_defaults(engine->database(), startup.user, startup.database);
+  const Startup& startup = login->startup;
+  const sql::Revocations::Watch hang_up = hang_up_if_revoked(link, engine, startup.user);
+  sql::Settings settings(login->user, startup.database);
+  const auto defaults = sql::find_defaults(engine.database(), startup.user, startup.database);
   if (!defaults.ok()) {
     return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
                    defaults.status().message());
   }
   settings.set_user_defaults(*defaults);
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
-  if (!account->has_room_to_begin()) {
+  login.reset();  // RE1
+  if (!account.has_room_to_begin()) {
     return failure(sqlstate::too_many_connections,
                    R"(there is no memory left for another client of user "{}")", settings.user().name);
   }
   background.reset();
-  return serve(link, *engine, std::move(settings));
+  return serve(link, engine, std::move(settings));
+}
+
+void Reception::turn_away(Link& link, const sql::SqlError& refusal) {
+  (refusal.state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
+  log_refusal(link.socket().peer(), refusal);
+  link.replies().report(Severity::fatal, refusal);
+  link.send_replies().ignore();
 }
 
 // Without a password, every name is the administrator's.

@@ -1,5 +1,8 @@
 // Reception takes a new socket through startup and login, and then serves it to the end. Any
 // thread may call it.
+//   RE1. Nothing that a session keeps is charged to the strangers. They would pay for it, and for the holes
+//        around it, for as long as the session lasts.
+//   RE2. A few strangers always have a place, however little memory is left.
 #pragma once
 
 #include <map>
@@ -31,8 +34,14 @@ class Reception {
   void report(MetricsVisitor& visitor) const;
 
  private:
+  struct Login;
+
   void make_room_among_strangers();
-  sql::Failure admit(Link& link, sql::Engine* engine, MemoryReservation& memory_as_stranger);
+  // Leaves `login` empty if the client only wanted to cancel.
+  sql::Failure identify(Link& link, sql::Engine* engine, std::optional<Login>& login);
+  sql::Failure admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
+                     std::optional<Login>& login);
+  void turn_away(Link& link, const sql::SqlError& refusal);
   std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
   void log_refusal(const io::Address& peer, const sql::SqlError& refusal);

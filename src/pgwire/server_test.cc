@@ -174,6 +174,30 @@ TEST(Limits, ClientsThatNeverLogInAreDroppedWhenTheyHaveTheirShareOfMemory) {
   });
 }
 
+TEST(Limits, ClientsThatLogInTogetherDoNotPushEachOtherOutOfAFullServer) {
+  with_server({}, [](TestServer& server) {
+    MemoryReservation others;
+    others.resize(raw(MemoryNeed::vital) - 8 * MiB);
+    std::deque<TestClient> clients;
+    for (int count = 0; count < 16; ++count) clients.push_back(server.connect());
+    for (TestClient& client : clients) EXPECT_EQ(client.log_in(), "ready");
+  });
+}
+
+TEST(Limits, WhatSessionsKeepDoesNotUseUpTheShareOfThoseWhoLogIn) {
+  with_server({}, [](TestServer& server) {
+    std::string options;
+    while (options.size() < 8000) options += " -c application_name=" + std::string(500, 'x');
+    std::deque<TestClient> sessions;
+    for (int count = 0; count < 600; ++count) sessions.push_back(server.log_in(options));
+    MemoryReservation others;
+    others.resize(raw(MemoryNeed::vital) - 14 * MiB - MemoryAccount::bytes_of_process());
+    std::deque<TestClient> clients;
+    for (int count = 0; count < 80; ++count) clients.push_back(server.connect());
+    for (TestClient& client : clients) EXPECT_EQ(client.log_in(), "ready");
+  });
+}
+
 TEST(Limits, AReadOnlyUserLeavesHalfOfThePlacesToOthers) {
   Sessions sessions(103);
   const auto places_of = [&](const sql::User& user) {

@@ -40,9 +40,8 @@ constexpr size_t largest_read_ahead_bytes = 256 * KiB;
 Result<std::unique_ptr<Channel>> Channel::connect(Environment& environment, const Address& address,
                                                   ClusterId cluster, Service service, Deadline deadline,
                                                   ChannelLimits limits) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, environment.network().connect(address, deadline));
-  RETURN_IF_ERROR(request_service(environment, socket, address, cluster, service, deadline)
-                      .with_context(address.to_string()));
+  ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket,
+                   call_service(environment, address, cluster, service, deadline));
   return std::make_unique<Channel>(environment, std::move(socket), limits);
 }
 

@@ -17,14 +17,17 @@ constexpr Duration pause_after_failed_accept = 100ms;
 constexpr size_t most_connections = 4096;
 // The rest is left for the node's files, and for the connections that it makes itself.
 constexpr uint64_t descriptors_per_connection = 2;
-constexpr uint64_t descriptors_per_stranger = 16;
+constexpr uint64_t descriptors_per_stranger = 32;  // In each of the two lobbies.
 constexpr size_t fewest_places_for_strangers = 16;
 // What a stranger can make a handshake hold, with its stack.
 constexpr size_t plain_handshake_bytes = 16 * KiB;
 constexpr size_t tls_handshake_bytes = 128 * KiB;
 
-size_t places_for_strangers(Environment& environment, size_t bytes) {
-  const size_t each_bytes = environment.credentials().tls ? tls_handshake_bytes : plain_handshake_bytes;
+size_t handshake_bytes(Environment& environment) {
+  return environment.credentials().tls ? tls_handshake_bytes : plain_handshake_bytes;
+}
+
+size_t places_for_strangers(Environment& environment, size_t bytes, size_t each_bytes) {
   return std::max(
       fewest_places_for_strangers,
       std::min(bytes / each_bytes, environment.process().descriptor_limit / descriptors_per_stranger));
@@ -43,7 +46,8 @@ ChannelServer::ChannelServer(Environment& environment, std::unique_ptr<Listener>
     : environment_(environment),
       listener_(std::move(listener)),
       cluster_(cluster),
-      lobby_(places_for_strangers(environment, stranger_bytes)),
+      silent_(places_for_strangers(environment, stranger_bytes / 3, plain_handshake_bytes)),
+      greeted_(places_for_strangers(environment, stranger_bytes / 3 * 2, handshake_bytes(environment))),
       tasks_(environment) {
   tasks_.spawn([this] { accept_connections(); });
 }
@@ -69,7 +73,7 @@ void ChannelServer::accept_connections() {
     Result<std::unique_ptr<Socket>> socket = listener_->accept(no_deadline);
     if (!socket.ok()) {
       sleep_for(pause_after_failed_accept).ignore();
-    } else if (tasks_.size() <= max_connections || lobby_.evict_oldest()) {
+    } else if (tasks_.size() <= max_connections || silent_.evict_oldest() || greeted_.evict_oldest()) {
       tasks_.spawn_on(worker, [this, socket = *std::move(socket)]() mutable {
         const Address peer = socket->peer();
         const Status status = serve_connection(std::move(socket));
@@ -90,9 +94,11 @@ Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
 }
 
 Result<Caller> ChannelServer::shake_hands(std::unique_ptr<Socket>& socket) {
-  const Lobby::Stay stay(lobby_, *socket);
+  std::optional<Lobby::Stay> stay(std::in_place, silent_, *socket);
+  const auto on_greeting = [&](bool has_ticket) { stay.emplace(greeted_, *socket, has_ticket); };
   const auto is_offered = [this](Service service) { return find_offer(service) != nullptr; };
-  return grant_service(environment_, socket, address(), cluster_, is_offered, after(handshake_time_limit));
+  return grant_service(environment_, socket, address(), cluster_, is_offered, on_greeting,
+                       after(handshake_time_limit));
 }
 
 void ChannelServer::log_refusal(const Address& peer, const Status& reason) {

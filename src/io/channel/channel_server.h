@@ -4,7 +4,8 @@
 //   S2. Stopping or destroying the server cancels the handlers and waits for them. Declare it after
 //       whatever they use.
 //   S3. Those who have not passed the handshake hold about `stranger_bytes` of memory at most, and a
-//   sixteenth of the descriptors.
+//       sixteenth of the descriptors.
+//   S4. Once a caller has greeted with a ticket (HS5), no number of strangers can push it out.
 #pragma once
 
 #include <functional>
@@ -60,7 +61,8 @@ class ChannelServer {
   Environment& environment_;
   const std::unique_ptr<Listener> listener_;
   const ClusterId cluster_;
-  Lobby lobby_;
+  Lobby silent_;  // They have yet to greet.
+  Lobby greeted_;
   LogThrottle refusals_{std::chrono::seconds(1)};
   Latch latch_;
   std::map<Service, Offer> offers_;

@@ -13,6 +13,7 @@ using Side = noise::HandshakeState::Side;
 constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
 constexpr uint16_t format_version = 4;
 constexpr size_t max_step_bytes = 512;
+constexpr int most_attempts = 8;
 
 struct Greeting {
   std::array<char, 8> magic;
@@ -23,7 +24,8 @@ struct Greeting {
   Principal principal;
   uint8_t wants_encryption;
   ClusterId cluster;
-  std::array<uint64_t, 2> nonce;
+  uint64_t nonce;
+  uint64_t ticket;  // Just random, from a server or without a secret.
 };
 static_assert(sizeof(Greeting) == 40 && Plain<Greeting>);
 
@@ -45,7 +47,15 @@ Greeting make_greeting(Environment& environment, ClusterId cluster, Service serv
           .principal = credentials.keyring ? credentials.keyring->principal() : Principal{},
           .wants_encryption = credentials.encrypts_on_loopback || !server.is_loopback(),
           .cluster = cluster,
-          .nonce = {environment.random(), environment.random()}};
+          .nonce = environment.random(),
+          .ticket = environment.random()};
+}
+
+// The public keys of the roles are in the file of every role, and are never sent.
+uint64_t ticket_for(const Keyring& keyring, Greeting caller, const Address& server) {
+  caller.ticket = server.port;
+  return load<uint64_t>(
+      hmac_sha256(bytes_of(keyring.agreement_key_of(caller.principal)), bytes_of(caller)).data());
 }
 
 template <Plain T>
@@ -184,17 +194,18 @@ Status explain(Verdict verdict, const Greeting& caller) {
   return {Code::not_permitted, "the node refuses these credentials"};
 }
 
-}  // namespace
-
-Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
-                       ClusterId cluster, Service service, Deadline deadline) {
+Status request(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
+               ClusterId cluster, Service service, Deadline deadline, bool& has_verdict) {
   Greetings greetings{.caller = make_greeting(environment, cluster, service, called)};
+  if (const auto& keyring = environment.credentials().keyring)
+    greetings.caller.ticket = ticket_for(*keyring, greetings.caller, called);
   ASSIGN_OR_RETURN(greetings.server, exchange_greetings(*socket, greetings.caller, deadline));
   if (const auto& tls = environment.credentials().tls)
     RETURN_IF_ERROR(tls->connect(socket, called.host, deadline));
   Exchange exchange(environment.credentials(), Side::initiator, greetings, socket, deadline);
   RETURN_IF_ERROR(exchange.send(called.to_string()));
   ASSIGN_OR_RETURN(const std::string verdict, exchange.receive());
+  has_verdict = true;
   if (verdict.size() != sizeof(Verdict))
     return error(Code::invalid_argument, "the peer's handshake is malformed");
   RETURN_IF_ERROR(explain(load<Verdict>(verdict.data()), greetings.caller));
@@ -209,11 +220,34 @@ Status request_service(Environment& environment, std::unique_ptr<Socket>& socket
   return exchange.confirm();
 }
 
+}  // namespace
+
+Result<std::unique_ptr<Socket>> call_service(Environment& environment, const Address& address,
+                                             ClusterId cluster, Service service, Deadline deadline) {
+  for (int attempt = 1;; ++attempt) {
+    ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, environment.network().connect(address, deadline));
+    bool has_verdict = false;
+    const Status status = request(environment, socket, address, cluster, service, deadline, has_verdict);
+    if (status.ok()) return socket;
+    if (has_verdict || !status.is(Code::unavailable) || attempt == most_attempts)
+      return status.with_context(address.to_string());
+  }
+}
+
+Status request_service(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
+                       ClusterId cluster, Service service, Deadline deadline) {
+  bool has_verdict = false;
+  return request(environment, socket, called, cluster, service, deadline, has_verdict);
+}
+
 Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& socket,
                              const Address& listening, ClusterId cluster,
-                             absl::FunctionRef<bool(Service)> is_offered, Deadline deadline) {
+                             absl::FunctionRef<bool(Service)> is_offered,
+                             absl::FunctionRef<void(bool has_ticket)> on_greeting, Deadline deadline) {
   Greetings greetings{.server = make_greeting(environment, cluster, Service{}, listening)};
   ASSIGN_OR_RETURN(greetings.caller, exchange_greetings(*socket, greetings.server, deadline));
+  const std::optional<Keyring>& keyring = environment.credentials().keyring;
+  on_greeting(keyring && greetings.caller.ticket == ticket_for(*keyring, greetings.caller, listening));
   if (const auto& tls = environment.credentials().tls) RETURN_IF_ERROR(tls->accept(socket, deadline));
   Exchange exchange(environment.credentials(), Side::responder, greetings, socket, deadline);
   ASSIGN_OR_RETURN(const std::string called, exchange.receive());

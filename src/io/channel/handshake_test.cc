@@ -20,6 +20,7 @@ constexpr ClusterId cluster{7};
 constexpr size_t greeting_bytes = 40;
 constexpr size_t principal_offset = 14;
 constexpr size_t wants_encryption_offset = 15;
+constexpr uint64_t few_descriptors = 1024;
 constexpr Bytes card_number = "4111 1111 1111 1111";
 
 Credentials credentials_of(Principal principal, Bytes master_secret = "right") {
@@ -67,9 +68,10 @@ class Wiretap {
 // A storage node that echoes, and a database node that calls it.
 class Handshake : public ::testing::Test {
  protected:
-  void run(const std::function<void()>& story) {
+  void run(const std::function<void()>& story, std::optional<uint64_t> descriptor_limit = std::nullopt) {
     simulation_.run([&] {
       host_ = &simulation_.add_machine("server");
+      if (descriptor_limit) host_->set_descriptor_limit(*descriptor_limit);
       host_->set_credentials(credentials_of(Principal::storage));
       caller().set_credentials(credentials_of(Principal::database));
       const auto server = must(ChannelServer::listen(*host_, address_, cluster));
@@ -115,6 +117,70 @@ class Handshake : public ::testing::Test {
   size_t callers_served_ = 0;
   size_t messages_served_ = 0;
 };
+
+// The network holds a handshake up after the caller's greeting, while more strangers come than there are
+// places.
+class CrowdedHandshake : public Handshake {
+ protected:
+  // Each stranger may send the server's greeting back, which is as far as one gets without a key.
+  void call_beside_strangers(bool do_greet) {
+    const auto listener = must(caller().network().listen({"127.0.0.1", 0}));
+    TaskGroup calling(caller());
+    calling.spawn([&] {
+      std::unique_ptr<Socket> socket = must(caller().network().connect(listener->address(), no_deadline));
+      EXPECT_OK(request_service(caller(), socket, address_, cluster, Service::log, after(10s)));
+    });
+    const auto near = must(listener->accept(no_deadline));
+    const auto far = must(caller().network().connect(address_, no_deadline));
+    const auto pass_on = [](Socket& from, Socket& to, size_t bytes) {
+      std::string buffer(bytes, '\0');
+      return from.read_exactly(buffer, after(1s)).ok() && to.write(buffer, after(1s)).ok();
+    };
+    ASSERT_TRUE(pass_on(*near, *far, greeting_bytes));
+    ASSERT_OK(sleep_for(100ms));
+
+    std::vector<std::unique_ptr<Socket>> strangers(1000);
+    for (std::unique_ptr<Socket>& stranger : strangers) {
+      stranger = must(caller().network().connect(address_, no_deadline));
+      if (do_greet) pass_on(*stranger, *stranger, greeting_bytes);
+    }
+    EXPECT_TRUE(strangers.front()->has_peer_closed());
+
+    TaskGroup relaying(caller());
+    relaying.spawn([&] {
+      while (pass_on(*far, *near, 1)) {
+      }
+    });
+    while (pass_on(*near, *far, 1)) {
+    }
+    calling.join();
+    ASSERT_OK(sleep_for(1s));
+    EXPECT_EQ(callers_served_, 1);
+  }
+};
+
+TEST_F(CrowdedHandshake, SilentStrangersDoNotPushOutACallerThatHasGreeted) {
+  run([&] { call_beside_strangers(false); }, few_descriptors);
+}
+
+TEST_F(CrowdedHandshake, StrangersThatGreetDoNotPushOutACallerWithATicket) {
+  run([&] { call_beside_strangers(true); }, few_descriptors);
+}
+
+TEST_F(Handshake, ACallerThatIsPushedOutBeforeItsGreetingIsReadTriesAgain) {
+  run([&] {
+    const Address crowded{"server", 2};
+    auto listener = must(host_->network().listen(crowded));
+    std::unique_ptr<ChannelServer> server;
+    TaskGroup serving(*host_);
+    serving.spawn([&] {
+      for (int count = 0; count < 3; ++count) must(listener->accept(no_deadline))->shutdown();
+      server = std::make_unique<ChannelServer>(*host_, std::move(listener), cluster, MiB);
+      server->serve(Service::log, [](Channel&) {});
+    });
+    EXPECT_OK(call(crowded));
+  });
+}
 
 TEST_F(Handshake, NeedsKeysFromTheSameMasterSecret) {
   run([&] {

@@ -1,5 +1,5 @@
 // Inbox cuts what a client sends into messages. One task uses it.
-//   I1. A message's bytes stay in place until the next call of receive() or shrink().
+//   I1. A message's bytes stay in place until the next call of receive(), shrink() or renew().
 //   I2. Memory follows the bytes that have arrived, never the length that a client announces.
 //   I3. A large message draws on a budget that all connections share, and must arrive in time.
 #pragma once
@@ -35,6 +35,8 @@ class Inbox {
   Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
   // For a client that may now be idle for long.
   void shrink();
+  // Moves to a new buffer.
+  void renew() { move_to_buffer_of(capacity_); }
 
  private:
   Result<size_t> next_message_bytes(size_t max_body_bytes) const;

@@ -4,6 +4,12 @@
 
 namespace spillway::pgwire {
 
+void Link::renew_buffers() {
+  socket_->release_buffers();
+  inbox_.renew();
+  Replies(replies_).swap(replies_);
+}
+
 Status Link::send_replies_interruptibly() {
   RETURN_IF_ERROR(await_write());
   if (is_broken()) return send_replies();

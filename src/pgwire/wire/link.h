@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 #include "io/tasks/task.h"
 #include "io/tls.h"
 #include "pgwire/wire/inbox.h"
@@ -30,8 +31,13 @@ class Link {
     // Bytes that came in plain text must never pass for encrypted ones.
     CHECK(inbox_.unread().empty());
     is_encrypted_ = true;
+    // The new socket outlives the login and cannot be renewed. The reservation for TLS stands for it.
+    const ChargedTo nobody(nullptr);
     return tls.accept(socket_, deadline);
   }
+
+  // Afterwards all that it holds is charged to the running task's account. Only before a session exists.
+  void renew_buffers();
 
   Status receive(io::Deadline deadline) {
     return inbox_.receive(socket(), options_.max_message_bytes, deadline);
