@@ -11,11 +11,15 @@ turn, others logged more than that tail holds, which was 1 or 2 MiB there.
 
 ## Fix
 
-The commit then validates that stretch against the whole history, and writes again. It tries as often as it has rounds of validation.
+The commit then validates that stretch against the whole history, and writes again. The write that was refused has appended nothing.
+
+The review of `4ea79719` found that a commit that was outrun at each of its four attempts still got `72000`. It now gets `40001`, on
+which clients repeat the transaction.
 
 ## Tests
 
-Seed 8010389 of `cluster_simulation` fails on `bd576cee`, and passes with only this change. There is no named test yet.
+`OutrunCommit` in `src/txn/writes/committer_test.cc`: the commit succeeds, it finds a conflict in the stretch that the tail has dropped,
+and it gives up with a conflict. Seed 8010389 of `cluster_simulation` fails on `bd576cee`, and passes with only `4ea79719`.
 
 ## Cost
 

@@ -11,6 +11,7 @@ constexpr size_t mutations_of_a_small_commit = 128;
 // The log stands still while this much of it, at most, is checked against a read set.
 constexpr uint64_t bytes_validated_under_latch = 4 * KiB;
 constexpr int max_validation_rounds = 4;
+constexpr int max_attempts_to_write = 4;
 
 }  // namespace
 
@@ -190,7 +191,7 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
   // While the write waits, others may log more than the tail holds. The history still has that.
-  for (int attempt = 1;; ++attempt) {
+  for (int attempt = 0; attempt < max_attempts_to_write; ++attempt) {
     for (int round = 0; round < max_validation_rounds; ++round) {
       if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
       RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
@@ -198,9 +199,10 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
     const Lsn validated_before = validated;
     // Unbounded: K3.
     Result<Lsn> end = engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
-    if (!end.status().is(Code::snapshot_too_old) || attempt == max_validation_rounds) return end;
+    if (!end.status().is(Code::snapshot_too_old)) return end;
     validated = validated_before;
   }
+  return context_.conflict("concurrent transactions wrote faster than this one could be checked");
 }
 
 void Committer::install(const TreeChange& change, Lsn position) {
