@@ -27,7 +27,5 @@ each server. `TheOneKeeperThatOutlivedTheOthersDatesTheirLastCommits`, four more
 ## Cost
 A doubtful chunk takes 32 bytes more, and a backup server's reply about a file of the archive has two other fields. Earlier archives have no
 such marks: a time that they used to restore with commits missing is now refused, until the late node's directory is moved away.
-If the only stamps against a wrong clock are marked, and it was right at the last log that both have, it is believed.
 
-A commit that no surviving copy has seen on time still counts as made when the first of those keepers came back. That takes two keepers
-that were away or died within 0.2 s of it, and the loss of the third's copy.
+What was left is in [backup 19b](backup-19b-times-without-a-witness.md).

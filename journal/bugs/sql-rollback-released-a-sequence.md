@@ -13,11 +13,12 @@ The rollback released the counter's lock with all the others. An INSERT did not 
 
 A shared hold on an external lock outlasts `rollback_to`. Under a savepoint, `nextval` takes the counter's lock even if it has the table's.
 It then does not wait, since DDL that has the counter is waiting for that table, and the two would deadlock. So one case is left, which
-docs/sql.md lists: such DDL was already waiting when the INSERT drew its number.
+is a known issue (waits that are left out): the INSERT draws its number in the [moment](txn-nextval-behind-a-waiting-change.md) in which such DDL
+has the counter and waits for the table.
 
 ## Tests
 
-`test/sql/test_rollback_to.py`.
+`test/sql/test_rollback_to.py`. `SequenceUsers.AlsoForAnInsertInASavepoint*` is expected to fail.
 
 ## Cost
 

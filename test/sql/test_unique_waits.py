@@ -5,6 +5,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 TAKERS = ["INSERT INTO member VALUES (9, 1, 0)", "UPDATE member SET badge = 1 WHERE id = 2"]
 
@@ -43,3 +44,11 @@ def test_it_does_not_wait_for_a_row_that_is_merely_locked(pair, take):
     holder.execute("BEGIN; SELECT FROM member WHERE id = 1 FOR UPDATE")
     with pytest.raises(psycopg.errors.UniqueViolation):
         taker.execute(f"SET LOCAL lock_timeout = '10s'; {take}")
+
+
+@known_bug("waits that are left out")
+def test_it_waits_under_repeatable_read_too(pair):
+    holder, taker = pair
+    holder.execute("BEGIN; UPDATE member SET visits = 1 WHERE id = 1")
+    with pytest.raises(psycopg.errors.LockNotAvailable):
+        taker.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = 100; {TAKERS[0]}")

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -47,6 +49,23 @@ TEST(SequenceUsers, RestartIdentityWaitsForWhoeverHasDrawnANumber) {
     first.must("INSERT INTO sale VALUES (2); COMMIT");
     EXPECT_EQ(second.finish(), "TRUNCATE TABLE");
     EXPECT_EQ(first("SELECT count(*) FROM sale"), "0");
+  });
+}
+
+TEST(SequenceUsers, AlsoForAnInsertInASavepointThatDrawsWhileItHasTheSequenceAndWaitsForTheTable) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    TestSession drawer(engine);
+    TestSession inserter(engine);
+    ddl.must("CREATE TABLE sale (id serial); SET lock_timeout = '3s'");
+    drawer.must("BEGIN; SELECT nextval('sale_id_seq')");
+    ddl.start_blocked("TRUNCATE sale RESTART IDENTITY");
+    inserter.must("BEGIN; SAVEPOINT s; INSERT INTO sale VALUES (7)");
+    drawer.must("COMMIT");
+    CHECK_OK(io::sleep_for(std::chrono::milliseconds(5)));
+    inserter.must("INSERT INTO sale DEFAULT VALUES; ROLLBACK TO s");
+    const std::string answer = ddl.finish();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "55P03") << "known bug: waits that are left out", "known bug");
   });
 }
 

@@ -143,6 +143,41 @@ Status check_lone_witness(const ArchivedLog& log, io::WallTime until, Lsn shared
   return describe_dispute(log, position, stamps, witness);
 }
 
+// The others have only late stamps for the end of the witness's log, but its own show that it has gone back.
+Status check_witness_runs_forwards(const ArchivedLog& log, io::WallTime until, Lsn shared,
+                                   const ArchiveEnd& furthest, const std::string& witness) {
+  if (!furthest.time || shared == no_lsn || shared >= furthest.position) return {};
+  ASSIGN_OR_RETURN(const StampsByNode before, stamps_at(log, back_from(shared, 1)));
+  if (!before.contains(witness) || *furthest.time + clocks_may_differ_by >= before.at(witness).time)
+    return {};
+  const Lsn position = back_from(furthest.position, 1);
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
+  const auto is_too_late = [&](const Stamp& stamp) { return stamp.time > until; };
+  if (std::ranges::none_of(stamps | std::views::values, is_too_late)) return {};
+  return describe_dispute(log, position, stamps, witness);
+}
+
+// Whether a node without a stamp for `position` may have had one, in a file that is now missing or damaged.
+// One that was away says so in its next file, and one that has never come back has left no trailer.
+Result<bool> may_have_lost_a_copy(const ArchivedLog& log, Lsn position, const StampsByNode& stamps) {
+  if (stamps.size() < 3 && (!log.lost_server.ok() || !log.unreadable_directories.empty())) return true;
+  std::map<std::string, const ArchiveFile*> nearest;  // The first beyond `position`, or else the last.
+  for (const ArchiveFile& file : log.files) {
+    if (stamps.contains(file.node)) continue;
+    const ArchiveFile*& found = nearest[file.node];
+    if (found == nullptr || found->name.start <= position) found = &file;
+  }
+  for (const ArchiveFile* file : nearest | std::views::values) {
+    const Lsn start = file->name.start;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt whole, log.probe(*file, start, io::WallTime::max()));
+    const bool is_damaged =
+        whole.stop == ArchiveExcerpt::Stop::gap || whole.stop == ArchiveExcerpt::Stop::damaged_end;
+    if (start > position ? whole.passed_over_bytes < start - position : is_damaged || whole.has_trailer())
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
@@ -154,6 +189,8 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
       RETURN_IF_ERROR(check_lone_witness(log, query.until, others.last_copy_end(), *agreed.time,
                                          *furthest.time, witness));
     }
+    const Lsn shared = std::max(others.last_copy_end(), query.from);
+    RETURN_IF_ERROR(check_witness_runs_forwards(log, query.until, shared, furthest, witness));
     return furthest;
   }
   agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
@@ -185,13 +222,19 @@ Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, 
   return in_time.size() >= 2;
 }
 
-Status check_some_node_was_on_time(const ArchivedLog& log, Lsn position) {
+Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end) {
+  const Lsn position = end.position;
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
-  // Of two that have kept their disks, one was in the majority that made it durable.
-  if (count(stamps, Punctuality::on_time) > 0 || count(stamps, Punctuality::doubtful) >= 2) return {};
-  if (count(stamps, Punctuality::caught_up) == 0) {
-    // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
-    const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
+  if (count(stamps, Punctuality::on_time) > 0) return {};
+  // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
+  const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
+  if (count(stamps, Punctuality::doubtful) >= 2) {
+    // Of two that have kept their disks, one was in the majority that made it durable. It may have left at
+    // once, but only a third could say so.
+    if (begins_timeline || (end.time && query.until - *end.time <= clocks_may_differ_by)) return {};
+    ASSIGN_OR_RETURN(const bool is_third_lost, may_have_lost_a_copy(log, position, stamps));
+    if (!is_third_lost) return {};
+  } else if (count(stamps, Punctuality::caught_up) == 0) {
     const auto is_of_that_node = [&](const ArchiveFile& file) { return stamps.contains(file.node); };
     if (begins_timeline || std::ranges::all_of(log.files, is_of_that_node)) return {};
   }

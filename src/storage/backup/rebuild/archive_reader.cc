@@ -49,7 +49,7 @@ class ArchiveReader {
       if (agreed.position < end_.position) return agreed;
       if (is_too_late_) {
         ASSIGN_OR_RETURN(goes_on_later_, goes_on_in_time(log_, query_, end_.position));
-        if (!goes_on_later_) RETURN_IF_ERROR(check_some_node_was_on_time(log_, end_.position));
+        if (!goes_on_later_) RETURN_IF_ERROR(check_some_node_was_on_time(log_, query_, end_));
       }
     }
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());

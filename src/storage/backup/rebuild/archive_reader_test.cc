@@ -2,6 +2,7 @@
 #include "storage/backup/rebuild/archive_reader.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/backup/archiving/archive_writer.h"
 #include "storage/backup/rebuild/archive_damage.h"
@@ -162,6 +163,69 @@ TEST(ArchiveClocks, ANodeThatWasAwayDoesNotKnowTheTimesThatTheOthersHaveLost) {
   });
 }
 
+TEST(ArchiveClocks, NorDoTwoKnowTheTimesThatTheThirdHasLost) {
+  for (const bool third_goes_on : {false, true}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      for (const char* node : {"a", "b", "there"}) archive.add_file(node, 0, {100s});
+      for (const char* node : {"a", "b"}) archive.add_file(node, 1, {800s}, Punctuality::doubtful);
+      const std::string on_time = archive.add_file("there", 1, {110s});
+      if (third_goes_on) archive.add_file("there", 2, {900s});
+      EXPECT_EQ(must(archive.chunks_until(150s)), 2);
+
+      ASSERT_OK(archive.disk().remove(on_time));
+      EXPECT_THAT(archive.chunks_until(150s).status().to_string(),
+                  HasSubstr("cannot tell where that time is"));
+      EXPECT_EQ(must(archive.chunks_until(100'500ms)), 1);
+      EXPECT_EQ(must(archive.chunks_until(850s)), 2);
+    });
+  }
+}
+
+TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "dead"}) archive.add_file(node, 0, {100s});
+    for (const char* node : {"a", "b"}) archive.add_file(node, 1, {105s}, Punctuality::doubtful);
+    EXPECT_EQ(must(archive.chunks_until(103s)), 1);
+  });
+}
+
+// The second chunk was acknowledged just before the power failed, at 101 s. It has the very stamps of one
+// that the next primary wrote.
+TEST(ArchiveClocks, ATimeWithinAnOutageHasTheCommitsOfTheMomentBeforeIt) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) {
+      archive.add_file(node, 0, {100s});
+      archive.add_file(node, 1, {800s}, Punctuality::doubtful);
+    }
+    const uint64_t chunks = must(archive.chunks_until(150s));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunks, 2) << "known bug: times without a witness", "known bug");
+  });
+}
+
+TEST(ArchiveClocks, OneThatHasRunBackwardsIsNamedThoughTheOthersWereAway) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("jumps", 0, {100s, 50s});
+    archive.add_file("away", 0, {100s});
+    archive.add_file("away", 1, {800s}, Punctuality::doubtful);
+    EXPECT_THAT(archive.chunks_until(105s).status().to_string(),
+                HasSubstr("If the clock of jumps:1 was behind"));
+    EXPECT_EQ(must(archive.chunks_until(850s)), 2);
+  });
+}
+
+// The second commit was made at 200 s. These are also the stamps of a true clock, had it been made at 140 s.
+TEST(ArchiveClocks, SoIsOneThatJumpedBackByLessThanHadPassedSince) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("jumps", 0, {100s, 140s});
+    archive.add_file("away", 0, {100s});
+    archive.add_file("away", 1, {800s}, Punctuality::doubtful);
+    const Result<uint64_t> chunks = archive.chunks_until(150s);
+    const bool has_later_commit = chunks.ok() && *chunks == 2;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_later_commit) << "known bug: times without a witness",
+                            "known bug");
+  });
+}
+
 TEST(ArchiveClocks, ABackupThatEndsAfterTheTimeIsRefusedWhateverItsLabelSays) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 110s, 120s});
@@ -280,6 +344,28 @@ TEST(ArchiveDamage, SoAreTheLastMomentsThatTwoNodesOrAllHaveLost) {
       EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("files are missing")));
     }
   });
+}
+
+// Each leaves the bytes of a node that was killed, or has never run.
+TEST(ArchiveDamage, SoIsALossThatNoTrailerTellsOf) {
+  enum class Loss : uint8_t { end_of_last_file, all_files, files_after_one_without_a_trailer };
+  for (const Loss loss : {Loss::end_of_last_file, Loss::all_files, Loss::files_after_one_without_a_trailer}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 110s, 120s});
+      const std::string first = archive.add_file("c", 0, {100s, 110s});
+      const std::string without_trailer = must(archive.disk().read_file(first));
+      if (loss == Loss::end_of_last_file) {
+        ASSERT_OK(archive.disk().replace_file(first, without_trailer.substr(0, without_trailer.size() / 2)));
+      } else if (loss == Loss::all_files) {
+        ASSERT_OK(archive.disk().remove(first));
+      } else {
+        ASSERT_OK(archive.disk().remove(archive.add_file("c", 2, {120s})));
+        ASSERT_OK(archive.disk().replace_file(first, without_trailer));
+      }
+      const std::vector<std::string> damage = archive.damage();
+      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15c", "known bug");
+    });
+  }
 }
 
 TEST(ArchiveDamage, AFileThatIsBegunDuringTheCheckIsNotMissed) {
