@@ -15,7 +15,8 @@ void send_all(Bytes input, log::SimulatedKeepers& keepers) {
   std::map<io::Service, std::unique_ptr<io::Channel>> channels;
   Lsn durable{};
   for (Decoder in(input); !in.at_end();) {
-    const auto kind = static_cast<log::MessageKind>(1 + (in.get<uint8_t>() + 11) % 12);
+    const auto number = in.get<uint8_t>();  // The highest is of no kind.
+    const auto kind = static_cast<log::MessageKind>(number == UINT8_MAX ? 0 : 1 + (number + 11) % 12);
     const Bytes payload = in.get_raw(in.get<uint16_t>());
     const std::string group =
         kind == log::MessageKind::append ? log::group_of(std::string(in.get<uint8_t>() * 16, 'g')) : "";

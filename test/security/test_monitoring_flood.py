@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-
 from harness import eventually
 
 from .tools import connect_to
@@ -52,14 +51,16 @@ def test_a_switchover_ends_if_the_flooded_primary_freezes(start_cluster):
 
 @pytest.mark.parametrize("roles", [["primary"], ["storage", "memory"]], ids=["the primary", "all that it uses"])
 def test_status_does_not_deny_a_primary_that_serves(start_cluster, roles):
-    """A busy machine can make any node miss one survey, so the flood is renewed for another."""
+    """A busy machine can make any node miss one survey, so the flood is renewed for another. None may deny the primary."""
     cluster = start_cluster(memory_nodes=1)
     victims = [node for role in roles for node in cluster.nodes(role)]
 
     def is_healthy_under_a_flood():
         for node in victims:
-            flood(node, 1500)
-        return cluster.run("status", check=False).stdout.startswith("Healthy")
+            flood(node, 3000 if roles == ["primary"] else 1500)
+        status = cluster.run("status", check=False).stdout
+        assert "Not serving" not in status
+        return status.startswith("Healthy")
 
     eventually(is_healthy_under_a_flood)
     assert cluster.sql("SELECT 1") == [(1,)]

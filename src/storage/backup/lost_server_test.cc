@@ -167,6 +167,23 @@ TEST(LostServer, AnUnfinishedBackupWhoseOnlyPlanIsDamagedIsKeptAndHoldsUpNothing
   });
 }
 
+// The keepers have room for about a second of this log.
+TEST(LostServer, ABackupGivesUpOnAServerThatIsFarSlowerThanTheLogAndCanBeFinishedLater) {
+  BackupStory::tell([](BackupStory& story) {
+    const BackupOptions options{.location = daily("1"), .copies = 2};
+    story.write(500);
+    story.server(0).disk().set_delay({1s, 1s});
+    story.begin_backup(options);
+    const auto has_ended = [&] { return story.outcome().has_value(); };
+    ASSERT_TRUE(story.write_until(has_ended) || story.write_until(has_ended));
+    EXPECT_CODE(*story.outcome(), Code::unavailable);
+
+    story.server(0).disk().set_delay({10us, 20us});
+    ASSERT_OK(story.back_up_under_load(options));
+    EXPECT_OK(story.rebuild({daily("1")}));
+  });
+}
+
 TEST(LostServer, ADamagedFileIsTakenFromTheOtherCopyAndNamedByTheCheck) {
   BackupStory::tell([](BackupStory& story) {
     story.write(500);

@@ -18,7 +18,9 @@ Status Teller::begin(TransactionOptions options, bool may_time_out) {
   options_ = options;
   number_ = model_.begin(options.isolation == Isolation::serializable);
   begun_at_ = oldest_snapshot_.value_or(model_.now());
-  must_be_served_ = books_.must_keep_serving && books_.server == &machine_;
+  // Only faults that last can leave a deposed primary with tellers.
+  must_be_served_ =
+      books_.must_keep_serving && (!books_.setup.has_lasting_faults || books_.server == &machine_);
   has_time_limit_ = may_time_out && random_.chance(0.1);
   StatementLimits limits;
   if (has_time_limit_) {
