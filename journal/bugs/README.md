@@ -236,3 +236,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |
 |  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |
 |  | [`drain-storage` struck off a store that had shards, drained one that was not named, and hid a keeper](roster-struck-off-wrongly.md) |
+|  | [A released parent that had missed a split left keys without a leaf](missed-split.md) |

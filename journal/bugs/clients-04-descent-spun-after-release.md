@@ -22,6 +22,6 @@ tree and the fences that the record names, so that it is simply empty when it is
 
 ## Cost
 
-A parent that missed a split is not mended: the keys of the leaf that it lacks give errors until the table is restored or dropped.
-`verify` reports that. `status` does so for a minute after each such error (`node_misfits_total`), but cannot know before one. A page that an earlier version quarantined for its format has no shape, and so
+This did not mend a parent that missed a split; [a later fix](missed-split.md) does. `verify` reports a page that does not fit.
+`status` does so for a minute after each such error (`node_misfits_total`), but cannot know before one. A page that an earlier version quarantined for its format has no shape, and so
 differs from a copy that is built now, until it is released.

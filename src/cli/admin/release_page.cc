@@ -6,14 +6,20 @@ namespace spillway::cli {
 
 Status release_page(Target& target, PageId id) {
   ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
-  ASSIGN_OR_RETURN(const std::unique_ptr<page::Page> page,
+  ASSIGN_OR_RETURN(const storage::Refit refit,
                    storage::release_quarantined_page(target.environment(),
                                                      {.cluster = target.cluster_id(), .nodes = keepers}, id));
+  const page::Page& page = refit.pages.front();
   fmt::print(
       "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "
       "did not apply, so run `spillway verify` and audit the data.\n",
-      id, page->size(), page->root());
-  return {};
+      id, page.size(), page.root());
+  if (refit.fits) return {};
+  return error(
+      Code::corrupt,
+      "page {} could not be made to fit its tree, so some keys will give errors. Restore the table, or "
+      "drop it",
+      id);
 }
 
 }  // namespace spillway::cli

@@ -133,7 +133,8 @@ TEST(Quarantine, ReleasingAPageKeepsEveryChangeThatDidApply) {
     ASSERT_OK(tail.wait_durable(tail.end(), io::after(10s)));
     EXPECT_CODE(fleet.check_all_pages(), Code::corrupt);
 
-    const auto released = must(release_quarantined_page(simulation.environment(), options, hot));
+    const Refit refit = must(release_quarantined_page(simulation.environment(), options, hot));
+    const page::Page* const released = &refit.pages.front();
     const page::Page& expected = fleet.model().pages().at(hot);
     ASSERT_EQ(released->size(), expected.size());
     for (size_t row = 0; row < expected.size(); ++row) EXPECT_EQ(released->entry(row), expected.entry(row));

@@ -10,51 +10,118 @@ namespace {
 constexpr io::Duration release_patience = std::chrono::seconds(30);
 
 // As of `position` or later.
-Status read_quarantined_page(Peers& peers, const std::vector<io::Address>& keepers, PageId id, Lsn position,
-                             page::Page& out) {
-  std::vector<io::Address> holders = keepers;
-  RETURN_IF_ERROR(peers.ask_any(keepers, [&](PeerLink& link) -> Status {
-    ASSIGN_OR_RETURN(const Placement placement, link.read_placement(position));
-    if (placement.is_spread()) {
-      holders = placement.addresses(placement.shards[placement.shard_of_page(id)].current);
+class StoredPages final : public SavedPages {
+ public:
+  StoredPages(Peers& peers, std::vector<io::Address> keepers) : peers_(peers), keepers_(std::move(keepers)) {}
+
+  Status advance_to(Lsn position) {
+    position_ = position;
+    return peers_.ask_any(keepers_, [this](PeerLink& link) -> Status {
+      ASSIGN_OR_RETURN(placement_, link.read_placement(position_));
+      return {};
+    });
+  }
+
+  Status read(PageId id, page::Page& out) override {
+    const Shard shard = placement_.is_spread() ? placement_.shard_of_page(id) : Shard{};
+    Status absence;  // The last holder to be asked may be down.
+    const Status status = peers_.ask_any(holders_of(shard), [&](PeerLink& link) -> Status {
+      RETURN_IF_ERROR(link.read_placement(position_).status());  // The store then has all earlier changes.
+      Status read = link.read_latest_page(id, no_lsn, out);
+      if (read.is(Code::not_found)) absence = read;
+      return read;
+    });
+    return status.ok() || absence.ok() ? status : absence;
+  }
+
+  Status for_each(absl::FunctionRef<void(const page::Page&)> visit) override {
+    Layout layout;
+    if (placement_.is_spread()) layout.extent_pages = placement_.extent_pages;
+    const auto take = [visit](const page::Page& page, Bytes) {
+      visit(page);
+      return Status();
+    };
+    ASSIGN_OR_RETURN(const std::vector<ExtentId> extents, list_extents());
+    for (const ExtentId extent : extents) {
+      RETURN_IF_ERROR(peers_.ask_any(holders_of(shard_of(extent)), [&](PeerLink& link) {
+        return link.copy_extent({.extent = extent, .position = position_}, layout, take);
+      }));
     }
     return {};
-  }));
-  RETURN_IF_ERROR(peers.ask_any(holders, [&](PeerLink& link) -> Status {
-    RETURN_IF_ERROR(link.read_placement(position).status());  // The store then has all earlier changes.
-    return link.read_latest_page(id, no_lsn, out);
-  }));
+  }
+
+ private:
+  std::vector<io::Address> holders_of(Shard shard) const {
+    return placement_.is_spread() ? placement_.addresses(placement_.shards[shard].current) : keepers_;
+  }
+
+  Result<std::vector<ExtentId>> list_extents() {
+    std::vector<ExtentId> extents;
+    ShardSet listed;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      if (listed.contains(shard)) continue;
+      RETURN_IF_ERROR(peers_.ask_any(holders_of(shard), [&](PeerLink& link) -> Status {
+        ASSIGN_OR_RETURN(const ExtentList list, link.list_extents(position_));
+        if (!list.shards.contains(shard)) return error(Code::unavailable, "it lacks shard {}", shard);
+        for (const ExtentId extent : list.extents) {
+          if (!listed.contains(shard_of(extent))) extents.push_back(extent);
+        }
+        listed = listed | list.shards;
+        return {};
+      }));
+    }
+    return extents;
+  }
+
+  Peers& peers_;
+  const std::vector<io::Address> keepers_;
+  Lsn position_ = no_lsn;
+  Placement placement_;
+};
+
+Status read_quarantined_page(StoredPages& pages, PageId id, Lsn position, page::Page& out) {
+  RETURN_IF_ERROR(pages.advance_to(position));
+  RETURN_IF_ERROR(pages.read(id, out));
   return out.is_quarantined() ? Status() : error(Code::invalid_argument, "page {} is not quarantined", id);
 }
 
-Status append_format(log::Tail& tail, page::Page& page) {
+// In one group.
+Status append_formats(log::Tail& tail, std::vector<page::Page>& pages) {
   page::GroupBuilder builder;
-  builder.begin_format(page.id(), page.shape());
-  for (size_t index = 0; index < page.size(); ++index) builder.add_entry(page.entry(index));
+  for (const page::Page& page : pages) {
+    builder.begin_format(page.id(), page.shape());
+    for (size_t index = 0; index < page.size(); ++index) builder.add_entry(page.entry(index));
+  }
   const Bytes group = builder.finish();
   ASSIGN_OR_RETURN(log::Tail::Reservation reservation,
                    tail.reserve(group.size(), io::after(release_patience)));
   page::RecordReader records(group, tail.append(reservation, group));
-  while (const std::optional<page::Record> record = records.next()) CHECK_OK(page::apply(*record, page));
+  for (page::Page& page : pages) CHECK_OK(page::apply(records.next().value(), page));
   return {};
 }
 
 }  // namespace
 
-Result<std::unique_ptr<page::Page>> release_quarantined_page(io::Environment& environment,
-                                                             const log::WriterOptions& options, PageId id) {
+Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
+                                       PageId id) {
   Peers peers(environment, options.cluster);
-  auto page = std::make_unique<page::Page>();
-  RETURN_IF_ERROR(read_quarantined_page(peers, options.nodes, id, no_lsn, *page));
+  StoredPages before(peers, options.nodes);
+  const auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(read_quarantined_page(before, id, no_lsn, *page));
+  RETURN_IF_ERROR(before.advance_to(page->lsn()));
+  Refitter refitter;
+  RETURN_IF_ERROR(refitter.study(*page, before));
 
   // A primary that has the page in its cache may go on changing it until it is fenced, so read it again.
   ASSIGN_OR_RETURN(const auto writer,
                    log::Writer::take_over(environment, options, io::after(release_patience)));
   Peers own(environment, options.cluster, Peers::only_of(writer->lineage()));
-  RETURN_IF_ERROR(read_quarantined_page(own, writer->nodes(), id, writer->tail().start(), *page));
-  RETURN_IF_ERROR(append_format(writer->tail(), *page));
-  RETURN_IF_ERROR(writer->tail().wait_durable(page->lsn(), io::after(release_patience)));
-  return page;
+  StoredPages after(own, writer->nodes());
+  RETURN_IF_ERROR(read_quarantined_page(after, id, writer->tail().start(), *page));
+  ASSIGN_OR_RETURN(Refit refit, refitter.finish(*page, after));
+  RETURN_IF_ERROR(append_formats(writer->tail(), refit.pages));
+  RETURN_IF_ERROR(writer->tail().wait_durable(refit.pages.back().lsn(), io::after(release_patience)));
+  return refit;
 }
 
 }  // namespace spillway::storage

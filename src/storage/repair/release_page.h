@@ -1,17 +1,15 @@
 // The operator's repair of a quarantined page (G5 in page/page.h). docs/page-store.md is the guide.
 #pragma once
 
-#include <memory>
-
 #include "log/writer/writer.h"
-#include "page/page.h"
+#include "storage/repair/refit.h"
 
 namespace spillway::storage {
 
-// Writes what the stores have saved of the page to the log, as its new version, and returns that page. It
-// fences the primary, so that no cache and no snapshot outlives the change. If the page is not quarantined,
-// it fails as invalid_argument and disturbs nobody.
-Result<std::unique_ptr<page::Page>> release_quarantined_page(io::Environment& environment,
-                                                             const log::WriterOptions& options, PageId id);
+// Writes what the stores have saved of the page to the log, as its new version, and returns what it wrote. A
+// node is first made to fit its tree. It fences the primary, so that no cache and no snapshot outlives the
+// change. If the page is not quarantined, it fails as invalid_argument and disturbs nobody.
+Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
+                                       PageId id);
 
 }  // namespace spillway::storage

@@ -1,0 +1,180 @@
+#include "storage/repair/refit.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/status_matchers.h"
+#include "page/apply.h"
+#include "page/group_builder.h"
+
+namespace spillway::storage {
+namespace {
+
+// Page 2 is the root. A node is described as "lower..upper: entries", where a child is "key>page".
+class RefitTest : public testing::Test, public SavedPages {
+ protected:
+  RefitTest() {
+    inner(2, 2, {}, {{"", 3}, {"m", 4}});
+    inner(3, 1, {"", "m"}, {{"", 5}, {"f", 6}});
+    inner(4, 1, {"m", ""}, {{"m", 7}, {"t", 8}});
+    leaf(5, {"", "f"}, "ab");
+    leaf(6, {"f", "m"}, "gh");
+    leaf(7, {"m", "t"}, "no");
+    leaf(8, {"t", ""}, "uv");
+  }
+
+  void inner(uint64_t id, uint8_t level, page::KeySpan fences, const std::map<Bytes, uint64_t>& children) {
+    redo_.begin_format(PageId{id}, {.level = level, .root = RootId{2}, .fences = fences});
+    for (const auto& [key, child] : children) redo_.add_entry({key, bytes_of(child)});
+    apply_redo();
+  }
+
+  void leaf(uint64_t id, page::KeySpan fences, Bytes keys, RootId root = RootId{2}) {
+    redo_.begin_format(PageId{id}, {.root = root, .fences = fences});
+    for (const char& key : keys) redo_.add_entry({{&key, 1}, ""});
+    apply_redo();
+  }
+
+  void quarantine(uint64_t id) {
+    redo_.begin_change(at(id));
+    redo_.erase("no such key", "");
+    apply_redo();
+  }
+
+  void spoil_format(uint64_t id) {
+    redo_.begin_format(PageId{id}, at(id).shape());
+    redo_.add_entry({"z", ""});
+    redo_.add_entry({"y", ""});
+    apply_redo();
+  }
+
+  std::string release(uint64_t id) {
+    Refitter refitter;
+    EXPECT_OK(refitter.study(at(id), *this));
+    const Refit refit = must(refitter.finish(at(id), *this));
+    std::string text = refit.fits ? "" : "misfit ";
+    for (const page::Page& page : refit.pages) {
+      text += fmt::format("[{}..{}:", page.fences().lower, page.fences().upper);
+      for (size_t i = 0; i < page.size(); ++i) {
+        text += fmt::format(" {}", page.key(i));
+        if (page.level() > 0) text += fmt::format(">{}", load<PageId>(page.value(i).data()));
+      }
+      text += "]";
+      pages_[page.id()] = page;
+    }
+    return text;
+  }
+
+  page::Page& at(uint64_t id) { return pages_.at(PageId{id}); }
+
+  Status read(PageId id, page::Page& out) override {
+    if (!pages_.contains(id)) return error(Code::not_found, "no such page");
+    out = pages_.at(id);
+    return {};
+  }
+
+  Status for_each(absl::FunctionRef<void(const page::Page&)> visit) override {
+    ++searches;
+    for (const auto& [id, page] : pages_) visit(page);
+    return {};
+  }
+
+  int searches = 0;
+
+ private:
+  void apply_redo() {
+    end_ = end_ + 4096;
+    const page::Record record = page::RecordReader(redo_.finish(), end_).next().value();
+    std::ignore = page::apply_or_quarantine(record, pages_[record.page]);
+    redo_.clear();
+  }
+
+  std::map<PageId, page::Page> pages_;
+  page::GroupBuilder redo_;
+  Lsn end_ = no_lsn;
+};
+
+TEST_F(RefitTest, ANodeThatFitsStaysAsItIsWithoutASearch) {
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6]");
+  quarantine(6);
+  EXPECT_EQ(release(6), "[f..m: g h]");
+  EXPECT_EQ(searches, 0);
+}
+
+TEST_F(RefitTest, AParentThatMissedASplitGetsTheNewChildAndNoneOfAnotherTree) {
+  leaf(6, {"f", "h"}, "g");
+  leaf(9, {"h", "m"}, "h");
+  leaf(10, {"i", "m"}, "i", RootId{20});
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
+}
+
+TEST_F(RefitTest, AParentThatMissedAMergeDropsTheChildWhosePageIsUsedAnew) {
+  leaf(5, {"", "m"}, "abgh");
+  leaf(6, {"f", "m"}, "i", RootId{20});
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5]");
+}
+
+TEST_F(RefitTest, KeysWithoutALeafGoToItsNeighbour) {
+  leaf(6, {"f", "h"}, "g");
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6][f..m: g]");
+}
+
+TEST_F(RefitTest, KeysWithoutAnInnerNodeAreReported) {
+  inner(4, 1, {"m", "t"}, {{"m", 7}});
+  quarantine(2);
+  EXPECT_EQ(release(2), "misfit [..: >3 m>4]");
+}
+
+TEST_F(RefitTest, ANodeThatMissedItsOwnSplitGivesUpWhatItsSiblingHas) {
+  leaf(5, {"", "m"}, "abgh");
+  quarantine(5);
+  EXPECT_EQ(release(5), "[..f: a b]");
+  inner(3, 1, {}, {{"", 5}, {"f", 6}, {"m", 7}, {"t", 8}});
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6]");
+}
+
+TEST_F(RefitTest, ALeafKeepsTheKeysThatNoOtherHas) {
+  leaf(5, {"", "m"}, "abgh");
+  leaf(6, {}, "", RootId{20});
+  quarantine(5);
+  EXPECT_EQ(release(5), "[..m: a b g h]");
+}
+
+TEST_F(RefitTest, ASplitThatBothParentAndLeafMissedIsCompletedFromTheTop) {
+  leaf(9, {"h", "m"}, "hi");
+  quarantine(3);
+  quarantine(6);
+  EXPECT_CODE(Refitter().study(at(6), *this), Code::conflict);
+  EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
+  EXPECT_EQ(release(6), "[f..h: g]");
+}
+
+TEST_F(RefitTest, AnInnerNodeWhoseFormatDidNotApplyIsBuiltAnew) {
+  spoil_format(2);
+  spoil_format(4);
+  EXPECT_EQ(release(2), "misfit [..: >3]");  // Nothing says where page 4 belongs.
+  inner(2, 2, {}, {{"", 3}, {"m", 4}});
+  quarantine(2);
+  EXPECT_CODE(Refitter().study(at(4), *this), Code::conflict);
+  EXPECT_EQ(release(2), "[..: >3 m>4]");
+  EXPECT_EQ(release(4), "[m..: m>7 t>8]");
+  spoil_format(2);
+  EXPECT_EQ(release(2), "[..: >3 m>4]");
+}
+
+TEST_F(RefitTest, NoLeafTakesTheKeysOfOneThatIsYoungerThanTheSearch) {
+  quarantine(3);
+  Refitter refitter;
+  ASSERT_OK(refitter.study(at(3), *this));
+  leaf(6, {"f", "h"}, "g");
+  leaf(9, {"h", "m"}, "h");
+  quarantine(3);
+  EXPECT_CODE(refitter.finish(at(3), *this), Code::conflict);
+}
+
+}  // namespace
+}  // namespace spillway::storage
