@@ -81,12 +81,11 @@ def test_control_a_session_that_was_open_before_is_closed(cluster):
         assert not can_write(session)
 
 
-@pytest.mark.parametrize("change, hold", [("drop", "PASSWORD 'old'"), ("revoke", "SET work_mem = '1MB'"), ("leaked password", "PASSWORD 'old'")])
-def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, change, hold):
-    """It may change its own password and defaults, and need not commit. More of its sessions queue for that lock, and each
+@contextlib.contextmanager
+def account_kept_locked(login, hold):
+    """A user may change its own password and defaults, and need not commit. More of its sessions queue for that lock, and each
     comes back when it is closed."""
-    cluster = start_cluster()
-    login, is_held, is_over = prepare(cluster), threading.Event(), threading.Event()
+    is_held, is_over = threading.Event(), threading.Event()
 
     def hold_the_account():
         while not is_over.is_set():
@@ -101,13 +100,34 @@ def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, cha
         thief.start()
     try:
         assert is_held.wait(60)
-        cluster.sql(f"SET statement_timeout = '30s'; {CHANGES[change]}")
+        yield
     finally:
         is_over.set()
         for thief in thieves:
             thief.join()
+
+
+@pytest.mark.parametrize("change, hold", [("drop", "PASSWORD 'old'"), ("revoke", "SET work_mem = '1MB'"), ("leaked password", "PASSWORD 'old'")])
+def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, change, hold):
+    cluster = start_cluster()
+    login = prepare(cluster)
+    with account_kept_locked(login, hold):
+        cluster.sql(f"SET statement_timeout = '30s'; {CHANGES[change]}")
     with contextlib.suppress(psycopg.OperationalError), psycopg.connect(**login) as thief:
         assert not can_write(thief)
+
+
+def test_a_user_cannot_keep_its_password_by_locking_its_account(start_cluster):
+    cluster = start_cluster()
+    login = prepare(cluster)
+    with account_kept_locked(login, "PASSWORD 'old'"):
+        cluster.sql("SET statement_timeout = '30s'; ALTER USER till PASSWORD 'new'")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(**login)
+
+    with psycopg.connect(**login | {"password": "new"}) as session:
+        cluster.sql("ALTER USER till PASSWORD 'newer'")
+        assert can_write(session), "a new password closes no session unless the account is locked"
 
 
 @pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])

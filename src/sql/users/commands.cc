@@ -110,8 +110,9 @@ std::optional<Account> locked(Execution& execution, std::string_view name) {
   return lock_account_for_change(execution, name);
 }
 
-// U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. The
-// user's sessions are about to be ended anyway, and those that it opens meanwhile cannot ask for the lock.
+// U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. So
+// if the account is locked, the user's sessions are ended, and those that it opens meanwhile cannot ask for
+// the lock.
 void lock_for_revocation(Execution& execution, const std::string& name) {
   check_for_interrupts();
   if (name == administrator_name) return;
@@ -168,7 +169,10 @@ std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement
   const std::string name(statement.role);
   const Options options = options_of(statement.options);
   return change_users("ALTER ROLE", planner, [=](Execution& execution) {
-    if (name != execution.settings().user().name) require_administrator(execution);
+    if (name != execution.settings().user().name) {
+      require_administrator(execution);
+      if (options.password) lock_for_revocation(execution, name);
+    }
     Account account = existing(execution, name);
     if (options.password) account.password = verifier_of(*options.password);
     or_fail(put_account(execution, account));

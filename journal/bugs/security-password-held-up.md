@@ -1,0 +1,23 @@
+# A user kept its password by keeping its own account locked
+
+## How it showed
+
+Found by the tester of the fix for [the account that was kept locked](security-account-kept-locked.md). A writer sent
+`BEGIN; ALTER USER till PASSWORD '...'` and did not commit. The administrator's `ALTER USER till PASSWORD` waited for as long as it liked.
+
+## Cause
+
+That fix covered only `DROP USER` and `REVOKE`.
+
+## Fix
+
+The administrator's change of a password takes the lock as those do (U2). `GRANT` and a change of the user's defaults take nothing
+away, and still wait.
+
+## Tests
+
+`test_a_user_cannot_keep_its_password_by_locking_its_account` in `test/security/test_revocation.py`.
+
+## Cost
+
+If the account is locked, even by another session of the administrator, a new password closes the user's connections.
