@@ -196,6 +196,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [An acknowledged DROP USER IF EXISTS left a user who was younger than its snapshot](security-drop-passed-over-a-young-user.md) |
 |  | [Idle connections kept everybody from logging in](security-sessions-charged-to-strangers.md) |
 |  | [A stranger at the port for nodes blocked `switchover`](security-strangers-push-out-handshakes.md) |
+|  | [A user kept its password by keeping its own account locked](security-password-held-up.md) |
 
 ## Found by checking the promises
 
@@ -237,3 +238,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |
 |  | [`drain-storage` struck off a store that had shards, drained one that was not named, and hid a keeper](roster-struck-off-wrongly.md) |
 |  | [A released parent that had missed a split left keys without a leaf](missed-split.md) |
+|  | [After a change of the secret, every command warned that a removed node's record was forged](roster-removed-node-passed-for-forged.md) |

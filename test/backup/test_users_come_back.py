@@ -54,6 +54,19 @@ def test_a_second_restore_under_the_same_id_has_the_users(machines, secret):
     assert has_clerk(machines)
 
 
+def test_the_record_of_a_removed_node_does_not_pass_for_a_forgery_under_a_new_secret(machines):
+    create_cluster(machines)
+    machines.start_memory_node(60)
+    [name] = eventually(lambda: [node["name"] for node in machines.status()["nodes"] if "memory" in node["name"]], tolerate=ValueError)
+    eventually(lambda: machines.operate("drain-memory", name, check=False).returncode == 0)  # Once the primary uses it.
+    await_memory(machines, DATABASE, '"remove"')
+    machines.kill(60, DATABASE, *KEEPERS)
+    change_secret(machines)
+    machines.start_cluster(())
+    machines.sql("SELECT 1")
+    eventually(lambda: "forged" not in machines.operate("status", check=False).stderr)
+
+
 def start_database(machines, node):
     machines.start("database", node, "--clients", machines.address(node, 2))
 

@@ -14,6 +14,7 @@ constexpr size_t max_value_bytes = 2 * max_record_bytes;
 constexpr size_t max_seals_bytes = 200 * KiB + 90 * sql::SealMemory::max_keys;  // A thousand sealings, too.
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
+constexpr const char* withdrawn = "withdrawn";
 
 bool is_too_large(const NodeRecord& node) { return to_text(node).size() > max_record_bytes; }
 
@@ -47,7 +48,14 @@ Status Registry::remember(const NodeRecord& node) {
       .status();
 }
 
-Status Registry::withdraw(const NodeRecord& node) { return etcd_.put(key_of(node), "withdrawn"); }
+Status Registry::withdraw(const NodeRecord& node) { return etcd_.put(key_of(node), withdrawn); }
+
+Status Registry::withdraw_if_void(const std::string& name) {
+  const std::string key = key_of({.name = name});
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
+  if (!entry || entry->value == withdrawn || record_in(*entry)) return {};
+  return etcd_.put_if_unchanged(key, withdrawn, entry->revision).status();
+}
 
 // A bad value is no error: one of them must not hide all the other nodes.
 std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {

@@ -35,6 +35,8 @@ class Registry {
   Status remember(const NodeRecord& node);
   // A database node puts the record back, unless it was told to let it lapse.
   Status withdraw(const NodeRecord& node);
+  // The same, but only if etcd has a record of that name that does not count.
+  Status withdraw_if_void(const std::string& name);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 

@@ -109,6 +109,8 @@ Status Watcher::post_notices() {
     const auto posted = posted_notices_.find(name);
     if (posted != posted_notices_.end() && posted->second == intent) continue;
     RETURN_IF_ERROR(registry_.post_notice(name, intent));
+    // Nobody signs a removed node's record anew, so after a change of the secret it would pass for a forgery.
+    if (intent == Intent::remove) RETURN_IF_ERROR(registry_.withdraw_if_void(name));
     posted_notices_[name] = intent;
   }
   return {};
