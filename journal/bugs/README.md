@@ -196,7 +196,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [An acknowledged DROP USER IF EXISTS left a user who was younger than its snapshot](security-drop-passed-over-a-young-user.md) |
 |  | [Idle connections kept everybody from logging in](security-sessions-charged-to-strangers.md) |
 |  | [A stranger at the port for nodes blocked `switchover`](security-strangers-push-out-handshakes.md) |
-|  | [A user kept its password by keeping its own account locked](security-password-held-up.md) |
+|  | [A user held up its new password by keeping its own account locked](security-password-held-up.md) |
 
 ## Found by checking the promises
 

@@ -1,4 +1,4 @@
-# A user kept its password by keeping its own account locked
+# A user held up its new password by keeping its own account locked
 
 ## How it showed
 
@@ -12,11 +12,12 @@ That fix covered only `DROP USER` and `REVOKE`.
 ## Fix
 
 The administrator's change of a password takes the lock as those do (U2). `GRANT` and a change of the user's defaults take nothing
-away, and still wait.
+away, and still wait. A session that is open at the commit stays open, and may change the password again, so a leaked
+password still calls for `DROP USER`.
 
 ## Tests
 
-`test_a_user_cannot_keep_its_password_by_locking_its_account` in `test/security/test_revocation.py`.
+`test_a_user_cannot_hold_up_a_new_password_by_locking_its_account` in `test/security/test_revocation.py`.
 
 ## Cost
 

@@ -117,10 +117,10 @@ def test_a_user_cannot_keep_its_rights_by_locking_its_account(start_cluster, cha
         assert not can_write(thief)
 
 
-def test_a_user_cannot_keep_its_password_by_locking_its_account(start_cluster):
+def test_a_user_cannot_hold_up_a_new_password_by_locking_its_account(start_cluster):
     cluster = start_cluster()
     login = prepare(cluster)
-    with account_kept_locked(login, "PASSWORD 'old'"):
+    with account_kept_locked(login, "SET work_mem = '1MB'"):  # A session that stays open could also set the old password again.
         cluster.sql("SET statement_timeout = '30s'; ALTER USER till PASSWORD 'new'")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(**login)
