@@ -25,7 +25,7 @@ Result<std::optional<Bytes>> BulkWriter::add_from(btree::RangeReader& reader) {
 }
 
 template <typename... Validator>
-Status BulkWriter::write_groups(Validator... validator) {
+Status BulkWriter::write_groups(AfterGroup after_group, Validator... validator) {
   const absl::Cleanup forget = [this] {
     mutations_.clear();
     copies_.reset();
@@ -42,14 +42,20 @@ Status BulkWriter::write_groups(Validator... validator) {
       continue;
     }
     RETURN_IF_ERROR(applied.status());
+    after_group(rest[count - 1].key);
     rest = rest.subspan(count);
     keep_pace_with_the_log(end_before, *applied);
   }
   return {};
 }
 
-Status BulkWriter::flush() { return write_groups(); }
-Status BulkWriter::flush(btree::Validator validator) { return write_groups(validator); }
+Status BulkWriter::flush() {
+  return write_groups([](Bytes) {});
+}
+
+Status BulkWriter::flush(btree::Validator validator, AfterGroup after_group) {
+  return write_groups(after_group, validator);
+}
 
 void BulkWriter::keep_pace_with_the_log(Lsn end_before, Lsn group_end) {
   if (pacing_ == Pacing::none) return;

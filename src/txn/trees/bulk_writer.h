@@ -2,6 +2,8 @@
 // atomic: it is for private trees, and for moving keys between an overlay and its base.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -24,6 +26,8 @@ enum class Pacing : uint8_t {
 
 class BulkWriter {
  public:
+  using AfterGroup = absl::FunctionRef<void(Bytes last_key)>;  // Before any pause.
+
   BulkWriter(TreeStore& store, RootId target, Erasures erasures, const Interrupt& interrupt,
              Pacing pacing = Pacing::bulk)
       : store_(store), target_(target), erasures_(erasures), pacing_(pacing), interrupt_(interrupt) {}
@@ -38,7 +42,7 @@ class BulkWriter {
 
   // Whatever they return, nothing is left to flush. The validator is asked about each group.
   Status flush();
-  Status flush(btree::Validator validator);
+  Status flush(btree::Validator validator, AfterGroup after_group);
 
   // Adds and flushes all that `source` holds of these keys.
   Status copy_from(RootId source, page::KeySpan keys = {});
@@ -47,7 +51,7 @@ class BulkWriter {
 
  private:
   template <typename... Validator>
-  Status write_groups(Validator... validator);
+  Status write_groups(AfterGroup after_group, Validator... validator);
   void keep_pace_with_the_log(Lsn end_before, Lsn group_end);
 
   // Small enough that other commits hardly notice such a group, or the latches that it holds.

@@ -65,9 +65,22 @@ class OverlayFolder::Fold {
  private:
   static std::string key_after(Bytes key) { return std::string(key) + '\0'; }
 
+  bool has_passed(page::KeySpan keys) const {
+    const std::lock_guard guard(latch_);
+    return !keys.is_below_upper(end_of_copied_);
+  }
+
+  void note_copied(Bytes last_key) {
+    const std::lock_guard guard(latch_);
+    end_of_copied_ = key_after(last_key);
+  }
+
   Status move(page::KeySpan keys, const Interrupt& interrupt) {
-    RETURN_IF_ERROR(
-        BulkWriter(store_, tree().base(), Erasures::apply, interrupt, Pacing::none).copy_from(root(), keys));
+    // A second copy would look like a change to older snapshots (txn/reads/folded_rows.h).
+    if (!has_passed(keys)) {
+      RETURN_IF_ERROR(BulkWriter(store_, tree().base(), Erasures::apply, interrupt, Pacing::none)
+                          .copy_from(root(), keys));
+    }
     // Some of the keys may have left even if this fails.
     Status erased = BulkWriter(store_, root(), Erasures::apply, interrupt, Pacing::none).erase(keys);
     const std::lock_guard guard(latch_);
@@ -91,7 +104,7 @@ class OverlayFolder::Fold {
         const std::lock_guard guard(latch_);
         return first_moved_ && *first_moved_ < next ? Status(Code::conflict, "moved") : Status();  // OF4.
       };
-      Status written = writer.flush(refuse_if_moved);
+      Status written = writer.flush(refuse_if_moved, [this](Bytes key) { note_copied(key); });
       if (!written.ok() && !written.is(Code::conflict)) return written;
       begin_batch(std::move(written.ok() ? next : first));
       if (!written.ok()) reader.start(root(), {.lower = next_key_}, btree::Order::ascending, max_lsn);
@@ -123,7 +136,8 @@ class OverlayFolder::Fold {
   Lsn end_ = no_lsn;  // Of the group that took the overlay out of the catalog.
 
   mutable Latch latch_;
-  std::string next_key_;  // All keys before it are in the base. Only the fold's task changes it.
+  std::string next_key_;       // All keys before it are in the base. Only the fold's task changes it.
+  std::string end_of_copied_;  // The same, but it moves on within a batch.
   // The lowest of the later keys that writers have moved since the fold began to read its present batch.
   std::optional<std::string> first_moved_;
   std::optional<Status> outcome_;

@@ -100,6 +100,34 @@ TEST_F(Folding, IsNoConflictForASnapshotThatHasTheLargeCommit) {
   });
 }
 
+TEST_F(Folding, NorIsALockOnARowThatItHasPassed) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    Client earlier = client();
+    earlier.start(Isolation::snapshot).value(key_of(0));
+    leave_room(500 * KiB);
+    CHECK_OK(io::sleep_for(10s));
+    Client later = client();
+    later.start(Isolation::snapshot).value(key_of(0));
+
+    leave_room(1 * GiB);
+    std::string value;
+    for (const uint64_t row : {0, 1})
+      EXPECT_OK(client().start().get_for_update(first_tree, key_of(row), value));
+    commit_rows({{key_of(2), loaded_.at(key_of(2))}, {key_of(3), "changed"}});
+    EXPECT_EQ(database().metric("overlay_folds_in_background"), 1);
+    finish_fold();
+    EXPECT_EQ(committed_rows().at(key_of(0)), loaded_.at(key_of(0)));
+    EXPECT_OK(earlier.put(first_tree, key_of(0), "newer"));
+    EXPECT_OK(later.put(first_tree, key_of(1), "newer"));
+    for (Client* writer : {&earlier, &later}) {
+      for (const uint64_t row : {2, 3})
+        EXPECT_CODE(writer->put(first_tree, key_of(row), "lost"), Code::conflict);
+      writer->rollback();
+    }
+  });
+}
+
 TEST_F(Folding, HidesNoChangeThatCameAfterTheSnapshot) {
   for (const bool is_folded_first : {false, true}) {
     tell(options_, [&] {
