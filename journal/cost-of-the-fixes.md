@@ -54,10 +54,11 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A build cannot keep up with its table's writers | They are slowed, bulk ones first |
 | A build falls ever further behind the log | Its table's writers pause within seconds. With all jobs at once on a starved machine, payments fell to 2,000 a second for a minute |
 | A writer that is slowed for a build cuts its wait short | Later waits begin before the commit, with locks held. Writers with as short a timeout get `57014` |
-| Somebody needs a lock of a writer that waits before its commit | It commits, or gets its `57014` early. After three have committed so and then cancelled, it gets `40001` |
+| Somebody needs a lock of a writer that waits before its commit, also with NOWAIT or SKIP LOCKED | It commits, or gets its `57014` early. After three have committed so and then cancelled, it gets `40001` |
 | A build spends most of its time on the log of other tables | Nobody pauses for it, so it may not catch up before they write less |
 | A sequence is dropped or restarted beside overlapping reports and calls of `nextval` | Those calls wait 40 ms, and twice as long at each further attempt |
-| `setval` follows a change of the sequence's limits in one transaction | It locks the table, and gets `0A000` in a statement that changes rows |
+| `setval` follows a change of the sequence's limits in one transaction | If it goes back or beyond the old limits, it locks the table, and gets `0A000` in a statement that changes rows or in a later savepoint. Going back, it gets `40001` if others draw meanwhile |
+| A transaction draws a number in a savepoint while a drop or restart of the sequence waits | It keeps the table's shared lock past ROLLBACK TO |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | Writers move many rows out of an overlay | Until its fold ends, a scan of those keys passes the emptied leaves, which also keep their room in the memory nodes |
 | A scanning statement meets a row that was deleted and inserted again | It gets `40001` under READ COMMITTED too |

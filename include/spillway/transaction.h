@@ -219,6 +219,8 @@ class Transaction {
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait = LockWait::wait);
   // In whichever mode.
   bool has_locked_tree(TreeId tree) const;
+  // If it has, the lock will outlast rollback_to(), in mode `shared`.
+  void keep_tree_locked(TreeId tree);
 
   // ---- Reports, for finding out who waits for whom. From any thread.
 

@@ -118,13 +118,16 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 |  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
 |  | [REPEATABLE READ got `40001` for a row that only a fold had written](txn-fold-counted-as-a-change.md) |
+|  | [A lock on a row that a fold had passed counted as a change](txn-lock-behind-a-fold.md) |
 |  | [SERIALIZABLE forgot what it had read through an index that it then rolled back](txn-reads-through-an-undone-copy.md) |
 |  | [Overlapping reports filled the disk with history that nobody needed, and then got 72000](txn-history-of-overlapping-snapshots.md) |
 |  | [A change that waited for an idle transaction kept every nextval out](txn-nextval-behind-a-waiting-change.md) |
 |  | [Payments could be paused for a build that was behind with the log of other tables](txn-pause-for-other-tables.md) |
 |  | [Payments waited for seconds behind the row locks of a batch that a build held](txn-payments-behind-a-held-batch.md) |
+|  | [A batch that a build held did not give way to NOWAIT or SKIP LOCKED](txn-nowait-behind-a-held-batch.md) |
 |  | [READ ONLY that was set inside a savepoint survived RELEASE](txn-read-only-after-release.md) |
 |  | [A setval outlived the rolled-back ALTER that it needed, and an identity could be narrowed below its counter](txn-setval-behind-an-alter.md) |
+|  | [A setval behind an ALTER handed out numbers a second time](txn-setval-repeated-numbers.md) |
 
 ## SQL
 
@@ -146,6 +149,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [ALTER TYPE of a serial column moved the limit of its sequence](sql-serial-limit.md) |
 |  | [After the upgrade, one stored literal broke the writes of its table and the catalog of all tables](sql-old-definition-did-not-bind.md) |
 |  | [ROLLBACK TO let TRUNCATE restart a sequence from which the transaction had drawn](sql-rollback-released-a-sequence.md) |
+|  | [ROLLBACK TO could still leave a user of a sequence without a lock](sql-rollback-still-released-a-sequence.md) |
 |  | [An INSERT gave `23505` at once for a row that another transaction was changing](sql-unique-key-did-not-wait.md) |
 |  | [A write that was bound while its transaction was read-only missed a new unique index](sql-bound-write-missed-an-index.md) |
 |  | [After ALTER TYPE, a new Parse got the old types of its parameters, and values were stored wrong](sql-new-parse-with-old-types.md) |

@@ -12,8 +12,8 @@ The rollback released the counter's lock with all the others. An INSERT did not 
 ## Fix
 
 A shared hold on an external lock outlasts `rollback_to`. Under a savepoint, `nextval` takes the counter's lock even if it has the table's.
-It then does not wait, since DDL that has the counter is waiting for that table, and the two would deadlock. So one case is left, which
-is a known issue (waits that are left out): the INSERT draws its number in the [moment](txn-nextval-behind-a-waiting-change.md) in which such DDL
+It then does not wait, since DDL that has the counter is waiting for that table, and the two would deadlock. That left one case, which
+was [mended later](sql-rollback-still-released-a-sequence.md): the INSERT draws its number in the [moment](txn-nextval-behind-a-waiting-change.md) in which such DDL
 has the counter and waits for the table.
 
 ## Tests

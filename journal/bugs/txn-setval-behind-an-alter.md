@@ -12,7 +12,7 @@ The limits are part of the transaction and the counter is not. And a new type wa
 ## Fix
 
 A `setval` on a sequence whose limits the transaction has changed gives it a new counter, as TRUNCATE RESTART IDENTITY does. Narrowing fails
-with `22023` if the counter does not fit.
+with `22023` if the counter does not fit. The new counter was later [confined to the cases that need it](txn-setval-repeated-numbers.md).
 
 ## Tests
 

@@ -126,7 +126,7 @@ Status Session::rollback_to(Savepoint savepoint) {
   reader_.note_reads_of_copies_after(mark->step);
   writer_.forget_rows();
   if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
-  LockManager::keep_external_locks(context_.locker(), mark->locks);
+  LockManager::carry_kept_holds_back(context_.locker(), mark->locks);
   context_.locks().release_since(context_.locker(), mark->locks);
   savepoints_.erase(std::next(mark), savepoints_.end());
   return {};
@@ -140,7 +140,9 @@ Status Session::release(Savepoint savepoint) {
 
 Status Session::lock(const ExternalLock& lock, LockMode mode, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
-  return context_.use_external_lock(lock.lock_, tree_mode_for(mode), wait);
+  RETURN_IF_ERROR(context_.use_external_lock(lock.lock_, tree_mode_for(mode), wait));
+  if (mode == LockMode::shared) LockManager::keep_past_savepoints(context_.locker(), *lock.lock_);
+  return {};
 }
 
 Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {

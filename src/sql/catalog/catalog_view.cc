@@ -82,6 +82,19 @@ std::shared_ptr<const Table> CatalogView::lock_sequence(std::string_view name) {
   }
 }
 
+void CatalogView::keep_past_savepoints(const Counter& counter) {
+  const Status locked = transaction_.lock(counter.lock(), LockMode::shared, LockWait::no_wait);
+  if (!locked.is(Code::lock_unavailable)) return or_fail(locked);
+  // DDL has the counter and is waiting for our table, so we may not wait for it in turn.
+  const auto is_its_column = [&](const Column& column) {
+    return column.sequence && column.sequence->counter.get() == &counter;
+  };
+  const std::shared_ptr<const Schema> committed = catalog_.current();
+  for (const auto& [id, table] : committed->tables()) {
+    if (std::ranges::any_of(table->columns, is_its_column)) return transaction_.keep_tree_locked(table->tree);
+  }
+}
+
 void CatalogView::store(Table table) {
   const ObjectId id = table.id;
   for (Index& index : table.indexes) index.is_hidden = false;

@@ -53,6 +53,8 @@ class CatalogView {
   // For a user of the sequence of that name (V6), who may have to wait for DDL in the middle of a statement.
   // It gives the owner of the name as it is by then, without taking that in (V1).
   std::shared_ptr<const Table> lock_sequence(std::string_view name);
+  // A user's numbers outlast ROLLBACK TO, so one of its two locks must as well.
+  void keep_past_savepoints(const Counter& counter);
 
   // The caller has locked the table and any new names.
   void store(Table table);

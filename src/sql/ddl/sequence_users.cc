@@ -79,7 +79,11 @@ Table without_users(Table table, std::span<const std::string> sequences) {
 
 void lock_sequences_in(const ast::Expr& definition, SessionState& session) {
   for (const std::string& name : sequences_in(definition)) {
-    session.catalog.lock_sequence(name);
+    const std::shared_ptr<const Table> owner = session.catalog.lock_sequence(name);
+    const Sequence* sequence = owner ? owner->find_sequence(name) : nullptr;
+    if (sequence != nullptr && session.block.has_savepoints()) {
+      session.catalog.keep_past_savepoints(*sequence->counter);
+    }
     session.catalog.refresh();
   }
 }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -64,8 +62,7 @@ TEST(SequenceUsers, AlsoForAnInsertInASavepointThatDrawsWhileItHasTheSequenceAnd
     drawer.must("COMMIT");
     CHECK_OK(io::sleep_for(std::chrono::milliseconds(5)));
     inserter.must("INSERT INTO sale DEFAULT VALUES; ROLLBACK TO s");
-    const std::string answer = ddl.finish();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "55P03") << "known bug: waits that are left out", "known bug");
+    EXPECT_EQ(ddl.finish(), "55P03");
   });
 }
 
@@ -166,12 +163,93 @@ TEST(SequenceUsers, ASetvalBehindAChangeOfLimitsSharesItsFate) {
         sql.must(fmt::format("BEGIN; {}; SELECT setval('t_id_seq', 5000000000, false)", change));
         EXPECT_EQ(sql("SELECT currval('t_id_seq'), nextval('t_id_seq')"), "1|5000000000");
         EXPECT_EQ(sql("ROLLBACK; INSERT INTO t (n) VALUES (2) RETURNING id"), "2");
-        EXPECT_EQ(sql(fmt::format("{}; INSERT INTO t (n) SELECT setval('t_id_seq', 7)", change)), "0A000");
+        EXPECT_EQ(sql(fmt::format("{}; INSERT INTO t (n) SELECT setval('t_id_seq', 1)", change)), "0A000");
         sql.must(fmt::format("{}; SELECT setval('t_id_seq', 1000)", change));
         EXPECT_EQ(sql("INSERT INTO t (n) VALUES (3) RETURNING id"), "1001");
       }
       engine.restart();
       EXPECT_EQ(TestSession(engine)("SELECT nextval('t_id_seq') BETWEEN 1002 AND 2000"), "t");
+    });
+  }
+}
+
+constexpr std::string_view widen = "ALTER SEQUENCE sale_id_seq AS bigint";
+
+TEST(SequenceUsers, ASetvalBehindAChangeOfLimitsTakesBackNoNumberThatIsDrawnMeanwhile) {
+  struct Case {
+    std::string_view value, answer, next;
+  };
+  for (const auto& [value, answer, next] :
+       {Case{"3", "3", "9"}, Case{"1", "40001", "8"}, Case{"5000000000", "5000000000", "5000000001"}}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession ddl(engine);
+      TestSession drawer(engine);
+      TestSession report(engine);
+      ddl.must("CREATE TABLE sale (id serial); INSERT INTO sale VALUES (DEFAULT), (DEFAULT)");
+      report.must("BEGIN; SELECT * FROM sale");
+      io::TaskGroup migration(engine.environment());
+      migration.spawn(
+          [&] { EXPECT_EQ(ddl(fmt::format("{}; SELECT setval('sale_id_seq', {})", widen, value)), answer); },
+          io::StackSize::large);
+      CHECK_OK(io::sleep_for(std::chrono::seconds(1)));
+      drawer.must("INSERT INTO sale SELECT nextval('sale_id_seq') FROM generate_series(1, 5)");
+      report.must("COMMIT");
+      migration.join();
+      EXPECT_EQ(drawer("SELECT nextval('sale_id_seq')"), next) << value;
+    });
+  }
+}
+
+TEST(SequenceUsers, ASetvalBackBehindAChangeOfLimitsSharesItsFate) {
+  with_sales([](TestSession& sql, TestSession&) {
+    const std::string migration = fmt::format("{}; SELECT setval('sale_id_seq', max(id)) FROM sale", widen);
+    sql.must(fmt::format("SELECT setval('sale_id_seq', 50); BEGIN; {}; ROLLBACK", migration));
+    EXPECT_EQ(sql("SELECT nextval('sale_id_seq')"), "51");
+    sql.must(migration);
+    EXPECT_EQ(sql("SELECT nextval('sale_id_seq')"), "2");
+  });
+}
+
+TEST(SequenceUsers, RollbackToTakesBackNoSetvalWhoseChangeOfLimitsStays) {
+  with_sales([](TestSession& sql, TestSession&) {
+    sql.must(fmt::format("BEGIN; {}; SAVEPOINT s", widen));
+    EXPECT_EQ(sql("SELECT setval('sale_id_seq', 10), nextval('sale_id_seq')"), "10|11");
+    EXPECT_EQ(sql("ROLLBACK TO s; SELECT setval('sale_id_seq', 5000000000)"), "0A000");
+    EXPECT_EQ(sql("ROLLBACK TO s; COMMIT; SELECT nextval('sale_id_seq')"), "12");
+  });
+}
+
+constexpr std::string_view uses_of_the_counter[] = {
+    "INSERT INTO sale DEFAULT VALUES", "SELECT nextval('sale_id_seq')", "SELECT setval('sale_id_seq', 50)",
+    "ALTER TABLE sale ADD n int DEFAULT nextval('sale_id_seq')"};
+
+TEST(SequenceUsers, RollbackToLeavesALockAlthoughThatOfTheTableHadServed) {
+  for (const std::string_view use : uses_of_the_counter) {
+    with_sales([&](TestSession& first, TestSession& second) {
+      first.must(fmt::format("BEGIN; SAVEPOINT s; SELECT * FROM sale; {}; ROLLBACK TO s", use));
+      EXPECT_EQ(second("SET lock_timeout = 100; TRUNCATE sale RESTART IDENTITY"), "55P03") << use;
+    });
+  }
+}
+
+// The TRUNCATE has the counter whenever `earlier` has just left, and then waits for the table.
+TEST(SequenceUsers, ARestartThatHasTheCounterAlreadyWaitsBeyondRollbackTo) {
+  for (const std::string_view use : std::span(uses_of_the_counter).first(3)) {
+    with_engine([&](TestEngine& engine) {
+      TestSession ddl(engine);
+      TestSession earlier(engine);
+      TestSession drawer(engine);
+      ddl.must("CREATE TABLE sale (id serial); INSERT INTO sale DEFAULT VALUES");
+      earlier.must("BEGIN; SELECT nextval('sale_id_seq')");
+      ddl.start_blocked("TRUNCATE sale RESTART IDENTITY");
+      drawer.must("BEGIN; SAVEPOINT a; SAVEPOINT b; SELECT * FROM sale");
+      earlier.must("COMMIT");
+      CHECK_OK(io::sleep_for(std::chrono::milliseconds(10)));
+      drawer.must(fmt::format("{}; ROLLBACK TO b; ROLLBACK TO a", use));
+      CHECK_OK(io::sleep_for(std::chrono::seconds(1)));
+      drawer.must("INSERT INTO sale VALUES (3); COMMIT");
+      EXPECT_EQ(ddl.finish(), "TRUNCATE TABLE");
+      EXPECT_EQ(drawer("SELECT count(*) FROM sale"), "0") << use;
     });
   }
 }

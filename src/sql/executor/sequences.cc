@@ -44,13 +44,10 @@ std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string
   return {owner, sequence};
 }
 
-// A number outlasts ROLLBACK TO, and so does the counter's lock, but not the table's (V6). We may not wait
-// for it, since DDL that has the counter is waiting for our table.
 void keep_past_savepoints(Execution& execution, const Sequence& sequence) {
-  if (execution.has_helpers() || !execution.session().block.has_savepoints()) return;
-  const Status locked =
-      execution.transaction().lock(sequence.counter->lock(), LockMode::shared, LockWait::no_wait);
-  if (!locked.is(Code::lock_unavailable)) or_fail(locked);
+  SessionState& session = execution.session();
+  if (execution.has_helpers() || !session.block.has_savepoints()) return;
+  session.catalog.keep_past_savepoints(*sequence.counter);
 }
 
 Value next_value(Execution& execution, const Sequence& sequence) {
@@ -82,27 +79,57 @@ Value last_value(SessionState& session) {
   fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
 
-// A number that was set for new limits must be rolled back with them. So the sequence gets a new counter, as
-// at TRUNCATE RESTART IDENTITY.
-std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& sequence) {
+const Sequence* sequence_with(const Counter& counter, const Table& table) {
+  for (const Column& column : table.columns) {
+    if (column.sequence && column.sequence->counter.get() == &counter) return &*column.sequence;
+  }
+  return nullptr;
+}
+
+// The committed version of the counter's sequence, if `changes` give it other limits.
+std::optional<Sequence> before_new_limits(const Counter& counter, const TableChanges& changes,
+                                          Catalog& catalog) {
+  for (const auto& [id, table] : changes) {
+    const Sequence* changed = table ? sequence_with(counter, *table) : nullptr;
+    if (changed == nullptr) continue;
+    const std::shared_ptr<const Schema> committed = catalog.current();
+    if (!committed->tables().contains(id)) break;
+    const Sequence* old = sequence_with(counter, *committed->tables().at(id));
+    if (old != nullptr && (old->minimum != changed->minimum || old->maximum != changed->maximum)) return *old;
+  }
+  return std::nullopt;
+}
+
+// A number that was set for new limits is rolled back with them, unless it would leave no more than a gap.
+// For that the sequence gets a new counter, as at TRUNCATE RESTART IDENTITY.
+std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& sequence, int64_t value,
+                                        Int128 next) {
   SessionState& session = execution.session();
-  const std::shared_ptr<const Schema> committed = session.catalog.catalog().current();
-  const auto has_new_limits = [&](const auto& change) {
-    const auto& [id, table] = change;
-    if (!table || !table->find_sequence(sequence.name) || !committed->tables().contains(id)) return false;
-    return std::ranges::any_of(committed->tables().at(id)->columns, [&](const Column& old) {
-      return old.sequence && old.sequence->counter == sequence.counter &&
-             (old.sequence->minimum != sequence.minimum || old.sequence->maximum != sequence.maximum);
-    });
-  };
-  if (std::ranges::none_of(session.catalog.changes(), has_new_limits)) return sequence.counter;
-  // Its plan may go on drawing from the old counter.
-  if (execution.has_helpers() || !execution.plan().written_tables.empty()) {
+  Catalog& catalog = session.catalog.catalog();
+  const std::optional<Sequence> old =
+      before_new_limits(*sequence.counter, session.catalog.changes(), catalog);
+  if (!old) return sequence.counter;
+  const Int128 position = sequence.counter->peek();
+  const bool goes_back = sequence.increment > 0 ? next < position : next > position;
+  if (!goes_back && value >= old->minimum && value <= old->maximum) return sequence.counter;
+
+  const auto refuse = [](std::string_view where) {
     fail(sqlstate::feature_not_supported,
-         "after its sequence has been altered, setval is not supported in a statement that changes rows");
+         "after its sequence has been altered, setval cannot go back or beyond the old limits {}", where);
+  };
+  // Its plan may go on drawing from the old counter.
+  if (execution.has_helpers() || !execution.plan().written_tables.empty())
+    refuse("in a statement that changes rows");
+  // ROLLBACK TO would take back the numbers that we are about to hand out, and leave the limits.
+  if (session.block.has_savepoints() &&
+      before_new_limits(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
+    refuse("in a later savepoint");
   }
   Table table = *session.catalog.lock_owner_and_sequences(sequence.name);
-  std::shared_ptr<Counter> counter = session.catalog.catalog().new_counter(sequence.start);
+  if (goes_back && sequence.counter->peek() != position) {
+    fail(Status(Code::conflict, "others drew numbers while setval was waiting to go back"));
+  }
+  std::shared_ptr<Counter> counter = catalog.new_counter(sequence.start);
   for (Column& column : table.columns) {
     if (column.sequence && column.sequence->counter == sequence.counter) column.sequence->counter = counter;
   }
@@ -124,8 +151,10 @@ Value set_value(Execution& execution, const Sequence& sequence, int64_t value, b
          R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value, sequence.name,
          sequence.minimum, sequence.maximum);
   }
-  const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence);
-  counter->restart_at(Int128{value} + (is_spent ? sequence.increment : 0));
+  keep_past_savepoints(execution, sequence);
+  const Int128 next = Int128{value} + (is_spent ? sequence.increment : 0);
+  const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence, value, next);
+  counter->restart_at(next);
   if (is_spent) session.sequence_values[counter->id()] = value;
   return Value::of_integer(value);
 }

@@ -45,6 +45,8 @@ class TransactionBlock {
   void abort();
 
   bool has_savepoints() const { return !marks_.empty(); }
+  // What ROLLBACK TO the innermost would leave. There must be one.
+  const TableChanges& changes_before_savepoint() const { return marks_.back().tables; }
   void savepoint(std::string_view name);
   void release(std::string_view name);
   void rollback_to(std::string_view name);

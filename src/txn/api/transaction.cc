@@ -254,6 +254,13 @@ bool Transaction::has_locked_tree(TreeId tree) const {
                              [&](const txn::TreeHold& hold) { return hold.lock->tree() == tree; });
 }
 
+void Transaction::keep_tree_locked(TreeId tree) {
+  txn::Locker& locker = session_->context().locker();
+  const auto hold =
+      std::ranges::find(locker.trees, tree, [](const txn::TreeHold& each) { return each.lock->tree(); });
+  if (hold != locker.trees.end()) txn::LockManager::keep_past_savepoints(locker, *hold->lock);
+}
+
 void Transaction::set_tag(TransactionTag tag) { session_->context().locker().tag = tag; }
 
 LockReport Transaction::locks() const {

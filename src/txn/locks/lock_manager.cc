@@ -48,15 +48,26 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   CHECK(locker.long_wait == nullptr);  // W2.
   rows_.release(locker, mark.rows);
   trees_.release(locker, mark.trees);
-  if (mark.trees == 0 && locker.priority != nullptr) locker.priority->give_back();
+  if (mark.trees != 0) return;
+  locker.has_turned_away.store(false, std::memory_order_relaxed);
+  if (locker.priority != nullptr) locker.priority->give_back();
 }
 
-void LockManager::keep_external_locks(Locker& locker, LockMark& mark) {
-  for (auto hold = locker.trees.begin() + static_cast<ptrdiff_t>(mark.trees); hold != locker.trees.end();
-       ++hold) {
-    if (hold->lock->tree() != TreeId{} || hold->mode != TreeMode::read) continue;
+void LockManager::keep_past_savepoints(Locker& locker, const TreeLock& lock) {
+  const auto first = std::ranges::find(locker.trees, &lock, &TreeHold::lock);
+  if (first == locker.trees.end() || first->is_kept) return;
+  const std::lock_guard guard(locker.latch);
+  first->is_kept = true;
+}
+
+void LockManager::carry_kept_holds_back(Locker& locker, LockMark& mark) {
+  for (size_t position = mark.trees; position < locker.trees.size(); ++position) {
+    TreeHold hold = locker.trees[position];  // With its serial, or a waiter would think that we had left.
+    if (!hold.is_kept) continue;
+    hold.mode = TreeMode::read;
     const std::lock_guard guard(locker.latch);
-    std::rotate(locker.trees.begin() + static_cast<ptrdiff_t>(mark.trees++), hold, std::next(hold));
+    locker.trees.insert(locker.trees.begin() + static_cast<ptrdiff_t>(mark.trees++), hold);
+    ++position;
   }
 }
 

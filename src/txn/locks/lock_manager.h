@@ -55,13 +55,18 @@ class LockManager {
   // It may suspend if the locks are very many.
   void release_since(Locker& locker, LockMark mark);
 
-  // Moves the shared holds on external locks that were taken since `mark` before it.
-  static void keep_external_locks(Locker& locker, LockMark& mark);
+  // Sets TreeHold::is_kept, if the locker has that lock.
+  static void keep_past_savepoints(Locker& locker, const TreeLock& lock);
+  // Gives each kept hold that was taken since `mark` a successor before it.
+  static void carry_kept_holds_back(Locker& locker, LockMark& mark);
 
   // About a locker that another task may be using.
   LockReport report_on(Locker& locker);
   std::vector<TransactionTag> blockers_of(const Locker& locker) { return waits_.blockers_of(locker); }
-  bool is_waited_for(const Locker& locker) { return waits_.is_waited_for(locker, lockers_); }
+  // Also by one who has given up, and may be back.
+  bool is_waited_for(const Locker& locker) {
+    return locker.has_turned_away.load(std::memory_order_relaxed) || waits_.is_waited_for(locker, lockers_);
+  }
   std::vector<AbandonedWait> take_abandoned_waits() { return waits_.take_abandoned(); }
 
   void report(MetricsVisitor& visitor) const;

@@ -156,6 +156,7 @@ void LockWaits::note_abandoned(const Locker& locker, io::Duration waited, const 
   std::vector<Locker*> blockers;
   list_blockers(blockers);
   if (blockers.empty()) return;
+  for (Locker* blocker : blockers) blocker->has_turned_away.store(true, std::memory_order_relaxed);
   blockers.resize(std::min(blockers.size(), max_blockers_of_an_abandoned_wait));
   AbandonedWait wait{locker.tag, locker.wanted, waited, tags_of(blockers)};
   const std::lock_guard guard(abandoned_latch_);

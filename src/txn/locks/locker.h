@@ -61,7 +61,8 @@ inline LockKind kind_of(TreeMode mode) {
 struct TreeHold {
   TreeLock* lock;
   TreeMode mode;
-  uint32_t serial;  // Tells it from the locker's earlier and later holds.
+  uint32_t serial;       // Tells it from the locker's earlier and later holds.
+  bool is_kept = false;  // Past savepoints, in mode `read`. Only the locker's first hold on a lock can be.
 };
 
 // Called once on a locker that has to sleep for a row, when its turn draws near. It must not suspend.
@@ -112,6 +113,7 @@ struct alignas(cache_line_bytes) Locker {
   // These belong to LockWaits.
   const ListBlockers* long_wait = nullptr;
   io::Instant waiting_since;
+  std::atomic<bool> has_turned_away = false;  // Somebody has given up on a lock of its transaction.
 };
 
 }  // namespace spillway::txn

@@ -112,6 +112,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
       waits_.note_abandoned(locker, {}, [&](std::vector<Locker*>& blockers) { blockers.push_back(holder); });
     }
     if (wait != LockWait::wait) {
+      holder->has_turned_away.store(true, std::memory_order_relaxed);
       status = {Code::lock_unavailable, "another transaction has locked the row"};
     } else {
       if (spin(bucket, hold)) return {};

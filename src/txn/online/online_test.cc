@@ -243,6 +243,22 @@ TEST_F(HeldBatch, OneThatWouldTimeOutFailsAsSoonAsAPaymentWaitsForIt) {
   });
 }
 
+TEST_F(HeldBatch, ItGivesWayToAPaymentThatWillNotWaitToo) {
+  for (const LockWait wait : {LockWait::no_wait, LockWait::skip}) {
+    with_held_writers([&](ChangeFeed& feed) {
+      meanwhile([&] { commit_rows(numbered_rows(0, 300, 100)); });
+      const auto try_to_pay = [&] {
+        CHECK_OK(io::sleep_for(100ms));
+        return client().start().lock_key(first_tree, key_of(0), wait);
+      };
+      EXPECT_CODE(try_to_pay(), Code::lock_unavailable);
+      EXPECT_OK(try_to_pay());
+      feed.let_writers_go();
+      join_others();
+    });
+  }
+}
+
 TEST_F(HeldBatch, OthersCommitForAPaymentUnlessTheyKeepCancellingTheRestOfTheirWait) {
   with_held_writers([&](ChangeFeed& feed) {
     EXPECT_CODE(write_batch({}, /*meets_a_payment=*/false), Code::cancelled);

@@ -8,9 +8,10 @@
 //        is lifted, longer waits begin before the commit, for twice as long as that one had lasted. Whoever
 //        is as impatient then commits nothing. That part has an end of its own, since the writer holds its
 //        locks.
-//   BP5. That part also ends within moments if somebody waits for one of those locks. A writer whose time
-//        would have run out in it fails then, and any other commits. Who will cancel cannot be known. So if
-//        several have got through in this way and then cancelled, those who are in somebody's way all fail.
+//   BP5. That part also ends within moments if somebody waits for one of those locks, or has given up on it.
+//        A writer whose time would have run out in it fails then, and any other commits. Who will cancel
+//        cannot be known. So if several have got through in this way and then cancelled, those who are in
+//        somebody's way all fail.
 #pragma once
 
 #include <absl/functional/function_ref.h>
