@@ -13,7 +13,8 @@ Where no stamp is on time, the restore asks why the other nodes have none. If on
 answer, it fails, unless the last commit that it has is from within a second of the chosen time. A keeper that was dead, or that passed over
 that log, is no loss. It also fails if the one clock that it goes by has stamped the end over a second before the last log that others share.
 
-Two cases are still open (*times without a witness*), since each leaves the very stamps of an archive for which the restore is right:
+Two cases were left (*times without a witness*), since each leaves the very stamps of an archive for which the restore is right.
+Keepers [now tell the first apart](backup-last-commits-stamped-late.md). The second is open.
 
 - No keeper saw the commit on time, because the primary or all keepers failed just after it. Its stamps are those of the next primary's first log.
   To refuse them would refuse every time within a failover. A lost copy that [no check can see](backup-15b-newest-files-lost.md) is the same,
@@ -22,7 +23,7 @@ Two cases are still open (*times without a witness*), since each leaves the very
 
 ## Tests
 `ArchiveClocks.NorDoTwoKnowTheTimesThatTheThirdHasLost` and `OneThatHasRunBackwardsIsNamedThoughTheOthersWereAway`. The test after the first
-is its control. `ATimeWithinAnOutageHasTheCommitsOfTheMomentBeforeIt` and `SoIsOneThatJumpedBackByLessThanHadPassedSince` are expected to fail.
+is its control. `SoIsOneThatJumpedBackByLessThanHadPassedSince` is expected to fail.
 
 ## Cost
 While a copy is lost, a time within a failover or a stall of the primary may be refused although nothing would be missing. The error names the stamps after which a restore works.

@@ -9,6 +9,7 @@
 //       that its pages and its log together hold everything (P5).
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,13 @@ struct StoreProgress {
   Lsn wanted_from = max_lsn;
   // The checkpoint may come to depend on something that has yet to be written to the log (M5).
   bool wants_spare_room = false;
+};
+
+// How much log a keeper held when it stopped hearing a writer. A client learns before the keepers that its
+// commit is durable, so the last of that log may have been acknowledged long before the keeper could tell.
+struct Silence {
+  Lsn end{};
+  std::optional<io::WallTime> since;  // Unknown if the keeper found that log on its disk when it started.
 };
 
 class RedoFeed {
@@ -56,8 +64,10 @@ class RedoFeed {
   // Whether it is admitted and hears a writer, so that there is no timeline which it has yet to learn of.
   virtual bool is_led() const = 0;
   // Whether what it learns to be durable now has only just become so. It is not after a start, while it hears
-  // no writer or lags behind one, and for a moment afterwards.
+  // no writer or lags behind one, and for a moment afterwards or after a change of writers.
   virtual bool is_up_to_date() const = 0;
+  // The first in which it held the byte at `position`, if that was one of the last few.
+  virtual std::optional<Silence> silence_at(Lsn position) const = 0;
   // Has the keeper read its control file, as a restart would. Fails if that was damaged, and mends it.
   // Fails too if a file of the log has been removed.
   virtual Status check_files() = 0;

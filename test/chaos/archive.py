@@ -1,5 +1,6 @@
 """Restores to chosen times, from one early backup and the log that the keepers have archived through all the faults."""
 import datetime
+import re
 import time
 
 _LAG_S = 0.5  # The most that the archive may be behind while the cluster is whole.
@@ -27,4 +28,8 @@ class Archive:
             with self._rig.restored(self._backup, "--from-archive", self._rig.archive, *flags) as dsn:
                 self._trial.record_backup(earliest, latest, dsn)
         except RuntimeError as failure:
+            # Keepers that all died at once have no time for their last log. The time that is offered instead must meet the same bounds.
+            offer = re.search(r"only from nodes that had died.* or (\S+) to leave that log out", str(failure))
+            if offer and flags != ("--until", offer[1]):
+                return self._restore(earliest, latest, "--until", offer[1])
             self._trial.fail("restore failed", str(failure))

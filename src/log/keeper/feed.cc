@@ -1,5 +1,6 @@
 #include "log/keeper/feed.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
@@ -13,11 +14,16 @@ namespace {
 constexpr int heartbeats_of_usual_lag = 5;
 // The first that a keeper hears after a freeze has waited in its socket, and makes it look level.
 constexpr int heartbeats_of_doubt = 20;
+constexpr int heartbeats_of_silence = 2;
+constexpr size_t most_silences = 64;
 
 }  // namespace
 
 Feed::Feed(io::Environment& environment, Replica& replica)
-    : environment_(environment), replica_(replica), keeper_worker_(io::worker_index()) {
+    : environment_(environment),
+      replica_(replica),
+      keeper_worker_(io::worker_index()),
+      next_silence_{replica.received()} {
   publish();
 }
 
@@ -36,6 +42,43 @@ void Feed::note_guidance(io::Duration heartbeat) {
   if (replica_.durable() < awaited_) return;
   awaited_ = replica_.guidance().durable;
   awaited_by_ = now + heartbeats_of_usual_lag * heartbeat;
+}
+
+void Feed::note_log(io::Duration heartbeat) {
+  const io::Instant now = io::now();
+  const Silence next{replica_.received(), io::wall_time()};
+  const std::lock_guard guard(latch_);
+  if (now > silent_at_) remember_silence();
+  next_silence_ = next;
+  silent_at_ = now + heartbeats_of_silence * heartbeat;
+}
+
+// Example: it was cut off together with the old writer, which it has heard all along.
+void Feed::note_new_epoch() {
+  awaited_by_ = io::Instant::min();
+  const std::lock_guard guard(latch_);
+  silent_at_ = io::Instant::min();
+  next_silence_.end = std::min(next_silence_.end, replica_.received());
+  for (Silence& silence : silences_) silence.end = std::min(silence.end, replica_.received());
+}
+
+void Feed::note_hang_up() {
+  const std::lock_guard guard(latch_);
+  silent_at_ = io::Instant::min();
+}
+
+void Feed::remember_silence() {
+  if (!silences_.empty() && silences_.back().end >= next_silence_.end) return;
+  if (silences_.size() == most_silences) silences_.pop_front();
+  silences_.push_back(next_silence_);
+}
+
+std::optional<Silence> Feed::silence_at(Lsn position) const {
+  const io::Instant now = io::now();
+  const std::lock_guard guard(latch_);
+  const auto found = std::ranges::upper_bound(silences_, position, {}, &Silence::end);
+  if (found != silences_.end()) return *found;
+  return now > silent_at_ && position < next_silence_.end ? std::optional(next_silence_) : std::nullopt;
 }
 
 bool Feed::is_up_to_date() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "base/latch.h"
 #include "log/keeper/replica.h"
@@ -17,6 +18,11 @@ class Feed final : public RedoFeed {
   void note_writer(io::Instant heard_until) { led_until_ = heard_until; }
   // After each word from the writer, which should come every `heartbeat`.
   void note_guidance(io::Duration heartbeat);
+  // After the log that came with it has been added.
+  void note_log(io::Duration heartbeat);
+  // As soon as it follows another writer, which may have cut its log.
+  void note_new_epoch();
+  void note_hang_up();
   StoreProgress progress() const;
   // Whether the pages lack changes that the log no longer has, and so are being copied from a peer.
   bool is_store_being_seeded() const { return progress().checkpoint < oldest(); }
@@ -29,10 +35,12 @@ class Feed final : public RedoFeed {
   Lineage lineage() const override;
   bool is_led() const override { return admitted() && io::now() < led_until_.load(); }
   bool is_up_to_date() const override;
+  std::optional<Silence> silence_at(Lsn position) const override;
   Status check_files() override;
   std::vector<io::Address> peers() const override;
 
  private:
+  void remember_silence();
   Lsn readable_end() const;
   Status read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline);
 
@@ -50,6 +58,9 @@ class Feed final : public RedoFeed {
   StoreProgress progress_;
   Members peers_;
   Lineage lineage_;
+  std::deque<Silence> silences_;  // The oldest first.
+  Silence next_silence_;          // It has begun unless the writer is heard again by `silent_at_`.
+  io::Instant silent_at_ = io::Instant::min();
 };
 
 }  // namespace spillway::log

@@ -1,4 +1,4 @@
-// A keeper short of space, and one that is given bad input.
+// A keeper short of space, one that follows the wrong writer, and one that is given bad input.
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -15,6 +15,7 @@ using testing::HasSubstr;
 
 using Space = KeeperStory;
 using BadInput = KeeperStory;
+using FeedTimes = KeeperStory;
 
 TEST_F(Space, IsFreedOnlyWhenAMajorityHasCheckpointed) {
   run([&](SimulatedKeepers& keepers) {
@@ -79,6 +80,27 @@ TEST_F(Space, OnAFullDiskRefusesCommitsUntilThereIsRoom) {
     keepers.node(0).machine.disk().set_capacity(GiB);
     pass(2 * Timing().heartbeat);  // One for the keeper to try again, and one for the writer to hear of it.
     EXPECT_OK(primary.commit_bytes(100 * KiB));
+  });
+}
+
+// It hears one writer or the other all the time, and yet what it then learns is seconds old.
+TEST_F(FeedTimes, AKeeperThatWasCutOffWithTheOldWriterIsNotUpToDateWhenItMeetsTheNew) {
+  run([&](SimulatedKeepers& keepers) {
+    const RedoFeed& feed = keepers.node(2).keeper->feed();
+    SimulatedPrimary& old = keepers.elect();
+    keepers.cut(old, {0, 1});
+    SimulatedPrimary& successor = keepers.add_primary();
+    keepers.cut(successor, {2});
+    ASSERT_OK(successor.take_over());
+    ASSERT_OK(successor.commit("paid"));
+    pass(5s);
+    const size_t fed = keepers.node(2).fed.size();
+    network().heal();
+    keepers.cut(old, {0, 1});
+    while (keepers.node(2).fed.size() == fed) pass(1ms);
+    EXPECT_FALSE(feed.is_up_to_date());
+    pass(2s);
+    EXPECT_TRUE(feed.is_up_to_date());
   });
 }
 

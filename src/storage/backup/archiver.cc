@@ -42,6 +42,8 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
     RETURN_IF_ERROR(archiver->make_directory().with_context("opening the archive"));
   }
   archiver->times_.load();
+  archiver->silent_before_start_since_ =
+      archiver->times_.take_saved_silence(feed.silence_at(no_lsn).value_or(log::Silence()).end);
   // The page store is opened after us, so a node that is new or has lost its disk has no pages yet.
   const Result<std::vector<std::string>> pages = environment.disk().list(options.directory);
   archiver->is_rebuilding_ = !pages.ok() || pages->empty();
@@ -85,11 +87,14 @@ Archiver::~Archiver() {
   tasks_.cancel_and_join();
   if (io::is_cancelled()) return;
   const Lsn durable = feed_.durable();
+  if (const std::optional<log::Silence> silence = silence_at(durable);
+      silence && silence->since && !is_rebuilding_)
+    times_.save_silence(silence->end, *silence->since).ignore();  // Then that log has no time.
   if (std::max(synced_, feed_.oldest()) >= durable) {
     times_.remove_file();
     return;
   }
-  times_.note(durable, punctuality());
+  note_durable(durable, punctuality());
   times_.save().ignore();  // Then it is stamped late.
   spdlog::error(
       "this node has not archived the log from position {} to {}, and will after its next start. {}", synced_,
@@ -225,8 +230,26 @@ Status Archiver::write_gathered() {
 void Archiver::note_time() {
   const bool has_caught_up = feed_.admitted();
   const Lsn durable = feed_.durable();
-  times_.note(durable, punctuality());
+  note_durable(durable, punctuality());
   if (has_caught_up) is_rebuilding_ = false;
+}
+
+std::optional<log::Silence> Archiver::silence_at(Lsn position) const {
+  std::optional<log::Silence> silence = feed_.silence_at(position);
+  if (silence && !silence->since) silence->since = silent_before_start_since_;
+  return silence;
+}
+
+// DT4.
+void Archiver::note_durable(Lsn end, Punctuality punctuality) {
+  for (Lsn from = std::max(times_.end(), gathered_.end); from < end && !is_rebuilding_;) {
+    const std::optional<log::Silence> silence = silence_at(from);
+    if (!silence) break;
+    from = std::min(silence->end, end);
+    times_.note(from, silence->since.value_or(io::wall_time()),
+                silence->since ? Punctuality::held : Punctuality::caught_up);
+  }
+  times_.note(end, io::wall_time(), punctuality);
 }
 
 // DT3. Call it after each look at the log: the keeper may have been on time while this worker was held up.
@@ -308,7 +331,7 @@ Status Archiver::gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io:
   const size_t within =
       log::whole_groups_size(taken.substr(0, next_file_boundary(batch.start) - batch.end - 1));
   taken = taken.substr(0, within + log::first_group_size(taken.substr(within)));
-  times_.note(batch.end + groups.size(), seen);
+  note_durable(batch.end + groups.size(), seen);
   times_.stamp(batch.end, taken, batch.chunks);
   batch.end += taken.size();
   return {};

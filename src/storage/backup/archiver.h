@@ -44,6 +44,7 @@ class Archiver final : public log::RedoFeed {
   log::Lineage lineage() const override { return feed_.lineage(); }
   bool is_led() const override { return feed_.is_led(); }
   bool is_up_to_date() const override { return feed_.is_up_to_date(); }
+  std::optional<log::Silence> silence_at(Lsn position) const override;
   Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
@@ -70,6 +71,7 @@ class Archiver final : public log::RedoFeed {
   Status copy_next();
   Status write_gathered();
   void note_time();
+  void note_durable(Lsn end, Punctuality punctuality);
   Punctuality punctuality();
   // Runs something that may wait for the archive (AV6).
   void noting_times(absl::FunctionRef<void()> wait);
@@ -104,6 +106,7 @@ class Archiver final : public log::RedoFeed {
 
   // All tasks run on one worker, and these are theirs.
   DurableTimes times_;
+  std::optional<io::WallTime> silent_before_start_since_;
   bool is_rebuilding_ = false;  // It began with an empty disk, and has not been admitted yet.
   io::Instant next_look_by_ = io::Instant::min();
   io::Instant doubtful_until_;

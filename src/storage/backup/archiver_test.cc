@@ -396,6 +396,120 @@ TEST(Archiver, TheOneKeeperThatOutlivedTheOthersDatesTheirLastCommits) {
   });
 }
 
+// With all copies, and without those of each server.
+void expect_restores_end_at(BackupStory& story, const std::map<io::WallTime, Lsn>& ends) {
+  for (const char* servers : {"server-0:7300,server-1:7300,server-2:7300", "server-0:7300,server-1:7300",
+                              "server-0:7300,server-2:7300", "server-1:7300,server-2:7300"}) {
+    for (const auto& [time, end] : ends) {
+      const Result<RestorePoint> point =
+          story.rebuild({"/backup", fmt::format("spillway://{}/archive", servers), time});
+      ASSERT_OK(point) << servers;
+      EXPECT_EQ(point->position, end) << servers << " until " << format_time(time);
+    }
+  }
+}
+
+// It dies before it has told the keepers that the commit is durable.
+TEST(Archiver, TheLastCommitOfAPrimaryThatDiedKeepsItsTime) {
+  for (const io::Duration vacancy : {100ms, 5000ms}) {
+    for (const bool is_one_keeper_away : {false, true}) {
+      with_archive_on_servers([&](BackupStory& story) {
+        std::map<io::WallTime, Lsn> ends;
+        pass(15s);
+        if (is_one_keeper_away) story.fleet().crash(2);
+        for (int failover = 0; failover < 2; ++failover) {
+          story.write(5);
+          pass(3s);
+          ends[io::wall_time() - 1s] = story.fleet().model().end();
+          story.change(PageId{1});
+          ends[io::wall_time() + 30ms] = ends[io::wall_time() + vacancy] = story.fleet().model().end();
+          story.fleet().fail_over(vacancy);
+        }
+        if (is_one_keeper_away) ASSERT_OK(story.fleet().start(2));
+        story.write(5);
+        pass(20s);
+        expect_restores_end_at(story, ends);
+      });
+    }
+  }
+}
+
+// The keeper that was cut off has held it since before that time, and the one that stayed knows better.
+TEST(Archiver, ATimeAtWhichACommitWaitedForAMajorityIsNotRefused) {
+  with_archive_on_servers([](BackupStory& story) {
+    pass(15s);
+    story.write(5);
+    pass(2s);
+    const Lsn end = story.fleet().model().end();
+    const io::WallTime time = io::wall_time() + 3s;
+    story.fleet().crash(2);
+    story.fleet().machine(1).disk().set_delay({500ms, 500ms});
+    io::TaskGroup faults(story.simulation().environment());
+    faults.spawn([&] {
+      pass(200ms);
+      story.simulation().network().isolate(story.fleet().address(1).host);
+      story.fleet().machine(1).disk().set_delay({10us, 20us});
+      pass(6s);
+      story.simulation().network().heal();
+    });
+    story.change(PageId{1});
+    faults.join();
+    pass(5s);
+    expect_restores_end_at(story, {{io::wall_time(), story.fleet().model().end()}});
+    EXPECT_EQ(must(story.rebuild({from_servers.backup, from_servers.archive, time})).position, end);
+  });
+}
+
+TEST(Archiver, TheLastCommitBeforeAllKeepersWereStoppedKeepsItsTime) {
+  with_archive_on_servers([](BackupStory& story) {
+    pass(15s);
+    story.write(5);
+    pass(3s);
+    std::map<io::WallTime, Lsn> ends{{io::wall_time() - 1s, story.fleet().model().end()}};
+    story.change(PageId{1});
+    ends[io::wall_time() + 3s] = story.fleet().model().end();
+    story.fleet().stop_primary();
+    for (int stop = 0; stop < 2; ++stop) {
+      pass(1s);
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().stop(node);
+      pass(5s);
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) ASSERT_OK(story.fleet().start(node));
+    }
+    story.fleet().fail_over();
+    story.write(5);
+    pass(5s);
+    expect_restores_end_at(story, ends);
+  });
+}
+
+TEST(Archiver, TheLastCommitBeforeAllKeepersDiedIsNotLeftOutSilently) {
+  for (const bool is_archived : {false, true}) {
+    with_archive_on_servers([&](BackupStory& story) {
+      pass(15s);
+      story.write(5);
+      pass(1s);
+      story.change(PageId{1});
+      const Lsn end = story.fleet().model().end();
+      const io::WallTime time = io::wall_time() + 3s;
+      if (is_archived) pass(1s);
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().machine(node).pause();
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().crash(node);
+      pass(5s);
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) ASSERT_OK(story.fleet().start(node));
+      story.fleet().fail_over();
+      story.write(5);
+      pass(5s);
+      expect_restores_end_at(story, {{io::wall_time(), story.fleet().model().end()}});
+      if (is_archived) {
+        expect_restores_end_at(story, {{time, end}});
+      } else {
+        EXPECT_THAT(story.rebuild({from_servers.backup, from_servers.archive, time}).status().to_string(),
+                    HasSubstr("to leave that log out"));
+      }
+    });
+  }
+}
+
 TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
   with_archive_on_servers([](BackupStory& story) {
     const auto find_damage = [&] {

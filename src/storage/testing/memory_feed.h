@@ -51,6 +51,7 @@ class MemoryFeed final : public log::RedoFeed {
   bool admitted() const override { return admitted_; }
   log::Lineage lineage() const override { return {}; }
   bool is_led() const override { return false; }
+  std::optional<log::Silence> silence_at(Lsn /*position*/) const override { return {}; }
   bool is_up_to_date() const override { return true; }
   Status check_files() override { return {}; }
   std::vector<io::Address> peers() const override { return peers_; }

@@ -72,14 +72,19 @@ Status SimulatedFleet::start(size_t node) {
   return {};
 }
 
+void SimulatedFleet::stop(size_t node) {
+  machine(node).run([&] { nodes_[node].node.reset(); });
+}
+
 void SimulatedFleet::crash(size_t node) {
   machine(node).resume();
   machine(node).crash();
   nodes_[node].node.reset();
 }
 
-void SimulatedFleet::fail_over() {
+void SimulatedFleet::fail_over(io::Duration vacancy) {
   stop_primary();
+  if (vacancy > io::Duration::zero()) CHECK_OK(io::sleep_for(vacancy));
   primary_.restart();
   start_primary();
 }

@@ -34,9 +34,11 @@ class SimulatedFleet {
   // Starts a node with a keeper and an empty directory, which is no member yet.
   size_t add_keeper();
   Status start(size_t node);
+  void stop(size_t node);
   void crash(size_t node);
-  // Crashes the primary once its log is durable, and starts another.
-  void fail_over();
+  // Crashes the primary once its log is durable, and starts another after the `vacancy`.
+  void fail_over(io::Duration vacancy = {});
+  void stop_primary();
 
   // Changes random pages, at some 2,000 groups a second, and waits for that to be durable.
   Status write(size_t groups);
@@ -65,7 +67,6 @@ class SimulatedFleet {
 
   Member& add_member();
   void start_primary();
-  void stop_primary();
 
   io::Simulation& simulation_;
   const NodeOptions options_;

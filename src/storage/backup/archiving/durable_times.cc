@@ -12,7 +12,7 @@ constexpr io::Duration longest_usual_wait = std::chrono::milliseconds(400);
 // 128 MiB, and six hours of commits without a pause. Beyond that, the times grow coarser.
 constexpr size_t most_marks = size_t{1} << 22;
 constexpr size_t spare_marks_in_file = 10'000;
-constexpr std::array<Bytes, 3> letters{"", "d", "c"};  // By Punctuality.
+constexpr std::array<Bytes, 4> letters{"", "d", "c", "h"};  // By Punctuality.
 
 Punctuality punctuality_of(Bytes letter) {
   const auto* const found = std::ranges::find(letters, letter);
@@ -38,13 +38,13 @@ void DurableTimes::load() {
   saved_marks_ = marks_.size();
 }
 
-void DurableTimes::note(Lsn end, Punctuality punctuality) {
+void DurableTimes::note(Lsn end, io::WallTime seen_at, Punctuality punctuality) {
   if (end <= this->end()) return;
   if (marks_.size() == most_marks) {
     for (size_t kept = 0; kept < most_marks / 2; ++kept) marks_[kept] = marks_[2 * kept + 1];  // DT1.
     marks_.resize(most_marks / 2);
   }
-  marks_.push_back({end, io::wall_time(), io::now(), punctuality});
+  marks_.push_back({end, seen_at, io::now(), punctuality});
 }
 
 void DurableTimes::forget_until(Lsn archived) { marks_.erase(marks_.begin(), first_beyond(archived)); }
@@ -97,6 +97,21 @@ Status DurableTimes::save() {
 void DurableTimes::remove_file() {
   saved_end_ = no_lsn;
   if (std::exchange(has_file_, false)) disk_.remove(path_).ignore();  // What it has stays true.
+}
+
+Status DurableTimes::save_silence(Lsn end, io::WallTime since) {
+  std::string chunk;
+  ArchiveChunk{end, since}.write(cluster_, chunk);
+  return disk_.replace_file(path_of_silence(), chunk);
+}
+
+std::optional<io::WallTime> DurableTimes::take_saved_silence(Lsn end) {
+  const Result<std::string> file = disk_.read_file(path_of_silence());
+  if (!file.ok()) return std::nullopt;
+  disk_.remove(path_of_silence()).ignore();
+  Decoder in(*file);
+  const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster_, in);
+  return chunk && chunk->start == end ? std::optional(chunk->seen_at) : std::nullopt;
 }
 
 }  // namespace spillway::storage

@@ -34,10 +34,18 @@ uint64_t checked_bytes_of(Bytes bytes) {
   return in.get_sized().size();
 }
 
+io::WallTime time_of_notice(io::WallTime seen_at, Punctuality punctuality) {
+  if (punctuality == Punctuality::held) return seen_at - std::chrono::nanoseconds(1);
+  return punctuality == Punctuality::caught_up ? seen_at : io::WallTime();
+}
+
 // `notice` is the last chunk without groups before it.
 Punctuality punctuality_of(const ArchiveChunk& chunk, const ArchiveChunk& notice) {
   if (notice.start != chunk.start) return Punctuality::on_time;
-  return notice.seen_at == chunk.seen_at ? Punctuality::caught_up : Punctuality::doubtful;
+  for (const Punctuality punctuality : {Punctuality::caught_up, Punctuality::held}) {
+    if (notice.seen_at == time_of_notice(chunk.seen_at, punctuality)) return punctuality;
+  }
+  return Punctuality::doubtful;
 }
 
 // Of the chunks at the beginning of `rest`, which go on from `end`.
@@ -60,7 +68,7 @@ void ArchiveChunk::write(ClusterId cluster, std::string& out) const {
 
 void ArchiveChunk::write(ClusterId cluster, Punctuality punctuality, std::string& out) const {
   if (punctuality != Punctuality::on_time)
-    ArchiveChunk{start, punctuality == Punctuality::caught_up ? seen_at : io::WallTime()}.write(cluster, out);
+    ArchiveChunk{start, time_of_notice(seen_at, punctuality)}.write(cluster, out);
   write(cluster, out);
 }
 

@@ -18,19 +18,22 @@ inline constexpr uint64_t archive_file_bytes = 64 * MiB;
 // So no file reaches further than this beyond its start.
 inline constexpr uint64_t archive_file_reach = archive_file_bytes + 2 * page::max_group_bytes;
 
-// What the time of a chunk is worth. In any case its log was durable by then.
+// What the time of a chunk is worth. In any case its log had been written by then.
 enum class Punctuality : uint8_t {
   on_time,
   doubtful,   // The node had been away or behind, or there had been no writer. The log may be far older.
-  caught_up,  // The node had begun with an empty disk, so it knows nothing of when the log was written.
-  last = caught_up,
+  caught_up,  // The node had begun with an empty disk, or with this log on it, and has no time for it.
+  held,       // Like `doubtful`, but the node then lost its writer, and the log may have become durable only
+              // later.
+  last = held,
 };
 
 // One without groups says that the node did not see the log from its position up to the next chunk. If there
-// is none between, the next is `caught_up` if both have one time, and otherwise `doubtful`.
+// is none between, the next is `caught_up` if both have one time, `held` if it is a nanosecond later, and
+// otherwise `doubtful`.
 struct ArchiveChunk {
   Lsn start{};
-  io::WallTime seen_at;  // By then, on the node's clock, all of it was durable.
+  io::WallTime seen_at;  // By then, on the node's clock, all of it was durable, unless it is `held`.
   Bytes groups;
 
   Lsn end() const { return start + groups.size(); }

@@ -11,6 +11,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration clocks_may_differ_by = std::chrono::seconds(1);
+// A restore may lack the commits of so long before its time.
+constexpr io::Duration usual_lag_of_stamps = std::chrono::milliseconds(10);
 
 struct Stamp {
   io::WallTime time;
@@ -18,12 +20,17 @@ struct Stamp {
   Lsn unpunctual_until{};
 
   bool is_on_time() const { return punctuality == Punctuality::on_time; }
+  bool is_held() const { return punctuality == Punctuality::held; }
 };
 
 using StampsByNode = std::map<std::string, Stamp>;
 
 size_t count(const StampsByNode& stamps, Punctuality punctuality) {
   return std::ranges::count(stamps | std::views::values, punctuality, &Stamp::punctuality);
+}
+
+size_t count_doubtful(const StampsByNode& stamps) {
+  return count(stamps, Punctuality::doubtful) + count(stamps, Punctuality::held);
 }
 
 // Of the byte at `position`. A node that has archived it twice saw it at the earlier time.
@@ -81,7 +88,7 @@ class OtherClocks {
     ASSIGN_OR_RETURN(StampsByNode stamps, stamps_at(log_, position));
     const auto own = stamps.extract(witness_);
     if (own.empty() || stamps.empty() || count(stamps, Punctuality::on_time) > 0) return position;
-    if (!own.mapped().is_on_time() && count(stamps, Punctuality::doubtful) >= 2) return position;
+    if (!own.mapped().is_on_time() && !own.mapped().is_held() && count_doubtful(stamps) >= 2) return position;
     return std::ranges::min(stamps | std::views::values, {}, &Stamp::unpunctual_until).unpunctual_until;
   }
 
@@ -124,6 +131,16 @@ Status describe_dispute(const ArchivedLog& log, Lsn position, const StampsByNode
       position, describe(stamps), witness, log.name);
 }
 
+// Whether a restore may end before log that the witness alone has stamped early enough (AK1).
+bool gives_way(StampsByNode stamps, const std::string& witness, io::WallTime until) {
+  const auto own = stamps.extract(witness);
+  if (own.empty()) return false;
+  const io::WallTime early = own.mapped().time;
+  if (own.mapped().is_held() || until - early <= usual_lag_of_stamps) return true;  // AK4.
+  const auto is_near = [&](const Stamp& stamp) { return stamp.time - early <= clocks_may_differ_by; };
+  return std::ranges::any_of(stamps | std::views::values, is_near);
+}
+
 // The witness alone has the log from `shared` to `furthest`. Example: its clock is an hour behind, and the
 // others died just after the mistake, before they had archived it.
 Status check_lone_witness(const ArchivedLog& log, io::WallTime until, Lsn shared, io::WallTime shared_at,
@@ -132,9 +149,8 @@ Status check_lone_witness(const ArchivedLog& log, io::WallTime until, Lsn shared
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
   StampsByNode theirs = stamps;
   const auto own = theirs.extract(witness);
-  if (own.empty()) return {};
-  if (count(theirs, Punctuality::on_time) == 0 && count(theirs, Punctuality::doubtful) < 2)
-    return {};  // AK3.
+  if (own.empty() || own.mapped().is_held()) return {};
+  if (count(theirs, Punctuality::on_time) == 0 && count_doubtful(theirs) < 2) return {};  // AK3.
   // By the earliest of the others, since a later one may only have caught up.
   io::WallTime others = shared_at;
   for (const auto& [node, stamp] : theirs) others = std::min(others, stamp.time);
@@ -196,8 +212,7 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
   agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
 
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, agreed.position));
-  const auto early = stamps.find(witness);
-  if (early != stamps.end() && query.until - early->second.time <= clocks_may_differ_by) {  // AK1.
+  if (gives_way(stamps, witness, query.until)) {
     if (agreed.position > std::max(others.last_copy_end(), query.from)) {
       ASSIGN_OR_RETURN(const StampsByNode last, stamps_at(log, back_from(agreed.position, 1)));
       if (last.contains(witness)) agreed.time = last.at(witness).time;
@@ -228,21 +243,29 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
   if (count(stamps, Punctuality::on_time) > 0) return {};
   // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
   const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
-  if (count(stamps, Punctuality::doubtful) >= 2) {
-    // Of two that have kept their disks, one was in the majority that made it durable. It may have left at
-    // once, but only a third could say so.
+  const size_t undated = count(stamps, Punctuality::caught_up);
+  if (count_doubtful(stamps) > std::max<size_t>(undated, 1)) {
+    // Of so many, one was in the majority that made it durable, and has a true time for it (DT4). Its
+    // archiver may have been held up, but only a third could say so.
+    if (count(stamps, Punctuality::held) > 0) return {};
     if (begins_timeline || (end.time && query.until - *end.time <= clocks_may_differ_by)) return {};
     ASSIGN_OR_RETURN(const bool is_third_lost, may_have_lost_a_copy(log, position, stamps));
     if (!is_third_lost) return {};
-  } else if (count(stamps, Punctuality::caught_up) == 0) {
+    ASSIGN_OR_RETURN(const StampsByNode last,
+                     stamps_at(log, position == no_lsn ? no_lsn : back_from(position, 1)));
+    if (count(last, Punctuality::held) >= 2) return {};  // They were there, and it was the writer that left.
+  } else if (undated == 0) {
     const auto is_of_that_node = [&](const ArchiveFile& file) { return stamps.contains(file.node); };
     if (begins_timeline || std::ranges::all_of(log.files, is_of_that_node)) return {};
   }
+  if (end.time && query.until - *end.time <= usual_lag_of_stamps) return {};
   return error(
       Code::conflict,
       "the archive cannot tell where that time is in the log. It has position {} only from nodes that "
-      "may have caught up on it later: {}. Choose a time after those, or one before the archive failed",
-      position, describe(stamps));
+      "had died or may have caught up on it later: {}. Choose a time after those, or {}",
+      position, describe(stamps),
+      end.time ? fmt::format("{} to leave that log out", format_time(*end.time + usual_lag_of_stamps))
+               : "restore the backup alone");
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {

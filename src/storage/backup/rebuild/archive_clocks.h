@@ -3,8 +3,10 @@
 //   AK1. Log that only one node has seen by that time is not restored if another has stamped it later,
 //        or would have, to judge by the last log that both have.
 //   AK2. If it would matter which of them is right, that is an error.
-//   AK3. A stamp that its node does not call on time (DT3) is only an upper bound, and says nothing
-//        against an earlier one. Two such stamps do count against a third, as after a restart of all keepers.
+//   AK3. A stamp that its node does not call on time (DT3) is only an upper bound, and says nothing against
+//        an earlier one. Two such stamps do count against a third, as after a restart of all keepers.
+//   AK4. Log that a node held when it lost its writer (DT4) counts from then on, unless another node went on
+//        hearing that writer, and saw on time that the log became durable only later.
 #pragma once
 
 #include "storage/backup/rebuild/archived_log.h"
@@ -26,10 +28,10 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
 // is too late is then from a node that caught up afterwards, and those that were on time have been lost.
 Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, Lsn position);
 
-// For a restore that ends at `end` because all copies of what follows are too late. This fails if they were
+// For a restore that ends there because all copies of what follows are too late. This fails if they were
 // caught up on (DT3), all but at most one of a node that had been away. Example: the keepers were replaced
-// one by one while the archive was down, and their times went with them.
-// It also fails if none was on time, and another node's copy has been lost.
+// one by one while the archive was down, and their times went with them. Or they all died before they had
+// archived it. It also fails if none was on time, and another node's copy has been lost.
 Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end);
 
 // A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the

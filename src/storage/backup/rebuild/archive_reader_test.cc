@@ -132,6 +132,37 @@ TEST(ArchiveClocks, ALateStampThatDoesNotSaySoIsDisputedAndCostsNoCommitSilently
   });
 }
 
+TEST(ArchiveClocks, NotEvenOneOfTheLastSecond) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("a", 0, {100s, 110s});
+    archive.add_file("away", 0, {100s, 113s});
+    EXPECT_CODE(archive.chunks_until(110'600ms), Code::conflict);
+  });
+}
+
+TEST(ArchiveClocks, LogThatOneNodeHeldCountsFromThenUnlessAnotherSawItBecomeDurable) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+    archive.add_file("a", 1, {110s}, Punctuality::held);
+    for (const char* node : {"b", "c"}) archive.add_file(node, 1, {120s}, Punctuality::doubtful);
+    EXPECT_EQ(must(archive.chunks_until(105s)), 1);
+    EXPECT_EQ(must(archive.chunks_until(115s)), 2);
+    archive.add_file("d", 1, {120s});
+    EXPECT_EQ(must(archive.chunks_until(115s)), 1);
+  });
+}
+
+TEST(ArchiveClocks, TwoOfFiveThatWereAwayDoNotDateWhatTheOthersDiedWith) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c", "d", "e"}) archive.add_file(node, 0, {100s});
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 1, {900s}, Punctuality::caught_up);
+    for (const char* node : {"d", "e"}) archive.add_file(node, 1, {900s}, Punctuality::doubtful);
+    EXPECT_THAT(archive.chunks_until(150s).status().to_string(),
+                HasSubstr("T00:01:40.010Z to leave that log out"));
+    EXPECT_EQ(must(archive.chunks_until(100'010ms)), 1);
+  });
+}
+
 TEST(ArchiveClocks, ANodeThatWasAwayHasASayAgainOnceItIsOnTime) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     archive.add_file("a", 0, {100s, 110s, 120s, 130s, 140s});
@@ -189,16 +220,15 @@ TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
   });
 }
 
-// The second chunk was acknowledged just before the power failed, at 101 s. It has the very stamps of one
-// that the next primary wrote.
-TEST(ArchiveClocks, ATimeWithinAnOutageHasTheCommitsOfTheMomentBeforeIt) {
+// The second chunk was acknowledged just before the power failed, at 101 s, and found at the next start.
+TEST(ArchiveClocks, ATimeWithinAnOutageIsRefusedIfNobodyCanDateTheMomentBeforeIt) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "c"}) {
       archive.add_file(node, 0, {100s});
-      archive.add_file(node, 1, {800s}, Punctuality::doubtful);
+      archive.add_file(node, 1, {800s}, Punctuality::caught_up);
     }
-    const uint64_t chunks = must(archive.chunks_until(150s));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunks, 2) << "known bug: times without a witness", "known bug");
+    EXPECT_CODE(archive.chunks_until(150s), Code::conflict);
+    EXPECT_EQ(must(archive.chunks_until(800s)), 2);
   });
 }
 
