@@ -29,6 +29,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
 | An empty value on the command line is an error | Leave the flag out |
 | A lineage keeps 65,536 timelines, where it kept 256 | Nothing. Once it has more than 256, `3e16284` cannot read it. A storage node that has been off since before the oldest must be emptied |
+| A dropped user leaves a row with its name and 8 bytes, and each sealing notes the keepers | Nothing. It is one row for each name, and is never removed |
 | A database node's key may read the log | Nothing. It could already read every page |
 
 ## Availability
@@ -65,9 +66,10 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | A transaction with one snapshot reads a table that was truncated since | It gets `40001`, as promised. It used to get the old rows |
 | A serial column is widened | Its sequence keeps the old limit until `ALTER SEQUENCE ... AS bigint`, as in PostgreSQL |
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, the takeover waits for one commit to be refused. They are sealed once there is room |
-| Directories from before the present seal are put back, or such a backup is restored again under the same id | Users cannot log in until a database node is started with `--adopt-users` |
+| The log goes back to before a sealing, under the same id, on keepers at other addresses than then | No node takes over until `--storage-nodes` names them, or `--adopt-users` is given |
+| The row of orders lacks a valid seal | No page store joins until it is adopted, or an order is given |
 | A copy of the storage nodes' directories is put back, or a restore is repeated under the same id | Users and orders that were changed in the abandoned history do not count until a database node is started with `--adopt-users` |
-| The row of orders is lost, as in a repeated restore or when a storage node spoils its seal | The memory nodes and stores that it had removed are listed again, and have to be drained again |
+| The row of orders is lost, as in a repeated restore, or when a new order replaces a row whose seal is spoilt | The memory nodes and stores that it had removed are listed again, and have to be drained again |
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
 | `drain-storage` | It first asks all nodes how they are, which takes up to a second |
 | A database node that missed a whole secret leads first under the next | Users cannot log in, and `status` says so, until a node that knew that secret has started. The primary then takes over anew |

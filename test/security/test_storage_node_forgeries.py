@@ -195,6 +195,22 @@ def test_status_names_a_user_that_is_ignored(start_cluster):
     eventually(lambda: cluster.status()["health"] == "healthy")
 
 
+def test_a_removed_node_stays_away_while_the_orders_are_ignored(start_cluster):
+    cluster = start_cluster(memory_nodes=2, standbys=0, log_limit="64MiB")
+    cluster.run("drain-memory", "memory-0")
+    await_sealing(cluster)
+    cluster.run("down")
+    change_secret(cluster)
+    roster = cluster.directory / "database-0/roster.json"
+    before = json.loads(roster.read_text())
+    before["seal_memory"]["sealings"][0]["seal"] = "AAAA"  # As if it had missed the last secret.
+    roster.write_text(json.dumps(before))
+    cluster.up()
+    eventually(lambda: "ignores the orders" in cluster.run("status", check=False).stdout)
+    eventually(lambda: roster.read_text().count('"former"') == 2)
+    assert json.loads(roster.read_text())["intents"] == before["intents"] != {}
+
+
 def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):
     cluster = start_cluster(standbys=0)
     cluster.sql("CREATE USER till PASSWORD 'a'")

@@ -13,8 +13,9 @@ constexpr size_t longest_name_shown = 63;
 
 }  // namespace
 
-Status adopt_users_and_orders(Database& database, sql::Seal& seal, bool trusts_all) {
-  for (const std::string& former : trusts_all ? std::set<std::string>{""} : seal.former_seals()) {
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust) {
+  if (!trust.in_all_rows) RETURN_IF_ERROR(seal.check_witnesses(database, trust.in_keepers));
+  for (const std::string& former : trust.in_all_rows ? std::set<std::string>{""} : seal.former_seals()) {
     RETURN_IF_ERROR(seal.adopt(database, sql::account_keys, former));
     RETURN_IF_ERROR(seal.adopt(database, OrderBook::keys, former));
   }

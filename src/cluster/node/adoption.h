@@ -4,14 +4,21 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "spillway/database.h"
 #include "sql/catalog/seal.h"
 
 namespace spillway::cluster {
 
-// Before any of them is read. `trusts_all` is the operator's word.
-Status adopt_users_and_orders(Database& database, sql::Seal& seal, bool trusts_all);
+// What the operator has said, in the flags of this node.
+struct Trust {
+  bool in_all_rows = false;
+  std::vector<io::Address> in_keepers;
+};
+
+// Before any of them is read.
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust);
 // They count already, so if this fails, as while the log is full, it can be tried again later.
 Status seal_users_and_orders(Database& database, sql::Seal& seal);
 

@@ -92,10 +92,10 @@ class DatabaseRole final : public Role {
                                   .temporary_directory = settings_.directory,
                                   .bars_all_page_stores_at_first = true,
                                   .guards_first_tree = true};
-    const bool adopts_all = settings_.adopts_users && takeovers_ == 0;
+    const Trust trust{settings_.adopts_users && takeovers_ == 0, settings_.storage_nodes};
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
-                                   adopts_all, watcher_.roster().seal_memory, start + take_over_time_limit));
+                                   trust, watcher_.roster().seal_memory, start + take_over_time_limit));
     exchange_with_seal();
     exchange_with_orders();
     clients_->lead(primary_->engine());
@@ -133,7 +133,7 @@ class DatabaseRole final : public Role {
     OrderBook& orders = primary_->orders();
     // The intents depend on where the stores are, and which keepers count depends on the intents.
     orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
-    watcher_.follow_orders(orders.intents());
+    if (!orders.are_hidden()) watcher_.follow_orders(orders.intents());
     watcher_.note_intents(watcher_.roster().returns_among(primary_->database().storage_nodes()));
     orders.set_memory_nodes(watcher_.roster().memory_members());
     orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());

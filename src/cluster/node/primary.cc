@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/node/adoption.h"
 #include "log/protocol/timing.h"
 #include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
@@ -36,7 +35,7 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               bool adopts_all, const sql::SealMemory& seal_memory,
+                                               const Trust& trust, const sql::SealMemory& seal_memory,
                                                io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
@@ -45,8 +44,8 @@ Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, con
                                      {.temporary_directory = options.temporary_directory,
                                       .temporary_file_bytes = temporary_file_bytes,
                                       .seal_memory = seal_memory}));
-  RETURN_IF_ERROR(adopt_users_and_orders(*database, engine->seal(), adopts_all)
-                      .with_context("adopting users and orders"));
+  RETURN_IF_ERROR(
+      adopt_users_and_orders(*database, engine->seal(), trust).with_context("adopting users and orders"));
   if (const Status sealed = seal_users_and_orders(*database, engine->seal()); !sealed.ok())
     spdlog::warn("users and orders will be sealed later: {}", sealed);
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,

@@ -9,6 +9,7 @@
 
 #include "base/readings.h"
 #include "cluster/monitor/node_status.h"
+#include "cluster/node/adoption.h"
 #include "cluster/node/control.h"
 #include "cluster/orders/order_book.h"
 #include "spillway/database.h"
@@ -23,10 +24,9 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
 
 class Primary {
  public:
-  // See adoption.h for `adopts_all`.
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
-                                               bool adopts_all, const sql::SealMemory& seal_memory,
+                                               const Trust& trust, const sql::SealMemory& seal_memory,
                                                io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,

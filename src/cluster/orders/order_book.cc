@@ -269,6 +269,7 @@ void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
 
 // A drain ends at once if its store has not joined yet, so that one must not join meanwhile either.
 void OrderBook::bar_stores() {
+  if (are_hidden_) return;  // So all stay barred, as they are at first.
   std::vector<io::Address> barred;
   for (const Order& order : orders_) {
     if (drains_page_store(order)) barred.push_back(order.node.address);
@@ -296,6 +297,8 @@ Status OrderBook::load_if_in_doubt() {
   // A plain read would miss a commit of ours that has failed as unknown, and is not durable yet.
   std::string text;
   ASSIGN_OR_RETURN(const bool found, seal_.get_for_update(transaction, orders_key, text));
+  ASSIGN_OR_RETURN(const bool is_there, transaction.get_for_update(first_tree, orders_key, text));
+  are_hidden_ = is_there && !found;
   ASSIGN_OR_RETURN(OrdersRow row, parse_json<OrdersRow>(found ? text : "{}", "row of orders"));
   row_is_of_another_cluster_ = row.cluster != cluster_ && !row.orders.empty();
   orders_ = row.cluster == cluster_ ? std::move(row.orders) : std::vector<Order>();
@@ -334,7 +337,7 @@ Status OrderBook::write(std::vector<Order> orders) {
   changed_.notify();
   RETURN_IF_ERROR(committed);
   orders_ = std::move(row.orders);
-  row_is_of_another_cluster_ = false;
+  row_is_of_another_cluster_ = are_hidden_ = false;
   apply_memory_nodes();
   bar_stores();
   return {};

@@ -44,6 +44,8 @@ class OrderBook {
   Result<Order> find(uint64_t id) const;
   // The oldest first. Of those that have ended, only the latest are all there.
   const std::vector<Order>& orders() const { return orders_; }
+  // Their row is there, and lacks a valid seal. Then nobody knows which nodes they have removed.
+  bool are_hidden() const { return are_hidden_; }
   // The last word of the orders on whether each node that they name belongs to the cluster.
   std::map<std::string, Intent> intents() const;
 
@@ -83,6 +85,7 @@ class OrderBook {
   bool is_in_doubt_ = true;  // The row may differ from orders_, as it may after a commit that failed.
   // Those are wiped out, or a cluster that is restored from this one under the former id would obey them.
   bool row_is_of_another_cluster_ = false;
+  bool are_hidden_ = false;
   io::Signal changed_;
 
   std::vector<memory::Member> known_memory_nodes_;

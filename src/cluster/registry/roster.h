@@ -28,7 +28,7 @@ inline void from_json(const nlohmann::json& json, SealFloor& floor) {
   floor = {json.at(0), json.at(1), json.at(2)};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, position, timeline, former, seal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, position, timeline, former, seal, keepers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealMemory, sealings, floors)
 
 }  // namespace spillway::sql

@@ -7,8 +7,8 @@
 //   EL3. The winner continues the log with the greatest tip, which holds every commit.
 //   EL4. A log gets its first writer only if all its keepers were made to begin at one position.
 //   EL5. Keepers of different histories elect nobody, unless a majority vouch for one of them.
-//   EL6. The winner's lineage tells the past as each voter knows it. So one keeper cannot make a log seem to
-//        have gone back in time, on which the primary would trust rows that it otherwise ignores.
+//   EL6. The winner's lineage tells the past as each voter knows it. So one voter among several cannot make a
+//        log seem to have gone back in time. The list of voters is taken on trust (docs/security.md).
 #pragma once
 
 #include <map>

@@ -1,6 +1,7 @@
 #include "sql/catalog/seal.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -23,7 +24,7 @@ constexpr std::chrono::milliseconds rest_between_keys{1};
 
 std::string key_of_seal(Bytes key) { return std::string("z").append(key); }
 
-// A seal is a stamp and a signature.
+// A seal is a stamp and a signature. That of an erased row is only a stamp.
 std::pair<SealStamp, Bytes> parts_of(Bytes seal) {
   if (seal.size() < sizeof(SealStamp)) return {};
   return {load<SealStamp>(seal.data()), seal.substr(sizeof(SealStamp))};
@@ -61,6 +62,21 @@ io::Digest digest_of(Bytes value, Bytes seal) {
   return io::sha256(text);
 }
 
+// Of a seal that cannot be checked. A forger must not be able to use up the stamps.
+SealStamp claimed_stamp(Bytes seal) { return std::min(parts_of(seal).first, SealStamp{UINT64_MAX / 2}); }
+
+Result<std::string> lock_seal(Transaction& transaction, Bytes key) {
+  std::string seal;
+  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key_of_seal(key), seal));
+  return found ? seal : "";
+}
+
+std::set<std::string> names_of(const std::vector<io::Address>& nodes) {
+  std::set<std::string> names;
+  for (const io::Address& node : nodes) names.insert(node.to_string());
+  return names;
+}
+
 SealStamp after(SealStamp stamp) { return SealStamp{raw(stamp) + 1}; }
 
 }  // namespace
@@ -70,8 +86,7 @@ Seal::Seal(const io::Credentials& credentials, log::Lineage lineage, const SealM
       decoy_seal_(keyring_ ? make_seal(*keyring_, "", "", {}) : ""),
       lineage_(std::move(lineage)),
       inherited_(inherited),
-      memory_(inherited),
-      latest_stamp_(inherited.highest()) {}
+      memory_(inherited) {}
 
 std::string Seal::name_for(const io::Credentials& credentials) {
   return credentials.keyring ? to_base64(bytes_of(credentials.keyring->signing_key())) : "";
@@ -87,15 +102,9 @@ Result<bool> Seal::get_latest(Transaction& transaction, Bytes key, std::string& 
 }
 
 Result<bool> Seal::get_for_update(Transaction& transaction, Bytes key, std::string& value) const {
-  ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
-  return stamp.has_value();
-}
-
-Result<Seal::Stamp> Seal::lock_stamp(Transaction& transaction, Bytes key, std::string& value) const {
   ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
-  std::string seal;
-  RETURN_IF_ERROR(transaction.get_for_update(first_tree, key_of_seal(key), seal).status());
-  return check(found, key, value, seal, floor_of(key));
+  ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
+  return check(found, key, value, seal, floor_of(key)).has_value();
 }
 
 Result<bool> Seal::counts(const View& view, Bytes key, Bytes value) const {
@@ -140,24 +149,34 @@ Seal::Stamp Seal::stamp_if_adopted(Bytes key, Bytes value, Bytes seal, SealStamp
 }
 
 Status Seal::put(Transaction& transaction, Bytes key, Bytes value) {
-  RETURN_IF_ERROR(note_change(transaction, key));
-  RETURN_IF_ERROR(transaction.put(first_tree, key, value));
-  return keyring_ ? sign(transaction, key, value) : Status();
+  if (keyring_) {
+    ASSIGN_OR_RETURN(const SealStamp stamp, next_stamp(transaction, key));
+    RETURN_IF_ERROR(transaction.put(first_tree, key_of_seal(key), make_seal(*keyring_, key, value, stamp)));
+  }
+  return transaction.put(first_tree, key, value);
 }
 
 Status Seal::erase(Transaction& transaction, Bytes key) {
-  RETURN_IF_ERROR(note_change(transaction, key));
-  RETURN_IF_ERROR(transaction.erase(first_tree, key));
-  return transaction.erase(first_tree, key_of_seal(key));
+  if (keyring_) {
+    ASSIGN_OR_RETURN(const SealStamp stamp, next_stamp(transaction, key));
+    RETURN_IF_ERROR(transaction.put(first_tree, key_of_seal(key), bytes_of(stamp)));
+  }
+  return transaction.erase(first_tree, key);
 }
 
-// The time serves where a user is made again by a primary that has heard nothing of the former one.
-Status Seal::sign(Transaction& transaction, Bytes key, Bytes value) {
+// SE4. No true row depends on the time. It only outdoes seals that the log has lost and a forger has kept.
+Result<SealStamp> Seal::next_stamp(Transaction& transaction, Bytes key) {
+  std::string value;
+  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
+  ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
+  const Stamp replaced = check(found, key, value, seal, floor_of(key));
   const SealStamp now{static_cast<uint64_t>(io::wall_time().time_since_epoch().count())};
   std::unique_lock lock(mutex_);
-  const SealStamp stamp = latest_stamp_ = std::max({after(latest_stamp_), memory_.floor_of(key).stamp, now});
+  const SealStamp highest_floor = memory_.floor_of(key).stamp;  // The next must win against an abandoned one.
   lock.unlock();
-  return transaction.put(first_tree, key_of_seal(key), make_seal(keyring_.value(), key, value, stamp));
+  const SealStamp stamp = after(std::max({replaced.value_or(claimed_stamp(seal)), highest_floor, now}));
+  if (replaced) note_change(key, stamp);
+  return stamp;
 }
 
 Result<std::vector<std::string>> Seal::find_ignored(Database& database, const KeyRange& range) const {
@@ -181,19 +200,31 @@ Result<std::vector<std::string>> Seal::find_ignored(Database& database, const Ke
 }
 
 std::set<std::string> Seal::former_seals() const {
-  if (!keyring_) return {};
   const std::lock_guard lock(mutex_);
   if (!adopting_from_.empty()) return {};
   return memory_.former_seals(lineage_, name_for({keyring_}));
 }
 
+Status Seal::check_witnesses(const Database& database, const std::vector<io::Address>& named_keepers) const {
+  const std::set<std::string> keepers = names_of(database.storage_nodes());
+  const auto is_witnessed = [&](const std::string& former) {
+    return inherited_.is_witnessed(lineage_, former, keepers, names_of(named_keepers));
+  };
+  if (std::ranges::all_of(former_seals(), is_witnessed)) return {};
+  return error(
+      Code::not_permitted,
+      "the keepers {} say that the log has gone back to before users were sealed, and they are not those "
+      "of that time. If you have restored it there, name them all in --storage-nodes, or give "
+      "--adopt-users once. If not, one of them is lying: see docs/security.md",
+      fmt::join(keepers, ", "));
+}
+
 Status Seal::adopt(Database& database, const KeyRange& range, const std::string& former) {
-  if (!keyring_) return {};
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
   ASSIGN_OR_RETURN(const View view, transaction.view());
   ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, range));
-  while (true) {
+  while (keyring_) {  // Without one there is only to remember that rows will lack a seal from here on.
     ASSIGN_OR_RETURN(const bool found, cursor.next());
     if (!found) break;
     RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
@@ -202,7 +233,8 @@ Status Seal::adopt(Database& database, const KeyRange& range, const std::string&
     if (stamp_if_ours(cursor.key(), cursor.value(), seal, floor)) continue;
     if (!former.empty() && !bears_seal(former, cursor.key(), cursor.value(), seal, floor)) continue;
     const std::lock_guard lock(mutex_);
-    adopted_[std::string(cursor.key())] = {digest_of(cursor.value(), seal), floor};
+    const SealStamp stamp = former.empty() ? std::max(floor, claimed_stamp(seal)) : parts_of(seal).first;
+    adopted_[std::string(cursor.key())] = {digest_of(cursor.value(), seal), stamp};
   }
   const std::lock_guard lock(mutex_);
   adopting_from_.insert(former);
@@ -224,56 +256,51 @@ Result<size_t> Seal::sign_adopted(Database& database) {
     RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
     RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));  // So it is in no deadlock.
     std::string value;
-    ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
-    if (stamp) RETURN_IF_ERROR(sign(transaction, key, value));
+    ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
+    ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
+    const Stamp stamp = check(found, key, value, seal, floor_of(key));
+    if (!stamp) continue;
+    // The row does not change, so it keeps its stamp and needs no new floor.
+    RETURN_IF_ERROR(
+        transaction.put(first_tree, key_of_seal(key), make_seal(keyring_.value(), key, value, *stamp)));
   }
   RETURN_IF_ERROR(transaction.commit());
+  const std::set<std::string> keepers = names_of(database.storage_nodes());
   lock.lock();
   for (const std::string& former : std::exchange(adopting_from_, {})) {
-    memory_.sealings.insert(
-        {txn::DatabaseParts::durable_end_of(database), lineage_.current(), former, name_for({keyring_})});
+    memory_.sealings.insert({txn::DatabaseParts::durable_end_of(database), lineage_.current(), former,
+                             name_for({keyring_}), keepers});
   }
   return adopted.size();
 }
 
-Status Seal::note_change(Transaction& transaction, Bytes key) {
-  if (!keyring_) return {};
-  std::string value;
-  ASSIGN_OR_RETURN(const Stamp stamp, lock_stamp(transaction, key, value));
-  if (stamp) note_replaced(key, *stamp);
-  return {};
-}
-
-void Seal::note_replaced(Bytes key, SealStamp stamp) {
+void Seal::note_change(Bytes key, SealStamp stamp) {
   const ChargedTo nobody(nullptr);
   const std::lock_guard lock(mutex_);
-  SealStamp& replaced = replaced_[std::string(key)];
-  replaced = std::max(replaced, stamp);
-  latest_stamp_ = std::max(latest_stamp_, stamp);  // An earlier primary's clock may have been ahead.
+  SealStamp& written = written_[std::string(key)];
+  written = std::max(written, stamp);
 }
 
 void Seal::raise_floors(Database& database) {
   std::unique_lock lock(mutex_);
-  const std::map<std::string, SealStamp> replaced = std::exchange(replaced_, {});
+  const std::map<std::string, SealStamp> written = std::exchange(written_, {});
   lock.unlock();
-  for (const auto& [key, stamp] : replaced) {
-    if (!raise_floor(database, key, stamp).ok()) note_replaced(key, stamp);
+  for (const auto& [key, stamp] : written) {
+    if (!raise_floor(database, key, stamp).ok()) note_change(key, stamp);
     if (!io::sleep_for(rest_between_keys).ok()) return;
   }
 }
 
 // SE3. With the lock we know that the writer has ended, and the row shows whether it has committed.
-Status Seal::raise_floor(Database& database, Bytes key, SealStamp replaced) {
+Status Seal::raise_floor(Database& database, Bytes key, SealStamp written) {
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
   transaction.begin_statement({.timeout = time_to_confirm_a_change});
   RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));
-  std::string value;
-  ASSIGN_OR_RETURN(const Stamp present, lock_stamp(transaction, key, value));
+  ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
   RETURN_IF_ERROR(transaction.confirm());
   const std::lock_guard lock(mutex_);
-  // It must win against a floor that the log has abandoned.
-  const SealStamp stamp = present.value_or(after(std::max(replaced, memory_.floor_of(key).stamp)));
+  const SealStamp stamp = std::min(parts_of(seal).first, written);  // A forger cannot push it higher.
   memory_.raise(key, {stamp, lineage_.current(), txn::DatabaseParts::durable_end_of(database)});
   return {};
 }

@@ -3,6 +3,9 @@
 //   SE1. A row that no database node has signed under that very key counts as absent, unless it is adopted.
 //   SE2. So does one whose stamp is below its key's floor, unless the log has abandoned that floor (SM1).
 //   SE3. A floor is raised only for a change that is durable. Otherwise a crash would lock out a true user.
+//   SE4. A key's stamps rise along the log: each is above the one in the seal that it replaces, and an erased
+//        row leaves its stamp behind. A floor is one of those, so no floor that arrives late hides a true
+//        row.
 // In a cluster without a secret nothing is signed, and every row counts. Any thread may call it.
 #pragma once
 
@@ -16,6 +19,7 @@
 
 #include "io/credentials.h"
 #include "io/crypto.h"
+#include "io/network.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/seal_memory.h"
 
@@ -43,6 +47,8 @@ class Seal {
 
   // Those from which rows have yet to be adopted. None while an adoption is under way.
   std::set<std::string> former_seals() const;
+  // Refuses if an adoption is due only on the word of keepers that it has no reason to believe.
+  Status check_witnesses(const Database& database, const std::vector<io::Address>& named_keepers) const;
   // The rows in `range` that count under the seal named `former`, or all of them if that is empty, count here
   // from now on, as they are. It writes nothing, so it works while the log is full.
   Status adopt(Database& database, const KeyRange& range, const std::string& former);
@@ -64,14 +70,12 @@ class Seal {
   };
 
   SealStamp floor_of(Bytes key) const;
-  Result<Stamp> lock_stamp(Transaction& transaction, Bytes key, std::string& value) const;
   Stamp check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Stamp stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Stamp stamp_if_adopted(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
-  Status note_change(Transaction& transaction, Bytes key);
-  void note_replaced(Bytes key, SealStamp stamp);
-  Status raise_floor(Database& database, Bytes key, SealStamp replaced);
-  Status sign(Transaction& transaction, Bytes key, Bytes value);
+  Result<SealStamp> next_stamp(Transaction& transaction, Bytes key);
+  void note_change(Bytes key, SealStamp stamp);
+  Status raise_floor(Database& database, Bytes key, SealStamp written);
 
   const std::optional<io::Keyring> keyring_;
   const std::string decoy_seal_;
@@ -81,10 +85,9 @@ class Seal {
 
   mutable std::mutex mutex_;
   SealMemory memory_;
-  SealStamp latest_stamp_;
   std::map<std::string, Adopted, std::less<>> adopted_;  // Kept once signed, for old views.
   std::set<std::string> adopting_from_;
-  std::map<std::string, SealStamp> replaced_;  // By transactions that may be open, or have been rolled back.
+  std::map<std::string, SealStamp> written_;  // By transactions that may be open, or have been rolled back.
 };
 
 }  // namespace spillway::sql

@@ -36,15 +36,21 @@ std::set<std::string> SealMemory::former_seals(const log::Lineage& lineage, std:
   return borne;
 }
 
+bool SealMemory::is_witnessed(const log::Lineage& lineage, std::string_view former,
+                              const std::set<std::string>& keepers,
+                              const std::set<std::string>& named) const {
+  const auto first_lost = std::ranges::find_if(sealings, [&](const Sealing& sealing) {
+    return sealing.former == former && is_abandoned(lineage, sealing.timeline, sealing.position);
+  });
+  if (first_lost == sealings.end() || keepers == first_lost->keepers || keepers == named) return true;
+  return keepers.size() > 1 && std::ranges::all_of(keepers, [&](const std::string& keeper) {
+           return first_lost->keepers.contains(keeper) || named.contains(keeper);
+         });
+}
+
 SealFloor SealMemory::floor_of(Bytes key) const {
   const auto found = floors.find(digest_of(key));
   return found == floors.end() ? SealFloor{} : found->second;
-}
-
-SealStamp SealMemory::highest() const {
-  SealStamp highest{};
-  for (const auto& [digest, floor] : floors) highest = std::max(highest, floor.stamp);
-  return highest;
 }
 
 void SealMemory::raise(Bytes key, SealFloor floor) { merge({.floors = {{digest_of(key), floor}}}); }

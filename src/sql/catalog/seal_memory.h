@@ -2,7 +2,8 @@
 // and each key's floor. That is the oldest stamp that still counts, so a row that has been replaced or erased
 // cannot be brought back with its old seal.
 //   SM1. Each fact names the point of the log at which it was true. It says nothing about a log that has
-//        abandoned that point, as by a restore. One keeper cannot make a log seem to have (EL6).
+//        abandoned that point, as by a restore. A voter cannot make a log seem to have (EL6).
+//        One that claims to be the only voter can, so see is_witnessed().
 //   SM2. What two nodes know can be merged in any order, any number of times.
 //   SM3. Only the highest max_keys floors are kept.
 #pragma once
@@ -28,12 +29,14 @@ struct SealFloor {
   auto operator<=>(const SealFloor&) const = default;
 };
 
-// By this point, the rows that bore the `former` seal had been given `seal`. If that is empty, all had.
+// By this point, the rows that bore the `former` seal had been given `seal`. If `former` is empty, all had.
+// An empty `seal` says that the cluster went on without a secret.
 struct Sealing {
   Lsn position{};
   log::TimelineId timeline{};
   std::string former;
   std::string seal;
+  std::set<std::string> keepers;  // Their addresses, at that time.
 
   auto operator<=>(const Sealing&) const = default;
 };
@@ -47,8 +50,13 @@ struct SealMemory {
   // The seals other than `own` that true rows of this log may bear. The empty name stands for any or none.
   std::set<std::string> former_seals(const log::Lineage& lineage, std::string_view own) const;
 
+  // Whether these keepers may say that the log has gone back to when its rows bore the `former` seal: they
+  // are those of that time, or ones that the operator has `named`. Among two or more, no majority is one
+  // liar.
+  bool is_witnessed(const log::Lineage& lineage, std::string_view former,
+                    const std::set<std::string>& keepers, const std::set<std::string>& named) const;
+
   SealFloor floor_of(Bytes key) const;
-  SealStamp highest() const;
   void raise(Bytes key, SealFloor floor);
   void merge(const SealMemory& news);
 

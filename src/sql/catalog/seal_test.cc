@@ -45,6 +45,24 @@ class Seals : public testing::Test {
     return must(successor.get_latest(transaction, key, value)) ? value : "absent";
   }
 
+  bool counts_for(const Seal& seal) {
+    Transaction transaction = begin();
+    std::string value;
+    return must(seal.get_latest(transaction, key, value));
+  }
+  // As each new primary does.
+  void adopt(Seal& seal) {
+    for (const std::string& former : seal.former_seals())
+      CHECK_OK(seal.adopt(**database_, {"u", "v"}, former));
+  }
+  // To its successors, this primary's clock is then far ahead.
+  void stamp_far_ahead() {
+    SealMemory floors;
+    floors.raise(key, {SealStamp{UINT64_MAX / 4}});
+    seal_.exchange_memory(floors);
+    commit_put("ahead");
+  }
+
   // What a storage node can read and write.
   using Rows = std::map<std::string, std::string>;
   Rows stored_rows() {
@@ -134,6 +152,80 @@ TEST_F(Seals, ANewRowCountsThoughTheFloorWasSetByAClockThatIsAhead) {
   });
 }
 
+TEST_F(Seals, ARowThatIsMadeAgainOutlivesAFloorThatArrivesLate) {
+  run([&] {
+    stamp_far_ahead();
+    for (const bool commits : {true, false}) {
+      Transaction dropping = begin();
+      ASSERT_OK(seal_.put(dropping, key, "brief"));
+      ASSERT_OK(seal_.erase(dropping, key));
+      if (commits) ASSERT_OK(dropping.commit());
+      dropping.rollback();
+      raise_floors();
+    }
+    Seal successor(credentials_, {}, {});
+    Transaction creating = begin();
+    ASSERT_OK(successor.put(creating, key, "again"));
+    ASSERT_OK(creating.commit());
+    successor.exchange_memory(seal_.exchange_memory({}));
+    EXPECT_TRUE(counts_for(successor));
+  });
+}
+
+TEST_F(Seals, AnAdoptedRowOutlivesAFloorThatArrivesLate) {
+  run([&] {
+    stamp_far_ahead();
+    raise_floors();
+    const io::Credentials changed{io::Keyring::derive("another secret", io::Principal::database)};
+    for (const std::string& former : {Seal::name_for(credentials_), std::string()}) {
+      Seal successor(changed, {}, {});
+      ASSERT_OK(successor.adopt(**database_, {"u", "v"}, former));
+      successor.exchange_memory(seal_.exchange_memory({}));
+      EXPECT_TRUE(counts_for(successor));
+    }
+    Seal signer(changed, {}, {});
+    ASSERT_OK(signer.adopt(**database_, {"u", "v"}, Seal::name_for(credentials_)));
+    ASSERT_OK(signer.sign_adopted(**database_).status());
+    EXPECT_TRUE(counts_for(Seal(changed, {}, seal_.exchange_memory({}))));
+  });
+}
+
+TEST_F(Seals, AForgerCannotUseUpTheStamps) {
+  run([&] {
+    store_rows({{"zuclerk", std::string(sizeof(SealStamp), '\xff')}});
+    commit_put("second");
+    const Rows old = stored_rows();
+    commit_put("third");
+    raise_floors();
+    EXPECT_EQ(inherited_value(), "third");
+    store_rows(old);
+    EXPECT_EQ(inherited_value(), "absent");
+  });
+}
+
+TEST_F(Seals, ARowThatWasChangedWithoutASecretCountsWhenTheSecretReturns) {
+  run([&] {
+    adopt(seal_);
+    ASSERT_OK(seal_.sign_adopted(**database_).status());
+    commit_put("second");
+    raise_floors();
+
+    Seal open({}, {}, seal_.exchange_memory({}));
+    adopt(open);
+    ASSERT_OK(open.sign_adopted(**database_).status());
+    EXPECT_TRUE(open.former_seals().empty());
+    Transaction changing = begin();
+    ASSERT_OK(open.put(changing, key, "third"));
+    ASSERT_OK(changing.commit());
+
+    Seal closed(credentials_, {}, open.exchange_memory({}));
+    adopt(closed);
+    ASSERT_OK(closed.sign_adopted(**database_).status());
+    EXPECT_TRUE(closed.former_seals().empty());
+    EXPECT_EQ(inherited_value(), "third");
+  });
+}
+
 TEST_F(Seals, AFloorSaysNothingAboutALogThatHasAbandonedIt) {
   run([&] {
     const Rows old = stored_rows();
@@ -162,6 +254,16 @@ TEST(SealMemory, RowsAreAdoptedFromTheSealsThatTheyBoreInThisHistory) {
 
   const log::Lineage forgetful{.timelines = {{log::TimelineId{1}, Lsn{30}}}};
   EXPECT_EQ(memory.former_seals(forgetful, "c"), Names{"b"});
+}
+
+TEST(SealMemory, OnlyKnownKeepersCanSayThatTheLogHasGoneBackToBeforeItWasSealed) {
+  const SealMemory memory{.sealings = {{Lsn{10}, {}, "", "seal", {"a", "b", "c"}}}};
+  const log::Lineage gone_back = log::Lineage().continued(Lsn{9}, log::TimelineId{1}, false);
+  EXPECT_TRUE(memory.is_witnessed({}, "", {"x"}, {}));
+  EXPECT_TRUE(memory.is_witnessed(gone_back, "", {"a", "b", "c"}, {}));
+  EXPECT_TRUE(memory.is_witnessed(gone_back, "", {"x", "y", "z"}, {"w", "x", "y", "z"}));
+  EXPECT_FALSE(memory.is_witnessed(gone_back, "", {"a"}, {"a", "b", "c"}));
+  EXPECT_FALSE(memory.is_witnessed(gone_back, "", {"a", "x", "y"}, {"a", "b", "c"}));
 }
 
 TEST(SealMemory, TheHighestAreKept) {

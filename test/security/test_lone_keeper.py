@@ -1,0 +1,87 @@
+"""A storage node that has been taken over says that it is the only keeper, so that nobody contradicts its lineage (docs/security.md)."""
+import json
+import struct
+
+from harness import eventually
+from harness.marks import known_bug
+from storage.tools import command_of, start_by_hand
+
+from .test_storage_node_forgeries import FORGED, await_sealing, copy_of, logs_in, stop_and_forge
+
+KEEPERS = [f"storage-{i}" for i in range(3)]
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def edit_control(directory, edit):
+    [path] = [p for p in directory.rglob("*") if p.is_file() and p.open("rb").read(16)[8:] == b"SPILLLOG"]
+    content = bytearray(path.read_bytes())
+    *_, size = struct.unpack_from("<IIQQQQ", content)
+    state = edit(bytes(content[40:40 + size]))
+    rest = bytes(content[4:32]) + struct.pack("<Q", len(state)) + state
+    for offset in (0, 32768):
+        content[offset:offset + 4 + len(rest)] = struct.pack("<I", crc32c(rest)) + rest
+    path.write_bytes(content)
+
+
+def encoded(address):
+    host, port = address.split(":")
+    return struct.pack("<I", len(host)) + host.encode() + struct.pack("<H", int(port))
+
+
+def is_believed(cluster, commands, addresses, lie=lambda state: state):
+    """Starts the liar and a database node. The honest keepers stay down, or it would be a race."""
+    members = b"\3" + b"".join(map(encoded, addresses))
+
+    def claim_to_be_alone(state):
+        at = state.index(members)
+        return state[:at - 8] + struct.pack("<Q", 1000) + b"\1" + encoded(addresses[0]) + state[at + len(members):]
+    edit_control(cluster.directory / "storage-0", lambda state: claim_to_be_alone(lie(state)))
+
+    log = cluster.directory / "logs/database-0.log"
+    start = len(log.read_text())
+    for name, command in commands.items():
+        start_by_hand(cluster, name, command)
+    eventually(lambda: any(outcome in log.read_text()[start:] for outcome in ("leading in epoch", "one of them is lying")))
+    return "leading in epoch" in log.read_text()[start:]
+
+
+def start(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    commands = {name: command_of(cluster, name) for name in ("storage-0", "database-0")}
+    await_sealing(cluster)
+    return cluster, commands, [cluster.node(name)["address"] for name in KEEPERS]
+
+
+def test_it_cannot_have_a_forged_user_adopted(start_cluster):
+    cluster, commands, addresses = start(start_cluster)
+    cluster.run("down")
+    cluster.up()  # So the sealing lies in an earlier timeline.
+    stop_and_forge(cluster)
+    [sealing] = json.loads((cluster.directory / "database-0/roster.json").read_text())["seal_memory"]["sealings"]
+
+    def deny_the_sealing(state):
+        at = state.rindex(struct.pack("<Q", sealing["timeline"] % 2**64))
+        return state[:at] + struct.pack("<Q", 12345) + state[at + 8:]
+    assert not (is_believed(cluster, commands, addresses, deny_the_sealing) and logs_in(cluster, FORGED))
+
+
+@known_bug("lone keeper")
+def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path):
+    cluster, commands, addresses = start(start_cluster)
+    cluster.sql("CREATE USER dropped PASSWORD 'a'")
+    cluster.run("down")
+    put_back = copy_of([cluster.directory / "storage-0"], tmp_path)
+    cluster.up()
+    cluster.sql("DROP USER dropped")
+    eventually(lambda: json.loads((cluster.directory / "database-0/roster.json").read_text())["seal_memory"]["floors"])
+    cluster.run("down")
+    put_back()
+    assert not (is_believed(cluster, commands, addresses) and logs_in(cluster, "dropped"))
