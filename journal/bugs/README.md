@@ -224,6 +224,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [The simulation gave work of many groups the five seconds that are promised for one](simulation-five-seconds-for-many-groups.md) |
 |  | [The simulation could not see what goes wrong under faults that last](simulation-blind-to-lasting-faults.md) |
 |  | [A serializable commit failed with `72000` although its history was kept](txn-commit-outrun-by-the-tail.md) |
+|  | [A table could not be dropped or truncated while a damaged page stopped the fold of a large commit](txn-drop-behind-a-damaged-fold.md) |
 |  | [Tests could fail by chance, and one red test keeps every fix from landing](simulation-tests-that-failed-by-chance.md) |
 
 ## Others

@@ -194,7 +194,8 @@ bool Session::is_any_being_folded(std::span<const TreeId> trees) {
 Status Session::await_folds(std::span<const TreeId> trees) {
   for (const TreeId id : trees) {
     if (!is_any_being_folded({&id, 1})) continue;
-    RETURN_IF_ERROR(context_.engine().folder().await(*context_.find_tree(id), context_.interrupt()));
+    RETURN_IF_ERROR(
+        context_.engine().folder().await_before_replacing(*context_.find_tree(id), context_.interrupt()));
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #include "txn/trees/overlay_folder.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -11,6 +12,12 @@
 #include "txn/trees/bulk_writer.h"
 
 namespace spillway::txn {
+namespace {
+
+// A fold is thousands of times longer than this, and rare, so polling serves as well as a queue.
+constexpr auto fold_poll_interval = std::chrono::milliseconds(1);
+
+}  // namespace
 
 // The work on one overlay. A writer may still be looking into the overlay when its fold ends, so its
 // pages are given up only with the last reference.
@@ -26,13 +33,20 @@ class OverlayFolder::Fold {
   Tree& tree() const { return *overlay_.tree; }
   RootId root() const { return overlay_.root; }
 
-  // Goes on from where the last attempt failed.
+  // Goes on from where the last attempt failed. It does nothing once the fold has been withdrawn.
   Status attempt() {
+    if (!leave_rest(State::at_work)) return {};
     Status status = copy_the_rest();
     if (status.ok()) status = leave_catalog();
-    if (!status.ok()) set_outcome(status);
+    if (status.ok()) return {};
+    set_outcome(status);
+    state_ = State::at_rest;
     return status;
   }
+
+  // Only between two attempts.
+  bool try_to_withdraw() { return leave_rest(State::withdrawn); }
+  bool is_withdrawn() const { return state_ == State::withdrawn; }
 
   // After attempt() has succeeded.
   void finish() {
@@ -45,6 +59,15 @@ class OverlayFolder::Fold {
   std::optional<Status> outcome() const {
     const std::lock_guard guard(latch_);
     return outcome_;
+  }
+
+  Status await(const Interrupt& interrupt) const {
+    std::optional<Status> known;
+    while (!(known = outcome())) {
+      RETURN_IF_ERROR(interrupt.check());
+      RETURN_IF_ERROR(io::sleep_for(fold_poll_interval));
+    }
+    return *known;
   }
 
   // Returns whether the row was here. Its own entry leaves last, so that a move which fails halfway is
@@ -63,6 +86,13 @@ class OverlayFolder::Fold {
   }
 
  private:
+  enum class State : uint8_t { at_rest, at_work, withdrawn };
+
+  bool leave_rest(State next) {
+    State expected = State::at_rest;
+    return state_.compare_exchange_strong(expected, next);
+  }
+
   static std::string key_after(Bytes key) { return std::string(key) + '\0'; }
 
   bool has_passed(page::KeySpan keys) const {
@@ -134,6 +164,7 @@ class OverlayFolder::Fold {
   TreeStore& store_;
   const Overlay overlay_;
   Lsn end_ = no_lsn;  // Of the group that took the overlay out of the catalog.
+  std::atomic<State> state_ = State::at_rest;
 
   mutable Latch latch_;
   std::string next_key_;       // All keys before it are in the base. Only the fold's task changes it.
@@ -156,6 +187,7 @@ void OverlayFolder::start(Overlay overlay) {
     io::preemption_point_before_long_step().ignore();
     // It gives up only when the database closes.
     if (!retry_until_done("finish a large commit", [&] { return fold->attempt(); }).ok()) return;
+    if (fold->is_withdrawn()) return;
     folded_.add();
     fold->tree().end_fold();  // While whoever would replace the base still waits for the fold.
     // In this order. Once the tree is settled, writers change the base without a look at the overlay, and
@@ -177,15 +209,31 @@ OverlayFolder::Folds OverlayFolder::folds_of(const Tree& tree) const {
 }
 
 Status OverlayFolder::await(const Tree& tree, const Interrupt& interrupt) {
-  // A fold is thousands of times longer than this, and rare, so polling serves as well as a queue.
-  constexpr auto poll_interval = std::chrono::milliseconds(1);
+  for (const auto& fold : folds_of(tree)) RETURN_IF_ERROR(fold->await(interrupt));
+  return {};
+}
+
+Status OverlayFolder::await_before_replacing(const Tree& tree, const Interrupt& interrupt) {
   for (const auto& fold : folds_of(tree)) {
-    std::optional<Status> outcome;
-    while (!(outcome = fold->outcome())) {
-      RETURN_IF_ERROR(interrupt.check());
-      RETURN_IF_ERROR(io::sleep_for(poll_interval));
-    }
-    RETURN_IF_ERROR(*outcome);
+    const Status outcome = fold->await(interrupt);
+    if (!outcome.is(Code::corrupt)) RETURN_IF_ERROR(outcome);
+  }
+  return {};
+}
+
+Status OverlayFolder::withdraw(const Tree& tree, std::vector<RootId>& withdrawn) {
+  for (const auto& fold : folds_of(tree)) {
+    const auto has_finished = [&] {
+      const std::optional<Status> outcome = fold->outcome();
+      return outcome && outcome->ok();
+    };
+    // Unbounded: an attempt fails by itself if storage is away or full.
+    while (!has_finished() && !fold->try_to_withdraw()) RETURN_IF_ERROR(io::sleep_for(fold_poll_interval));
+    if (!fold->is_withdrawn()) continue;
+    withdrawn.push_back(fold->root());
+    fold->tree().end_fold();
+    const std::lock_guard guard(latch_);
+    std::erase(folds_, fold);
   }
   return {};
 }

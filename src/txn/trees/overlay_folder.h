@@ -11,6 +11,8 @@
 //   order.
 //        Merged, the leaves would have one history of a million moves, and a build or a snapshot would walk
 //        all of that whenever it came for a few rows as they were.
+//   OF6. A damaged page may stop a fold for ever. The tree can still be dropped or truncated: that commit
+//        withdraws the fold, and takes the overlay out of the catalog together with the base.
 #pragma once
 
 #include <memory>
@@ -35,6 +37,11 @@ class OverlayFolder {
   Status await(const Tree& tree, const Interrupt& interrupt);
   // That reason, if there is one now.
   Status obstacle(const Tree& tree) const;
+  // As await(), but it does not mind folds that damage has stopped (OF6).
+  Status await_before_replacing(const Tree& tree, const Interrupt& interrupt);
+  // Ends those folds, and adds their overlays to `withdrawn`, also if it fails. The caller holds the tree
+  // exclusively. For each it must call start() again, or else settle the tree and discard the overlay.
+  Status withdraw(const Tree& tree, std::vector<RootId>& withdrawn);
 
   // OF3. The caller has locked the row. Returns the overlay that it was in, or no_root.
   Result<RootId> move_row(const Tree& tree, Bytes stored_key, const Interrupt& interrupt);

@@ -1,3 +1,4 @@
+#include "page/page_editor.h"
 #include "spillway/online.h"
 #include "txn/testing/story.h"
 
@@ -10,6 +11,7 @@ class Folding : public Story {
  protected:
   const TestOptions options_{.frames = 96, .tail_bytes = 4 * MiB, .limits = tiny_limits};
   const Rows loaded_ = numbered_rows(0, 900, 2000);
+  const std::string damaged_row_ = std::string(3000, 'd');
 
   // Commits `loaded_` as an overlay, under the tree's exclusive lock, and leaves no room in the log to fold
   // it.
@@ -20,6 +22,24 @@ class Folding : public Story {
     CHECK_OK(loader.put_all(loaded_, tree));
     CHECK_OK(loader.commit([&] { leave_room(0); }));
     CHECK(database().metric("overlay_folds_in_background") == 1);
+  }
+
+  // Leaves a new primary with a fold that cannot end, since a leaf of its base is quarantined.
+  TreeId tree_with_a_fold_that_damage_stops() {
+    const TreeId tree = commit_new_tree();
+    for (uint64_t number = 850; number < 860; ++number) commit_rows({{key_of(number), damaged_row_}}, tree);
+    commit_with_a_stuck_fold(tree);
+    database().storage().forge_reads([this](page::Page& page) {
+      for (size_t i = 0; page.is_leaf() && i < page.size(); ++i) {
+        if (page.value(i).starts_with(damaged_row_) && page.key(i).ends_with(key_of(859))) {
+          page::PageEditor(page).quarantine();
+        }
+      }
+    });
+    database().recover();
+    let_others_run();
+    CHECK(database().metric("overlay_folds_in_background") == 1);
+    return tree;
   }
 
   void leave_room(uint64_t bytes) {
@@ -49,6 +69,66 @@ TEST_F(Folding, WhileTheLogIsFullReadsGoOnAndWritesAreRefused) {
     EXPECT_CODE(impatient_client().truncate_tree(tree), Code::overloaded);
     finish_fold();
     EXPECT_TRUE(committed_rows(tree) == loaded_);
+  });
+}
+
+TEST_F(Folding, ThatDamageHasStoppedDoesNotKeepItsTreeFromBeingDropped) {
+  tell(options_, [&] {
+    const TreeId tree = tree_with_a_fold_that_damage_stops();
+    {
+      Client dropper = impatient_client();
+      ASSERT_OK(dropper.lock_tree_before_dropping(tree, LockMode::exclusive, {&tree, 1}));
+      ASSERT_OK(dropper.drop_tree(tree));
+      ASSERT_OK(dropper.commit());
+    }
+    finish_fold();
+    while (database().metric("trees_to_free") > 0) ASSERT_OK(io::sleep_for(10ms));
+    EXPECT_EQ(must(database()->verify()).trees, 1);
+    database().recover();
+    EXPECT_CODE(impatient_client().put(tree, "key", ""), Code::not_found);
+  });
+}
+
+TEST_F(Folding, ThatDamageHasStoppedEndsWithATruncation) {
+  // With an erasure, the larger one has an overlay of its own.
+  for (const uint64_t rows : {2, 200}) {
+    tell(options_, [&] {
+      const TreeId tree = tree_with_a_fold_that_damage_stops();
+      Rows expected = numbered_rows(0, rows, 1000);
+      {
+        Client older = client(), writer = impatient_client();
+        older.start(Isolation::snapshot).value("takes the snapshot");
+        ASSERT_OK(writer.truncate_tree(tree));
+        ASSERT_OK(writer.put_all(expected, tree));
+        ASSERT_OK(writer.erase(tree, key_of(0)));
+        ASSERT_OK(writer.commit());
+        let_others_run();
+        EXPECT_EQ(older.value(key_of(898), tree), loaded_.at(key_of(898)));
+      }
+      expected.erase(key_of(0));
+      finish_fold();
+      EXPECT_TRUE(committed_rows(tree) == expected);
+      database().recover();
+      EXPECT_TRUE(committed_rows(tree) == expected);
+    });
+  }
+}
+
+TEST_F(Folding, GoesOnIfTheDropThatHasWithdrawnItFails) {
+  tell(options_, [&] {
+    const TreeId tree = tree_with_a_fold_that_damage_stops();
+    commit_rows({{key_of(1), "newer"}}, tree);
+    Client dropper = impatient_client();
+    ASSERT_OK(dropper.drop_tree(tree));
+    leave_room(0);
+    EXPECT_CODE(dropper.commit(), Code::overloaded);
+
+    database().storage().forge_reads({});
+    finish_fold();
+    EXPECT_EQ(database().metric("overlays_folded_total"), 1);
+    Rows expected = loaded_;
+    expected[key_of(1)] = "newer";
+    EXPECT_TRUE(committed_rows(tree) == expected);
   });
 }
 

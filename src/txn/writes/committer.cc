@@ -35,6 +35,10 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   for (Draft& draft : context_.writes().drafts()) {
     if (!draft.superseded && planned.ok()) planned = plan(draft);
   }
+  for (TreeChange& change : changes_) {
+    if (!planned.ok() || change.draft->kind == Draft::Kind::changes) continue;
+    planned = context_.engine().folder().withdraw(*change.draft->tree, change.withdrawn_overlays);
+  }
   for (Written& written : written_) {
     if (!planned.ok()) break;
     planned = written.tree->back_pressure().wait_before(
@@ -159,10 +163,13 @@ void Committer::announce_changes() {
       mutations_.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
                             change.new_base == no_root ? std::nullopt : std::optional(root)});
     }
-    if (change.overlay != no_root) {
-      mutations_.push_back(
-          {catalog_root, catalog_bytes_.copy(overlay_key(tree.id(), change.overlay)), Bytes()});
+    const size_t first_overlay = mutations_.size();
+    const auto key_of = [&](RootId overlay) { return catalog_bytes_.copy(overlay_key(tree.id(), overlay)); };
+    if (change.overlay != no_root) mutations_.push_back({catalog_root, key_of(change.overlay), Bytes()});
+    for (const RootId overlay : change.withdrawn_overlays) {
+      mutations_.push_back({catalog_root, key_of(overlay), std::nullopt});
     }
+    std::ranges::sort(std::span(mutations_).subspan(first_overlay), {}, &btree::Mutation::key);
   }
 }
 
@@ -227,6 +234,10 @@ void Committer::install(const TreeChange& change, Lsn position) {
     tree.set_base(change.new_base);
     if (old_base != no_root) engine.store().discard(old_base, position);
   }
+  for (const RootId overlay : change.withdrawn_overlays) {
+    engine.store().discard(overlay, position);
+    tree.settle(position);
+  }
   if (change.overlay != no_root) {
     overlaid_trees_.push_back(context_.handle_of(tree));
     Overlay overlay{overlaid_trees_.back(), change.overlay};
@@ -241,6 +252,9 @@ void Committer::install(const TreeChange& change, Lsn position) {
 void Committer::abandon(const TreeChange& change) {
   Tree& tree = *change.draft->tree;
   if (change.owns_new_base) context_.store().discard(change.new_base);
+  for (const RootId overlay : change.withdrawn_overlays) {
+    context_.engine().folder().start({context_.handle_of(tree), overlay});
+  }
   tree.settle(no_lsn);
   if (!tree.exists()) context_.engine().catalog().remove(tree.id());
 }

@@ -44,7 +44,8 @@ class Committer {
     Draft* draft;
     RootId new_base;  // no_root if it is dropped.
     RootId overlay = no_root;
-    bool owns_new_base = false;  // It was made for this attempt.
+    bool owns_new_base = false;                   // It was made for this attempt.
+    std::vector<RootId> withdrawn_overlays = {};  // Of the old base (OF6).
   };
 
   struct Written {
