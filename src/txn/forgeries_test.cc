@@ -35,6 +35,9 @@ class RogueStory {
   io::Random& random() { return random_; }
   TestDatabase& database() { return database_; }
   uint64_t page_count() { return database_->statistics().data_bytes / page::page_bytes; }
+  bool may_be_writing_to_a_sole_leaf() const {
+    return rows_of_written_table_ * long_key(0).size() < page::page_bytes;
+  }
   Client client() { return Client(*database_); }
 
   TreeId create_table(const std::string& value, uint64_t rows) {
@@ -46,6 +49,7 @@ class RogueStory {
   }
 
   Status write(TreeId tree, const std::string& key, const std::optional<std::string>& value) {
+    rows_of_written_table_ = tables_[tree].size();
     Client writer = client();
     RETURN_IF_ERROR(value ? writer.start().put(tree, key, *value) : writer.start().erase(tree, key));
     RETURN_IF_ERROR(writer.commit());
@@ -100,6 +104,7 @@ class RogueStory {
   io::Random random_;
   std::function<void(Forgery&)> change_;
   std::map<TreeId, Rows> tables_;
+  size_t rows_of_written_table_ = 0;
   memory::LyingProxy proxy_;
   TestDatabase database_;
 };
@@ -120,7 +125,8 @@ TEST_P(RogueMemoryNode, ChangesNoAnswerByForgingPointersMapsOrWhereALeafBelongs)
       // Wider fences within the leaf's own would only hide rows of that leaf, and so would a false size.
       if (page.is_slice && page.is_leaf() && page.root == honest.root) {
         page = honest;
-        page.lower = page.upper = "";
+        // No fences are wider than those of a tree's sole leaf.
+        if (!story.may_be_writing_to_a_sole_leaf()) page.lower = page.upper = "";
       } else if (page.is_leaf() && page.lower == honest.lower && page.upper == honest.upper) {
         page.entries = honest.entries;
       }

@@ -7,10 +7,12 @@ constexpr auto demand = page::ReadPriority::demand;
 
 TEST(PageStore, ServesPagesFromMemoryAndThenFromRuns) {
   with_stores([](SimulatedStores& stores) {
+    stores.store(0).set_flusher_paused(true);
     stores.write(4, 50);
     EXPECT_OK(stores.check_all_pages(0));
     EXPECT_EQ(stores.metric(0, "store_disk_reads_total"), 0);
 
+    stores.store(0).set_flusher_paused(false);
     ASSERT_TRUE(stores.await_checkpoint(0));
     EXPECT_OK(stores.check_all_pages(0));
     EXPECT_GT(stores.metric(0, "store_disk_reads_total"), 0);
