@@ -86,6 +86,12 @@ void TransactionBlock::rollback_to(std::string_view name) {
   state_ = State::explicit_block;
 }
 
+TransactionOptions TransactionBlock::options_to_chain(bool commits) const {
+  TransactionOptions chained = options_;
+  if (!marks_.empty() && (!commits || has_failed())) chained.read_only = marks_.front().read_only;
+  return chained;
+}
+
 void TransactionBlock::adopt_settings() {
   const TransactionOptions wanted = settings_.transaction_options();
   const bool is_under_way = has_queried_ || !marks_.empty();

@@ -30,6 +30,9 @@ class TransactionBlock {
   bool is_block() const { return is_explicit() || state_ == State::implicit_block; }
   int64_t start_time() const { return start_time_; }
   const TransactionOptions& options() const { return options_; }
+  // What AND CHAIN goes on with. As in PostgreSQL, only a commit keeps a READ ONLY that was set in a
+  // savepoint.
+  TransactionOptions options_to_chain(bool commits) const;
   Portals& portals() { return portals_; }
 
   void begin(int64_t now);

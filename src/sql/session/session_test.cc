@@ -220,6 +220,22 @@ TEST(Session, ReadOnlyEndsWithTheSavepointInWhichItWasSet) {
   });
 }
 
+TEST(Session, AChainKeepsTheReadOnlyOfASavepointOnlyIfItCommits) {
+  with_numbers([](TestSession& sql, TestSession&) {
+    const auto mode_after = [&](std::string_view begin, std::string_view last, std::string_view end) {
+      sql(fmt::format("{}; SAVEPOINT a; SET TRANSACTION READ ONLY; SAVEPOINT b; {}", begin, last));
+      const std::string mode = sql(fmt::format("{} AND CHAIN; SHOW transaction_read_only", end));
+      sql.must("ROLLBACK");
+      return mode;
+    };
+    EXPECT_EQ(mode_after("BEGIN", "SELECT 1", "COMMIT"), "on");
+    EXPECT_EQ(mode_after("BEGIN", "SELECT 1", "ROLLBACK"), "off");
+    EXPECT_EQ(mode_after("BEGIN", "SELECT 1 / 0", "COMMIT"), "off");
+    EXPECT_EQ(mode_after("BEGIN READ ONLY", "SELECT 1", "ROLLBACK"), "on");
+    EXPECT_EQ(mode_after("BEGIN READ ONLY", "SELECT 1 / 0", "ROLLBACK"), "on");
+  });
+}
+
 TEST(Session, AStatementThatCannotWriteDoesNotHoldUpAnIndexBuild) {
   with_numbers([](TestSession& sql, TestSession& other) {
     other.must("SET lock_timeout = 10");

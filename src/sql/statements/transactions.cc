@@ -38,7 +38,7 @@ class EndTransaction final : public Command {
     }
     if (!chains_) return end(session.block);
 
-    const TransactionOptions options = session.block.options();
+    const TransactionOptions options = session.block.options_to_chain(commits_);
     const Completion completion = end(session.block);
     // From here on an error would be taken for that of the commit. The next statement notices what has come.
     const auto finish = io::InterruptScope::uninterruptible();
