@@ -27,6 +27,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Commits were given room that the keepers' disks lacked, and full disks deposed the primary every second](log-room-that-the-disks-lack.md) |
 |  | [A keeper that was catching up outvoted one whose disk was full](log-room-of-a-keeper-behind.md) |
 |  | [Two requests that raced could be granted log for which no keeper had a file](log-grant-beyond-the-files.md) |
+|  | [Spare room was granted although no keeper had a file for it](log-spare-room-beyond-the-files.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
 |  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |
 
@@ -145,6 +146,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [COPY dropped a last CSV row of `\.`, and a date with a fourth field was accepted](sql-end-marker-and-dash.md) |
 |  | [The time of a message, a cursor over the catalog and the line ends of COPY differed from PostgreSQL's](sql-message-time-catalog-cursor-line-ends.md) |
 |  | [AND CHAIN after a failed transaction had other modes than in PostgreSQL 15](sql-chain-after-a-failure.md) |
+|  | [ROLLBACK AND CHAIN kept a READ ONLY that had been set in a savepoint](sql-chain-after-a-savepoint.md) |
 |  | [Two differences that docs/sql.md listed silently gave another text than PostgreSQL](sql-listed-differences.md) |
 |  | [A literal in a prepared statement followed a later SET TIME ZONE](sql-prepared-time-literals.md) |
 |  | [ALTER TYPE of a serial column moved the limit of its sequence](sql-serial-limit.md) |

@@ -49,7 +49,7 @@ Status Admission::acquire(size_t bytes, io::Deadline deadline) {
 Status Admission::acquire_spare(size_t bytes) {
   const std::lock_guard guard(latch_);
   RETURN_IF_ERROR(final_refusal_);
-  if (try_acquire(bytes, std::min(space_.spare_until, buffer_limit_))) return {};
+  if (try_acquire(bytes, std::min(limit_for(bytes, space_.spare_until), space_.prepared_until))) return {};
   return error(Code::overloaded, "the log has no spare room: {}", space_.cause);
 }
 
@@ -76,8 +76,8 @@ void Admission::pay_until(Lsn position) {
 }
 
 // Nothing is prepared for a request that would not fit anyway.
-Lsn Admission::limit_for(size_t bytes) {
-  const Lsn limit = std::min(space_.refuse_from, buffer_limit_);
+Lsn Admission::limit_for(size_t bytes, Lsn end_of_room) {
+  const Lsn limit = std::min(end_of_room, buffer_limit_);
   const Lsn end{granted_end_.load(std::memory_order_relaxed) + bytes};
   if (end > limit) return limit;
   if (end > space_.prepared_until) wanted_end_.store(std::max(wanted_end(), end), std::memory_order_relaxed);
@@ -87,7 +87,7 @@ Lsn Admission::limit_for(size_t bytes) {
 Result<std::optional<io::Instant>> Admission::acquire_or_refuse(size_t bytes, io::Instant arrival) {
   const std::lock_guard guard(latch_);
   RETURN_IF_ERROR(final_refusal_);
-  const Lsn limit = limit_for(bytes);
+  const Lsn limit = limit_for(bytes, space_.refuse_from);
   const bool queue_is_short = paid_at_ < io::after(patience);
   // What seemed too large a moment ago may fit now, since bytes are given back without the latch.
   if (queue_is_short && try_acquire(bytes, std::min(limit, space_.prepared_until)))

@@ -69,7 +69,7 @@ class Admission {
   bool try_acquire(size_t bytes, Lsn limit);
   // When the caller may use the bytes that it has now got. Nothing if there is no room yet.
   Result<std::optional<io::Instant>> acquire_or_refuse(size_t bytes, io::Instant arrival);
-  Lsn limit_for(size_t bytes);
+  Lsn limit_for(size_t bytes, Lsn end_of_room);
   io::Instant pay_for_granted_bytes();
   void pay_until(Lsn position);
   void update_free_until();

@@ -24,5 +24,17 @@ TEST(Admission, RequestsThatRaceAreGrantedNothingBeyondTheFiles) {
   EXPECT_EQ(grants, 0);
 }
 
+TEST(Admission, SpareRoomEndsWithTheFilesTooAndAsksForMore) {
+  Admission admission(Lsn{1000});
+  admission.set_buffer_limit(max_lsn);
+  admission.set_space_limit(
+      {.refuse_from = Lsn{1000}, .spare_until = Lsn{2000}, .prepared_until = Lsn{1100}});
+  EXPECT_FALSE(admission.acquire_spare(600).ok());
+  EXPECT_EQ(admission.wanted_end(), Lsn{1600});
+  admission.set_space_limit(
+      {.refuse_from = Lsn{1000}, .spare_until = Lsn{2000}, .prepared_until = Lsn{1600}});
+  EXPECT_TRUE(admission.acquire_spare(600).ok());
+}
+
 }  // namespace
 }  // namespace spillway::log
