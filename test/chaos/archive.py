@@ -19,17 +19,18 @@ class Archive:
             moment = random.uniform(start, end)
             # The wall clock may have been stepped since, as happens when a virtual machine has been paused.
             until = datetime.datetime.fromtimestamp(wall_clock_at_start + moment - start, datetime.UTC)
-            self._restore(start - _LAG_S, moment, "--until", until.isoformat(" "))
+            killed = sum(any(start <= death <= end for death in node.killed_at) for node in self._rig.storage)
+            self._restore(start - _LAG_S, moment, "--until", until.isoformat(" "), may_be_undated=killed > len(self._rig.storage) // 2)
         self._restore(time.monotonic() - _LAG_S, time.monotonic())
 
-    def _restore(self, earliest, latest, *flags):
+    def _restore(self, earliest, latest, *flags, may_be_undated=False):
         self._trial.note(f"restore to {latest:.3f}")
         try:
             with self._rig.restored(self._backup, "--from-archive", self._rig.archive, *flags) as dsn:
                 self._trial.record_backup(earliest, latest, dsn)
         except RuntimeError as failure:
-            # Keepers that all died at once have no time for their last log. The time that is offered instead must meet the same bounds.
+            # If most keepers died, their last log may have no time. The time that is offered instead must meet the same bounds.
             offer = re.search(r"only from nodes that had died.* or (\S+) to leave that log out", str(failure))
-            if offer and flags != ("--until", offer[1]):
+            if offer and may_be_undated:
                 return self._restore(earliest, latest, "--until", offer[1])
             self._trial.fail("restore failed", str(failure))

@@ -37,6 +37,7 @@ class Node:
     def __init__(self, name, host, log):
         self.name, self.host, self.address, self.log = name, host, host.address, log
         self.command, self.disk, self.process = None, None, None
+        self.killed_at = []
 
     def start(self):
         if self.process is None:
@@ -52,6 +53,7 @@ class Node:
             self.process.kill()
             self.process.wait()
             self.process = None
+            self.killed_at.append(time.monotonic())
 
     def exit_status(self):
         """None unless it has ended by itself."""
