@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by reading, as a hole in [the fix for room that the disks lack](log-room-that-the-disks-lack.md). Four threads then showed it within 70 ms.
+Found by a developer, by reading, as a hole in [the fix for room that the disks lack](log-room-that-the-disks-lack.md). Four threads then showed it within 70 ms.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was the known issue "missed split". After `release-page`, some of the table's keys gave `XX001` until the table was restored or
+It was the known issue "missed split" at `3e16284`. After `release-page`, some of the table's keys gave `XX001` until the table was restored or
 dropped, and `status` said Healthy until a statement met them. Its siblings were found by its fixer, by reading: a parent that missed
 a merge pointed to a freed page, a node that missed its own split kept its sibling's keys, and an inner node whose format did not
 apply came back as an empty leaf of no tree.
@@ -27,5 +27,5 @@ Afterwards it only checks that the page has the same version still. A tree is me
 
 The release of an inner node reads its children, and the whole database if one is missing. It fails, and changes nothing, while a
 page that it needs cannot be read from any store, or a page above it is quarantined. If nothing says where an inner node belongs, as
-when it and its parent both lost their formats, the keys below it still give `XX001`. The command then fails and says so.
+when it and its parent both lost their formats, the keys below it still give `XX001`. The command then fails and says so (the known issue "inner node without a place").
 A page that an earlier version has released is not mended.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Found by its fixer, by trying it.
 [A note](../repair-at-full-speed.md) had guessed it. It was tried with 400 clients that read single rows, four memory nodes, and all answers to the
 primary held to 10 or 20 Mbit/s together. One memory node was killed after 16 s. No read that succeeded took over 8 s, so the 60 s of P3 were far off.
 But reads failed with "no storage node answered in time", also while every node was well, and did not stop failing.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The first was a known issue at `3e16284`, from the check of the promises. The second was found by its fixer.
 A memory node of 24 MiB, which may have 58.4, had 59 under faults and 64 with 4,000 silent connections. With TLS between the
 nodes, 3,000 unfinished handshakes added 237 MiB to a memory node, a database node and a storage node alike.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+First recorded by its fixer, in `143b3b0b`.
 A writer sent `BEGIN; ALTER USER till PASSWORD '...'`, or set one of its own defaults, and did not commit. `DROP USER till` and
 `REVOKE` then waited for as long as it liked, while its other sessions went on writing. Ending the blocker did not help, since
 more of them stood in the queue.

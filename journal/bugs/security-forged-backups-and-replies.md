@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Found by their fixer.
 Two new fuzzers alter true files and true messages, in a program whose checksums are all the same. `backup_files` found the first two of
 these. `storage_replies` found nothing, and the rest came from reading what they run.
 

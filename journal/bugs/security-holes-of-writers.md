@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 250 connections, each below 1 MiB, prepared statements, closed nearly all, and went on with longer names. A primary that may
 have 528 MiB came to 600. A read-only user could also lay its blocks around the texts in the statistics of statements, and
 so left 74 MiB resident that nobody paid for, where those texts need 5.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 A forged root pointed to a leaf of another table. An INSERT went there, was acknowledged and lost, and the stores quarantined
 the page. `DROP TABLE` needed only the pointer, and freed the page. A forged map could have given out a page that was in use,
 wide fences could swallow a neighbour's keys, and a forged leaf of a large transaction erased rows of the base when it was folded.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 After `BEGIN READ ONLY` and an error, `ROLLBACK AND CHAIN` began a read-only transaction, where PostgreSQL 15 begins one that may write.
 With a default of READ ONLY or SERIALIZABLE that BEGIN had overridden, ours was the laxer one.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+They were known at `3e16284`, whose docs/sql.md lists them.
 `1e23::float8::text` was `1e+23`, where PostgreSQL gives `9.999999999999999e+22`. `right(s, -2147483648)` was empty, and not all of `s`.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 `'2020-01-01'::timestamptz` meant another moment once the session had changed its zone, and `'now'` or `'today'` moved on with each
 run. PostgreSQL reads a literal at Parse.
 

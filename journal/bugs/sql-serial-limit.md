@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 A `smallserial` that had become an `int` gave 32,768, where PostgreSQL gives `2200H`. Narrowing an identity column silently lowered a
 MAXVALUE that it had been given.
 

@@ -2,7 +2,8 @@
 
 ## How it showed
 
-Listed as a known issue in `3c6c2382`. `/health` stayed 200 on a storage node without a log that reached no keeper, however far it fell behind.
+It was a known issue at `3e16284`, listed in `3c6c2382`.
+`/health` stayed 200 on a storage node without a log that reached no keeper, however far it fell behind.
 
 ## Cause
 

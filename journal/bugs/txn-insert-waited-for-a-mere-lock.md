@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 ON CONFLICT DO NOTHING waited for a transaction that had only read the row FOR UPDATE, and a plain INSERT did before its `23505`.
 PostgreSQL waits only for one that has changed the row.
 

@@ -13,7 +13,7 @@ The fold leaves its rows in the overlay, so the lock copied the row a second tim
 
 A move only erases what the fold has passed, which the fold notes after each group, before it pauses. If both copy a row in the same
 moment, there are still two edits. That conflict
-is needless but safe, and docs/transactions.md lists it. To excuse it by equal values would also excuse `SET v = v`.
+is needless but safe, and is the known issue "lock beside a fold". To excuse it by equal values would also excuse `SET v = v`.
 
 ## Tests
 

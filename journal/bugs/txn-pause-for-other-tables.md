@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by reading `7b7ef3a2`. It has not been seen in a running cluster.
+Found by a developer who read `7b7ef3a2`. It has not been seen in a running cluster.
 
 ## Cause
 
@@ -20,4 +20,4 @@ makes nobody pause (WT6 in `sql/ddl/online/writer_throttle.h`).
 ## Cost
 
 A build that spends that much of its time on the log of others may not catch up before they write less. The table's bulk writers are still
-held whenever it is behind.
+held whenever it is behind (the known issue "held for other tables").

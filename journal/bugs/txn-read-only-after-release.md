@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by comparing with PostgreSQL, where the transaction may write again after the RELEASE.
+Found by a developer, by comparing with PostgreSQL, where the transaction may write again after the RELEASE.
 
 ## Cause
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Found by their fixer.
 Reading every wait in `src/` found these, and tests then showed them.
 
 - A statement whose client had stopped reading kept its locks for 60 s, whatever its timeout, and could not be cancelled.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 `backup --to` a frozen file system never returned, and could not be killed. A keeper whose archive lay on one never came up.
 A node whose start waited for a disk ignored SIGTERM.
 

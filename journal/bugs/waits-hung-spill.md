@@ -2,6 +2,7 @@
 
 ## How it showed
 
+It was a known issue at `3e16284`.
 With the primary's file system frozen, a sort ignored its timeout, a cancel request and `pg_terminate_backend`. After a switchover that
 node could not lead again. And once it had a roster to save, it no longer looked at etcd, so no further memory node could join.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Found by the fixer of [txn 9](txn-09-build-starved-by-writers.md), and a known issue at `3e16284`.
 Three clients with a `statement_timeout` of 100 ms updated rows faster than ADD CHECK could check them. It had not ended after 30 s.
 
 ## Cause

@@ -1,12 +1,15 @@
 """Names that are used again at another address, and names whose node is gone for good (O1, O3, S1, S2)."""
 import contextlib
 import json
+import types
 import urllib.request
 
 import pytest
 
 from harness import eventually
-from harness.machines import DATABASE, KEEPERS, Machines, create_cluster
+from harness.intruder import Etcd
+from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
+from harness.marks import known_bug
 
 STANDBY, OTHER_STANDBY = 41, 42
 
@@ -96,6 +99,25 @@ def test_a_dead_standby_is_forgotten_and_counts_again_if_it_comes_back(machines)
     machines.start_database_node(STANDBY)
     machines.wait_until_healthy_with(6)
     machines.operate("switchover", "--to", name)
+
+
+@known_bug("forgotten node comes back", strict=False)  # A primary that is held up may not look at etcd in time.
+def test_a_forgotten_standby_whose_record_is_put_back_is_gone_once_etcd_is_wiped(machines):
+    name = f"database-127.0.2.{STANDBY}"
+    create_cluster(machines)
+    etcd = Etcd(types.SimpleNamespace(etcd_url=lambda: f"http://{machines.address(ETCD)}", id=lambda: machines._cluster))
+    machines.start_database_node(STANDBY)
+    wait_until_known(machines, name, STANDBY)
+    record = etcd.get(f"roster/nodes/{name}")
+    machines.kill(STANDBY)
+    insist(machines, "drain-memory", name)
+    eventually(lambda: name not in roster_of(machines))
+
+    etcd.put(f"roster/nodes/{name}", record)
+    with contextlib.suppress(AssertionError):  # It need not be believed at all.
+        eventually(lambda: name in roster_of(machines), timeout_s=10)
+    etcd.wipe()
+    eventually(lambda: name not in roster_of(machines), timeout_s=10)
 
 
 @pytest.mark.parametrize("keeps_log", [True, False])

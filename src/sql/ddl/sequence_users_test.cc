@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -164,6 +166,9 @@ TEST(SequenceUsers, ASetvalBehindAChangeOfLimitsSharesItsFate) {
         EXPECT_EQ(sql("SELECT currval('t_id_seq'), nextval('t_id_seq')"), "1|5000000000");
         EXPECT_EQ(sql("ROLLBACK; INSERT INTO t (n) VALUES (2) RETURNING id"), "2");
         EXPECT_EQ(sql(fmt::format("{}; INSERT INTO t (n) SELECT setval('t_id_seq', 1)", change)), "0A000");
+        EXPECT_EQ(sql(fmt::format("BEGIN; {}; INSERT INTO t (n) SELECT setval('t_id_seq', 7)", change)),
+                  "INSERT 0 1");
+        EXPECT_EQ(sql("ROLLBACK; SELECT nextval('t_id_seq')"), "9");  // That row had 8.
         sql.must(fmt::format("{}; SELECT setval('t_id_seq', 1000)", change));
         EXPECT_EQ(sql("INSERT INTO t (n) VALUES (3) RETURNING id"), "1001");
       }
@@ -198,6 +203,18 @@ TEST(SequenceUsers, ASetvalBehindAChangeOfLimitsTakesBackNoNumberThatIsDrawnMean
       EXPECT_EQ(drawer("SELECT nextval('sale_id_seq')"), next) << value;
     });
   }
+}
+
+// In PostgreSQL the other INSERT waits for the migration.
+TEST(SequenceUsers, NobodyDrawsBetweenAChangeOfLimitsAndItsSetval) {
+  with_sales([](TestSession& ddl, TestSession& drawer) {
+    const std::string highest = ddl(fmt::format("BEGIN; {}; SELECT max(id) FROM sale", widen));
+    drawer("SET lock_timeout = 100; INSERT INTO sale DEFAULT VALUES");
+    ddl.must(fmt::format("SELECT setval('sale_id_seq', {}); COMMIT", highest));
+    drawer.must("INSERT INTO sale DEFAULT VALUES");
+    const std::string repeated = drawer("SELECT count(*) - count(DISTINCT id) FROM sale");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated, "0") << "known bug: waits that are left out", "known bug");
+  });
 }
 
 TEST(SequenceUsers, ASetvalBackBehindAChangeOfLimitsSharesItsFate) {

@@ -1,3 +1,4 @@
+
 #include "page/page_editor.h"
 #include "spillway/online.h"
 #include "txn/testing/story.h"
@@ -205,6 +206,34 @@ TEST_F(Folding, NorIsALockOnARowThatItHasPassed) {
         EXPECT_CODE(writer->put(first_tree, key_of(row), "lost"), Code::conflict);
       writer->rollback();
     }
+  });
+}
+
+// The fold and the locks wait for room in the log, each with its copy of a row.
+TEST_F(Folding, NorIsALockOnARowThatItIsCopying) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    Client writer = client();
+    writer.start(Isolation::snapshot).value(key_of(0));
+    const Lsn stuck_at = database().storage().tail().end();
+    leave_room(1000 * KiB);
+    while (database().storage().tail().end() < stuck_at + 700 * KiB) CHECK_OK(io::sleep_for(1ms));
+    leave_room(0);
+    CHECK_OK(io::sleep_for(100ms));
+    io::TaskGroup lockers(machine());
+    for (uint64_t row = 0; row < loaded_.size(); row += 10) {
+      lockers.spawn([&, row] {
+        std::string value;
+        EXPECT_OK(client().start().get_for_update(first_tree, key_of(row), value));
+      });
+    }
+    let_others_run();
+    finish_fold();
+    lockers.join();
+    int conflicts = 0;
+    for (uint64_t row = 0; row < loaded_.size(); row += 10)
+      conflicts += writer.put(first_tree, key_of(row), "newer").is(Code::conflict) ? 1 : 0;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(conflicts, 0) << "known bug: lock beside a fold", "known bug");
   });
 }
 

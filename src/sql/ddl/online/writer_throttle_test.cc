@@ -1,5 +1,7 @@
 #include "sql/ddl/online/writer_throttle.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "sql/testing/test_engine.h"
@@ -132,6 +134,27 @@ TEST_F(LongLap, PaymentsDoNotPauseForTheLogOfOtherTables) {
   tell([&] {
     EXPECT_LT(payment_after_half_a_minute(1000, 900ms), 1ms);
     EXPECT_GT(payment_after_half_a_minute(2000, 500ms), 100ms);
+  });
+}
+
+TEST_F(LongLap, NorAreBulkWritersHeldForIt) {
+  tell([&] {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    throttle.begin_lap();
+    for (int second = 0; second < 5; ++second) {
+      throttle.note_time_for_others(1s);
+      throttle.note_step(1 * GiB + second * 1000);
+      CHECK_OK(io::sleep_for(1s));
+    }
+    txn::Client batch = client();
+    batch.start().begin_statement({.timeout = 10s});
+    ASSERT_OK(batch.put_all(txn::numbered_rows(0, 300, 10)));
+    const io::Instant start = io::now();
+    ASSERT_OK(batch.commit());
+    const io::Duration time = io::now() - start;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 1s) << "known bug: held for other tables", "known bug");
   });
 }
 
