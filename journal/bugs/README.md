@@ -58,6 +58,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A store that was cut off from the keepers went on saying that it was well](store-healthy-while-cut-off.md) |
 |  | [Writes stay refused when drains and losses leave only one store, and that is as it should be](store-one-store-left.md) |
 |  | [A pause of the primary's machine made a read fail with "no storage node can be reached"](store-pause-taken-for-outage.md) |
+|  | [`release-page` put a leaf of a dropped table into a live one](store-release-took-a-dropped-leaf.md) |
 
 ## Backups and the commands
 

@@ -24,4 +24,5 @@ The last three in `test/operations/test_names.py`.
 
 ## Cost
 
-A store that is down under two names takes two commands to remove.
+A store that is down under two names takes two commands to remove. The first says so, and exits with 1: the tester of this fix found that
+it used to exit with 0.

@@ -142,7 +142,8 @@ def test_a_dead_store_is_drained_although_a_memory_node_has_its_address(machines
     machines.wait_until_healthy_with(5)
 
 
-def test_the_former_name_of_a_store_that_is_away_does_not_drain_it(machines):
+@pytest.mark.parametrize("first, second", [("storage-127.0.2.4", "renamed"), ("renamed", "storage-127.0.2.4")])
+def test_one_of_two_names_of_a_store_that_is_away_does_not_drain_it_and_says_so(machines, first, second):
     create_cluster(machines, (4,))
     eventually(lambda: shards_of(machines, 4) > 0)
     machines.wait_until_healthy_with(5)
@@ -150,7 +151,9 @@ def test_the_former_name_of_a_store_that_is_away_does_not_drain_it(machines):
     start_store(machines, 4, "--name", "renamed")
     wait_until_known(machines, "renamed", 4)
     machines.kill(4)
-    assert "no longer listed" in machines.operate("drain-storage", "storage-127.0.2.4").stdout
+    struck = machines.operate("drain-storage", first, check=False)
+    assert "no longer listed" in struck.stdout
+    assert struck.returncode != 0 and f"also listed as {second}" in struck.stderr
 
 
 @pytest.mark.parametrize("still_runs", [False, True])

@@ -68,11 +68,12 @@ bool is_listed_as_down(const cluster::Survey& survey, const NodeRecord& node) {
 
 // Then an order about this record could hit a node that the operator has not named, even if that is away just
 // now. The other name stays, by which whatever is at this address can be drained or replaced.
-bool has_another_name(const cluster::Survey& survey, const NodeRecord& node) {
-  return std::ranges::any_of(survey.nodes, [&](const cluster::Finding& other) {
+const NodeRecord* find_other_name(const cluster::Survey& survey, const NodeRecord& node) {
+  const auto found = std::ranges::find_if(survey.nodes, [&](const cluster::Finding& other) {
     return other.record.address == node.address && other.record.name != node.name &&
            other.record.kind == NodeKind::storage && other.record.keeps_log == node.keeps_log;
   });
+  return found == survey.nodes.end() ? nullptr : &found->record;
 }
 
 // It was started to replace a keeper, and no order has made use of it.
@@ -102,7 +103,14 @@ Status drain_storage_node(Target& target, const std::string& name) {
   ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::storage));
   ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
   const bool is_down = is_listed_as_down(survey, node);
-  if (is_down && has_another_name(survey, node)) return target.strike_off(node);
+  if (const NodeRecord* const other = is_down ? find_other_name(survey, node) : nullptr) {
+    RETURN_IF_ERROR(target.strike_off(node));
+    if (!is_listed_as_down(survey, *other)) return {};
+    // Nothing tells which of the two is its present name.
+    return error(Code::unavailable,
+                 "nothing was drained: {} is also listed as {}. Drain that to remove the node", node.address,
+                 other->name);
+  }
   if (survey.primary() != nullptr && is_unused_keeper(survey.primary()->status, node)) {
     // Its name is not barred then, which may be that of a keeper, or one that an old order has brought in.
     if (is_down && target.local() == nullptr) return target.strike_off(node);

@@ -166,16 +166,35 @@ Status Refitter::read_children(const Page& saved, SavedPages& pages) {
   }
 
   children_.clear();
+  struct Claim {
+    std::string lower;
+    Child child;
+    Lsn version;
+
+    bool covers(const Claim& other) const { return page::KeySpan{lower, *child.upper}.contains(other.lower); }
+    // The upper fence of one that is quarantined says nothing.
+    bool overlaps(const Claim& other) const {
+      return lower == other.lower ||
+             (child.upper && other.child.upper && (covers(other) || other.covers(*this)));
+    }
+  };
+  std::vector<Claim> claims;
   std::map<Bytes, PageId> mute;  // They cannot say where they belong.
   const auto page = std::make_unique<Page>();
   for (const auto& [id, key] : candidates) {
     RETURN_IF_ERROR(read_or_blank(pages, id, *page));
     if (is_child(*page)) {
-      Child& child = children_[std::string(page->fences().lower)] = {id, std::nullopt};
-      if (!page->is_quarantined()) child.upper = page->fences().upper;
+      claims.push_back({std::string(page->fences().lower), {id, std::nullopt}, page->lsn()});
+      if (!page->is_quarantined()) claims.back().child.upper = page->fences().upper;
     } else if (key && place_.fences().contains(*key) && has_lost_its_shape(*page)) {
       mute.emplace(*key, id);
     }
+  }
+  for (const Claim& claim : claims) {
+    const auto supersedes = [&](const Claim& other) {
+      return other.version > claim.version && other.overlaps(claim);
+    };
+    if (std::ranges::none_of(claims, supersedes)) children_[claim.lower] = claim.child;  // RF5.
   }
   for (const auto& [key, id] : mute) {
     const bool is_taken = std::ranges::any_of(children_, [&key](const auto& child) {

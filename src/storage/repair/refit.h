@@ -6,6 +6,9 @@
 //        one version of it holds for as long as that is the latest.
 //   RF3. A node gives up keys only to a node that has them, and takes on only keys that no node has.
 //   RF4. A tree is mended from the top: a node below a quarantined one is refused as conflict.
+//   RF5. Of two nodes that claim a key, the older is left over: from an earlier release, or from a tree that
+//   was
+//        dropped and whose root has been used again.
 #pragma once
 
 #include <absl/functional/function_ref.h>

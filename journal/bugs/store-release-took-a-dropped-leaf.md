@@ -1,0 +1,24 @@
+# `release-page` put a leaf of a dropped table into a live one
+
+## How it showed
+
+Found by the tester of the fix for a missed split, which had caused it. No release had it. A table had a leaf that its parent lacked, and was
+dropped. The next table got its root. When a parent in that one was released, 143 of its rows were replaced by the dropped table's.
+
+## Cause
+
+A lost child was looked for by its root and level alone. A leaf that nothing leads to outlives its table, and roots are used again.
+
+## Fix
+
+RF5 in `refit.h`: of two nodes that claim a key, the older is left over. A leaf of a dropped table is older than every page of the next one.
+
+That leaves a leaked leaf whose keys no sound leaf claims, which takes a third fault in the same keys. It is in the README's known issues.
+
+## Tests
+
+`test/operations/test_release_beside_leaked_pages.py`.
+
+## Cost
+
+None known.
