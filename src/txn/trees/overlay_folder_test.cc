@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "page/page_editor.h"
 #include "spillway/online.h"
