@@ -93,12 +93,12 @@ class Stopwatch:
         return unanswered_at, NO_END
 
     def _threads(self):
-        # io_uring's helpers come and go as they please.
+        # io_uring's helpers come and go as they please, and those for the disk are started when needed, and stay.
         names = []
         for thread in (self._process / "task").iterdir():
             with contextlib.suppress(OSError):
                 names.append((thread / "comm").read_text())
-        return sum(not name.startswith("iou-") for name in names)
+        return sum(not name.startswith(("iou-", "disk-calls")) for name in names)
 
     def _cpu_seconds(self):
         return cpu_seconds(self._process.name)
