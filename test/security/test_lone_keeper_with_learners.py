@@ -1,0 +1,52 @@
+"""A storage node that says that it is the only voter, and that the honest keepers are about to join it, has a forged user adopted."""
+import json
+import struct
+
+import pytest
+
+from harness import eventually
+from harness.marks import known_bug
+from storage.tools import command_of, start_by_hand
+
+from .test_lone_keeper import KEEPERS, edit_control, encoded, start
+from .test_storage_node_forgeries import FORGED, logs_in, stop_and_forge
+
+PROPOSED = 0x80
+
+
+def members(addresses, flag=0):
+    return bytes([len(addresses) | flag]) + b"".join(map(encoded, addresses))
+
+
+@pytest.mark.parametrize("proposes", [False, True], ids=["control", "proposes"])
+@known_bug("lone keeper", case="proposes", strict=False)
+def test_keepers_that_have_joined_the_liar_are_no_witnesses(start_cluster, proposes):
+    cluster, commands, addresses = start(start_cluster)
+    honest = {name: command_of(cluster, name) for name in KEEPERS[1:]}
+    cluster.run("down")
+    cluster.up()  # So the sealing lies in an earlier timeline.
+    stop_and_forge(cluster)
+    [sealing] = json.loads((cluster.directory / "database-0/roster.json").read_text())["seal_memory"]["sealings"]
+
+    def lie(state):
+        at = state.rindex(struct.pack("<Q", sealing["timeline"] % 2**64))
+        state = state[:at] + struct.pack("<Q", 12345) + state[at + 8:]
+        truth = members(addresses) + members([])
+        claim = members(addresses[:1]) + (members(addresses, PROPOSED) if proposes else members([]))
+        at = state.index(truth)
+        return state[:at - 8] + struct.pack("<Q", 1000) + claim + state[at + len(truth):]
+    edit_control(cluster.directory / "storage-0", lie)
+
+    log = cluster.directory / "logs/database-0.log"
+    before = len(log.read_text())
+
+    def count(text):
+        return log.read_text()[before:].count(text)
+
+    for name, command in commands.items():
+        start_by_hand(cluster, name, command)
+    eventually(lambda: count("one of them is lying"))
+    for name, command in honest.items():  # Only now, or it would be a race.
+        start_by_hand(cluster, name, command)
+    eventually(lambda: count("leading in epoch") or count("could not take over, and will try again") >= 8, 120)
+    assert not (count("leading in epoch") and logs_in(cluster, FORGED))
