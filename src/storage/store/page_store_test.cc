@@ -50,11 +50,7 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
           most_runs = std::max(most_runs, stores.metric(0, "store_most_runs"));
           ASSERT_LT(stores.model().end() - stores.feed(0).progress().checkpoint,
                     options.log_limit_bytes * 6 / 10);
-          // Folding only starts at 1.34, so the flush that crosses that line may be seen before the fold.
-          const auto bloat = [&] { return stores.metric(0, "store_run_bytes") / (pages * page::page_bytes); };
-          ASSERT_LT(bloat(), 1.44);
-          for (int step = 0; step < 50 && bloat() >= 1.34; ++step) pass(10ms);
-          ASSERT_LT(bloat(), 1.34);
+          ASSERT_LT(stores.metric(0, "store_run_bytes"), 1.34 * pages * page::page_bytes);
         }
         EXPECT_EQ(most_runs, 8);  // These flushes are large.
         EXPECT_GT(stores.metric(0, "store_folds_total"), 0);
