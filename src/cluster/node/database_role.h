@@ -22,10 +22,10 @@ struct DatabaseSettings {
   uint64_t temporary_file_bytes = sql::EngineOptions().temporary_file_bytes;
   std::vector<io::Address> storage_nodes;
   pgwire::ServerOptions clients;
-  // In its first term it trusts the users and orders, whatever seal they bear. That gains logins after rows
-  // from before the present seal were put back; there is no figure to measure. It is off because it would
-  // also adopt what a storage node has forged. Turn it on for one start, after you have put such rows back
-  // yourself (journal/bugs/security-10-forged-users-and-orders.md).
+  // In its first term it trusts the users and orders, whatever seal they bear. That gains logins when true
+  // rows are being ignored; there is no figure to measure. It is off because it would also adopt what a
+  // storage node has forged. Turn it on for one start, if `status` names ignored users that you know to be
+  // true (journal/bugs/security-10-forged-users-and-orders.md).
   bool adopts_users = false;
 
   // The simulation makes these small, to reach in milliseconds what otherwise takes gigabytes.
