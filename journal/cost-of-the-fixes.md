@@ -84,6 +84,7 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | An archive of an earlier version has one stamp on time and only late ones beside it | A restore to a time between them is refused until the late nodes' files are moved away. It used to lack commits. New archives mark late stamps, at 32 bytes a chunk |
 | A copy of the archive is lost, and the others have only late stamps, as after a failover | A restore to a time within that gap is refused, and names the times after which it works. It could lack commits |
 | All keepers whose archive is left died (were not stopped) within 0.2 s of some log, or before they heard that it was durable | A restore to a time between the log before and their return is refused, and names the times to choose from. It used to lack that log, which is right only for times before it was written. A chunk can be marked in a third way, and a keeper reads the wall clock once for each append. A stop may leave the file `archive-times-at-stop` |
+| Two keepers were frozen with the last log of a primary on its way to them | A restore to a time before their thaw may be refused as a dispute of clocks, since one slow clock leaves the same stamps |
 | An incremental backup | It reads its bases as a restore would, so that it inherits no damage, and takes at least that long |
 | A serializable transaction rolls back to before its own CREATE INDEX or rewrite | It counts as having read the whole table, so any change to that since its snapshot gives it `40001` |
 | A transaction has drawn from a sequence in a savepoint, and rolled that back | DDL that drops or restarts the sequence waits for its end |

@@ -86,6 +86,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 19 | [The late stamps of a keeper that had been away took commits out of a restore](backup-19-late-stamps-outvoted.md) |
 | backup 19b | [A restore went by two late stamps although the true one was lost, and by a clock that had run backwards](backup-19b-times-without-a-witness.md) |
 | last commits stamped late | [A restore lacked the last commits before the primary or the keepers died](backup-last-commits-stamped-late.md) |
+| held and undated stamps | [A restore believed one slow clock against two that held the log, and took a keeper's start for a commit](backup-held-and-undated-stamps.md) |
 | backup 20 | [One damaged file stopped incremental backups and expiry, or was inherited](backup-20-one-damaged-file.md) |
 | backup 21 | [`verify` called a sound cluster unsound while pages moved](backup-21-verify-beside-moves.md) |
 

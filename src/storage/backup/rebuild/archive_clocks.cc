@@ -33,6 +33,15 @@ size_t count_doubtful(const StampsByNode& stamps) {
   return count(stamps, Punctuality::doubtful) + count(stamps, Punctuality::held);
 }
 
+// AK5.
+bool is_outvoted(const Stamp& own, const StampsByNode& others) {
+  const auto held_it_later = [&](const Stamp& stamp) {
+    return stamp.is_held() && stamp.time - own.time > clocks_may_differ_by;
+  };
+  return count(others, Punctuality::on_time) == 0 &&
+         std::ranges::count_if(others | std::views::values, held_it_later) >= 2;
+}
+
 // Of the byte at `position`. A node that has archived it twice saw it at the earlier time.
 Result<StampsByNode> stamps_at(const ArchivedLog& log, Lsn position) {
   StampsByNode stamps;
@@ -88,6 +97,7 @@ class OtherClocks {
     ASSIGN_OR_RETURN(StampsByNode stamps, stamps_at(log_, position));
     const auto own = stamps.extract(witness_);
     if (own.empty() || stamps.empty() || count(stamps, Punctuality::on_time) > 0) return position;
+    if (is_outvoted(own.mapped(), stamps)) return position;
     if (!own.mapped().is_on_time() && !own.mapped().is_held() && count_doubtful(stamps) >= 2) return position;
     return std::ranges::min(stamps | std::views::values, {}, &Stamp::unpunctual_until).unpunctual_until;
   }
@@ -136,7 +146,8 @@ bool gives_way(StampsByNode stamps, const std::string& witness, io::WallTime unt
   const auto own = stamps.extract(witness);
   if (own.empty()) return false;
   const io::WallTime early = own.mapped().time;
-  if (own.mapped().is_held() || until - early <= usual_lag_of_stamps) return true;  // AK4.
+  if (until - early <= usual_lag_of_stamps) return true;
+  if (own.mapped().is_held() && !is_outvoted(own.mapped(), stamps)) return true;  // AK4.
   const auto is_near = [&](const Stamp& stamp) { return stamp.time - early <= clocks_may_differ_by; };
   return std::ranges::any_of(stamps | std::views::values, is_near);
 }
@@ -192,6 +203,27 @@ Result<bool> may_have_lost_a_copy(const ArchivedLog& log, Lsn position, const St
       return true;
   }
   return false;
+}
+
+// The time of the last log up to `end` that has one. The stamp of log that was caught up on may only say when
+// its node started.
+Result<std::optional<io::WallTime>> last_dated_time(const ArchivedLog& log, Lsn from, ArchiveEnd end) {
+  while (end.time && end.position > from) {
+    const Lsn last = back_from(end.position, 1);
+    ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, last));
+    const auto is_undated = [&](const Stamp& stamp) {
+      return stamp.punctuality == Punctuality::caught_up && stamp.time == end.time;
+    };
+    if (std::ranges::none_of(stamps | std::views::values, is_undated)) break;
+    const io::WallTime just_before = *end.time - io::Duration(1);
+    end = {from};
+    for (const ArchiveFile& file : log.files_around(last)) {
+      const Lsn start = std::max(file.name.start, from);
+      ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, start, just_before));
+      if (excerpt.end > std::max(start, end.position)) end = {excerpt.end, excerpt.seen_at};
+    }
+  }
+  return end.time;
 }
 
 }  // namespace
@@ -258,14 +290,15 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
     const auto is_of_that_node = [&](const ArchiveFile& file) { return stamps.contains(file.node); };
     if (begins_timeline || std::ranges::all_of(log.files, is_of_that_node)) return {};
   }
-  if (end.time && query.until - *end.time <= usual_lag_of_stamps) return {};
+  ASSIGN_OR_RETURN(const std::optional<io::WallTime> dated, last_dated_time(log, query.from, end));
+  if (dated && query.until - *dated <= usual_lag_of_stamps) return {};
   return error(
       Code::conflict,
       "the archive cannot tell where that time is in the log. It has position {} only from nodes that "
       "had died or may have caught up on it later: {}. Choose a time after those, or {}",
       position, describe(stamps),
-      end.time ? fmt::format("{} to leave that log out", format_time(*end.time + usual_lag_of_stamps))
-               : "restore the backup alone");
+      dated ? fmt::format("{} to leave that log out", format_time(*dated + usual_lag_of_stamps))
+            : "restore the backup alone");
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {

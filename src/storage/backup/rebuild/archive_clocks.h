@@ -7,6 +7,8 @@
 //        an earlier one. Two such stamps do count against a third, as after a restart of all keepers.
 //   AK4. Log that a node held when it lost its writer (DT4) counts from then on, unless another node went on
 //        hearing that writer, and saw on time that the log became durable only later.
+//   AK5. Two nodes that held the log count against a third whose stamp is over a second earlier. That is
+//        an error, since they may also have been frozen with that log on its way to them.
 #pragma once
 
 #include "storage/backup/rebuild/archived_log.h"

@@ -152,6 +152,46 @@ TEST(ArchiveClocks, LogThatOneNodeHeldCountsFromThenUnlessAnotherSawItBecomeDura
   });
 }
 
+TEST(ArchiveClocks, OneThatIsBehindIsNamedByTwoThatHeldTheLastLogOfAWriter) {
+  for (const Punctuality its_own : {Punctuality::held, Punctuality::on_time}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s});
+      archive.add_file("slow", 0, {96s});
+      archive.add_file("slow", 1, {106s}, its_own);
+      for (const char* node : {"a", "b"}) archive.add_file(node, 1, {110s}, Punctuality::held);
+      EXPECT_THAT(archive.chunks_until(108s, 1).status().to_string(),
+                  HasSubstr("If the clock of slow:1 was behind"));
+      EXPECT_EQ(must(archive.chunks_until(105s, 1)), 1);
+      EXPECT_EQ(must(archive.chunks_until(111s, 1)), 2);
+    });
+  }
+}
+
+TEST(ArchiveClocks, ButNotByOneThatWasThawedWithThatLogInItsSocket) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "away", "thawed"}) archive.add_file(node, 0, {100s});
+    archive.add_file("a", 1, {106s}, Punctuality::held);
+    archive.add_file("thawed", 1, {110s}, Punctuality::held);
+    archive.add_file("away", 1, {112s}, Punctuality::doubtful);
+    EXPECT_EQ(must(archive.chunks_until(108s)), 2);
+  });
+}
+
+TEST(ArchiveClocks, TheMomentAfterAKeeperStartedIsNotTheMomentAfterACommit) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+    // Each stamps what it knows to be durable when it starts, and the rest when a writer comes.
+    archive.add_file("a", 1, {800s, 900s, 900s}, Punctuality::caught_up);
+    archive.add_file("b", 1, {801s, 801s, 900s}, Punctuality::caught_up);
+    archive.add_file("c", 1, {900s, 900s, 900s}, Punctuality::caught_up);
+    for (const io::Duration time : {800'002ms, 801'002ms, 850'000ms})
+      EXPECT_THAT(archive.chunks_until(time).status().to_string(),
+                  HasSubstr("T00:01:40.010Z to leave that log out"));
+    EXPECT_EQ(must(archive.chunks_until(100'010ms)), 1);
+    EXPECT_EQ(must(archive.chunks_until(900s)), 4);
+  });
+}
+
 TEST(ArchiveClocks, TwoOfFiveThatWereAwayDoNotDateWhatTheOthersDiedWith) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "c", "d", "e"}) archive.add_file(node, 0, {100s});
@@ -160,6 +200,17 @@ TEST(ArchiveClocks, TwoOfFiveThatWereAwayDoNotDateWhatTheOthersDiedWith) {
     EXPECT_THAT(archive.chunks_until(150s).status().to_string(),
                 HasSubstr("T00:01:40.010Z to leave that log out"));
     EXPECT_EQ(must(archive.chunks_until(100'010ms)), 1);
+  });
+}
+
+TEST(ArchiveClocks, NotEvenIfTwoOfThoseCopiesAreLost) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "d", "e"}) archive.add_file(node, 0, {100s});
+    archive.add_file("a", 1, {900s}, Punctuality::caught_up);
+    for (const char* node : {"d", "e"}) archive.add_file(node, 1, {900s}, Punctuality::doubtful);
+    const Result<uint64_t> chunks = archive.chunks_until(150s);
+    const bool lacks_commit = chunks.ok() && *chunks == 1;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
   });
 }
 

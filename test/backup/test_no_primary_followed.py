@@ -1,0 +1,28 @@
+"""The last commit of a primary that died must not be left out without a word if no other primary has followed."""
+import datetime
+import os
+import signal
+import time
+
+from harness.marks import known_bug
+
+from .tools import restore_and_ask
+
+
+@known_bug("times without a witness", strict=False)  # The kill has to come before the primary's next message.
+def test_a_restore_while_there_is_still_no_primary_has_the_last_commit(start_cluster, tmp_path):
+    backup, archive = tmp_path / "backup", tmp_path / "archive"
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
+    cluster.sql("CREATE TABLE entry (id int)")
+    cluster.run("backup", "--to", backup)
+    primary = cluster.primary()["pid"]
+    with cluster.connect() as connection:
+        for id in range(5):
+            connection.execute(f"INSERT INTO entry VALUES ({id})")
+        os.kill(primary, signal.SIGKILL)
+    time.sleep(3)  # More than clocks may differ by.
+    until = datetime.datetime.now(datetime.UTC).isoformat()
+    cluster.run("down")  # Each keeper archives all that it knows to be durable.
+
+    done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive, "--until", until)
+    assert done.returncode != 0 or rows == [(5,)], f"asked for {until}: {done.stdout}"
