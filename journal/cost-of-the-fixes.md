@@ -18,6 +18,17 @@ cores that ran nothing else. The two commits took turns. `757631a` has most of t
 In the run with 140, the machine's cores waited 107 s for their host; in the others, 6 s at most. The median rate is 7% lower, and
 lies just within the range of the old runs. Loading takes a fifth to a third longer, in every run. We have not looked for the cause.
 
+The same, later:
+
+| | `8dac77e` | `978031b` |
+|---|---|---|
+| Thousands of transactions a second | 218, 213, 221 | 201, 212, 204 |
+| p99, ms | 5.1, 7.5, 4.9 | 5.4, 5.1, 5.3 |
+| The primary's CPU for each transaction, us | 59, 59, 57 | 65, 61, 66 |
+| Loading, s | 41, 27, 34 | 47, 49, 49 |
+
+The median rate is 6% lower, and every run is below the slowest old one. The median load takes 42% longer.
+
 ## Formats and protocols
 
 | What changed | What an operator does |
@@ -68,7 +79,6 @@ lies just within the range of the old runs. Loading takes a fifth to a third lon
 | The log is full at the first start after an upgrade, a restore or a change of the secret | If there are users or orders, the takeover waits for one commit to be refused. They are sealed once there is room |
 | The log goes back to before a sealing, under the same id, on keepers at other addresses than then | No node takes over until `--storage-nodes` names them, or `--adopt-users` is given |
 | The row of orders lacks a valid seal | No page store joins until it is adopted, or an order is given |
-| A copy of the storage nodes' directories is put back, or a restore is repeated under the same id | Users and orders that were changed in the abandoned history do not count until a database node is started with `--adopt-users` |
 | The row of orders is lost, as in a repeated restore, or when a new order replaces a row whose seal is spoilt | The memory nodes and stores that it had removed are listed again, and have to be drained again |
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
 | `drain-storage` | It first asks all nodes how they are, which takes up to a second |
