@@ -59,6 +59,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Writes stay refused when drains and losses leave only one store, and that is as it should be](store-one-store-left.md) |
 |  | [A pause of the primary's machine made a read fail with "no storage node can be reached"](store-pause-taken-for-outage.md) |
 |  | [`release-page` put a leaf of a dropped table into a live one](store-release-took-a-dropped-leaf.md) |
+|  | [`release-page` said "not quarantined" on the word of a store that was behind](store-release-believed-a-late-store.md) |
 
 ## Backups and the commands
 

@@ -1,14 +1,19 @@
 #include "cli/admin/release_page.h"
 
+#include "storage/backup/common/log_end.h"
 #include "storage/repair/release_page.h"
 
 namespace spillway::cli {
 
 Status release_page(Target& target, PageId id) {
   ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
-  ASSIGN_OR_RETURN(const storage::Refit refit,
-                   storage::release_quarantined_page(target.environment(),
-                                                     {.cluster = target.cluster_id(), .nodes = keepers}, id));
+  const Result<storage::LogEnd> end =
+      storage::find_end_of_log(target.environment(), target.cluster_id(), keepers);
+  const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
+  ASSIGN_OR_RETURN(
+      const storage::Refit refit,
+      storage::release_quarantined_page(target.environment(),
+                                        {.cluster = target.cluster_id(), .nodes = keepers}, id, end_of_log));
   const page::Page& page = refit.pages.front();
   fmt::print(
       "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "page/apply.h"
+#include "storage/backup/common/log_end.h"
 #include "storage/repair/release_page.h"
 #include "storage/testing/store_story.h"
 
@@ -113,15 +114,21 @@ TEST(Quarantine, APageWhoseRedoWasSpoiledInOneStoreIsMendedFromAPeer) {
   });
 }
 
+Result<Refit> release(io::Simulation& simulation, SimulatedFleet& fleet, PageId id) {
+  const log::WriterOptions options{.cluster = fleet.options(0).cluster, .nodes = fleet.keepers()};
+  const Result<LogEnd> end = find_end_of_log(simulation.environment(), options.cluster, options.nodes);
+  return release_quarantined_page(simulation.environment(), options, id,
+                                  end.ok() ? Result<Lsn>(end->synced) : end.status());
+}
+
 // Page 0 is hot, so it is an image in the buffer when the record arrives.
 TEST(Quarantine, ReleasingAPageKeepsEveryChangeThatDidApply) {
   with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
     constexpr PageId hot{0};
-    const log::WriterOptions options{.cluster = fleet.options(0).cluster, .nodes = fleet.keepers()};
     fleet.add_store();
     ASSERT_TRUE(fleet.settle_on(4));
     ASSERT_OK(fleet.write(500));
-    EXPECT_CODE(release_quarantined_page(simulation.environment(), options, hot), Code::invalid_argument);
+    EXPECT_CODE(release(simulation, fleet, hot), Code::invalid_argument);
 
     log::Tail& tail = fleet.writer().tail();
     for (int change = 0; change < 100; ++change) {
@@ -133,7 +140,7 @@ TEST(Quarantine, ReleasingAPageKeepsEveryChangeThatDidApply) {
     ASSERT_OK(tail.wait_durable(tail.end(), io::after(10s)));
     EXPECT_CODE(fleet.check_all_pages(), Code::corrupt);
 
-    const Refit refit = must(release_quarantined_page(simulation.environment(), options, hot));
+    const Refit refit = must(release(simulation, fleet, hot));
     const page::Page* const released = &refit.pages.front();
     const page::Page& expected = fleet.model().pages().at(hot);
     ASSERT_EQ(released->size(), expected.size());
@@ -142,6 +149,66 @@ TEST(Quarantine, ReleasingAPageKeepsEveryChangeThatDidApply) {
     fleet.fail_over();
     ASSERT_OK(fleet.write(1));
     EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+void append_durably(SimulatedFleet& fleet, absl::FunctionRef<std::string(PageModel&)> make_group) {
+  log::Tail& tail = fleet.writer().tail();
+  {
+    auto reservation = must(tail.reserve(page::page_bytes, io::after(10s)));
+    fleet.model().skip_to(tail.end());
+    tail.append(reservation, make_group(fleet.model()));
+  }
+  ASSERT_OK(tail.wait_durable(tail.end(), io::after(10s)));
+}
+
+void spoil_the_victim(SimulatedFleet& fleet) {
+  ASSERT_OK(fleet.write(500));
+  append_durably(fleet, [](PageModel& model) { return model.format(victim, 10); });
+  append_durably(fleet, [](PageModel& model) { return model.change_that_does_not_apply(victim); });
+}
+
+// While the pages are not spread, a tool takes the extents to have their usual size.
+void with_keepers_alone(absl::FunctionRef<void(io::Simulation&, SimulatedFleet&)> story) {
+  NodeOptions options = SimulatedFleet::small_options();
+  options.layout.extent_pages = Layout().extent_pages;
+  with_fleet(story, options);
+}
+
+TEST(Quarantine, AReleaseDoesNotTakeTheWordOfAStoreThatIsBehind) {
+  for (size_t late = 0; late < SimulatedFleet::keeper_count; ++late) {
+    with_keepers_alone([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+      for (const std::string& host : {fmt::format("primary-{}", fleet.options(0).cluster),
+                                      fleet.address(0).host, fleet.address(1).host, fleet.address(2).host}) {
+        if (host != fleet.address(late).host) simulation.network().cut(host, fleet.address(late).host);
+      }
+      spoil_the_victim(fleet);
+      pass(1s);
+      EXPECT_OK(release(simulation, fleet, victim));
+    });
+  }
+}
+
+// The keepers hear that a record is durable only after its writer has, and the stores wait for that.
+TEST(Quarantine, AReleaseWaitsForTheStoresToApplyTheLastRecordOfADeadWriter) {
+  with_keepers_alone([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    spoil_the_victim(fleet);
+    fleet.stop_primary();
+    EXPECT_CODE(release(simulation, fleet, victim), Code::unavailable);
+
+    io::TaskGroup successor(simulation.environment());
+    successor.spawn([&] { fleet.fail_over(2s); });
+    EXPECT_OK(release(simulation, fleet, victim));
+    successor.join();
+  });
+}
+
+TEST(Quarantine, AReleaseNeedsNoPrimaryIfTheStoresKnowOfTheQuarantine) {
+  with_keepers_alone([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    spoil_the_victim(fleet);
+    append_durably(fleet, [](PageModel& model) { return model.format(victim + 1, 10); });
+    fleet.stop_primary();
+    EXPECT_OK(release(simulation, fleet, victim));
   });
 }
 

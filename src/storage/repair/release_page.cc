@@ -8,6 +8,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration release_patience = std::chrono::seconds(30);
+constexpr io::Duration patience_with_stores = std::chrono::seconds(20);
+constexpr io::Duration pause_between_asking = std::chrono::milliseconds(100);
 
 // As of `position` or later.
 class StoredPages final : public SavedPages {
@@ -79,10 +81,34 @@ class StoredPages final : public SavedPages {
   Placement placement_;
 };
 
-Status read_quarantined_page(StoredPages& pages, PageId id, Lsn position, page::Page& out) {
-  RETURN_IF_ERROR(pages.advance_to(position));
+// A store may be behind, and all are after the death of a writer, until the next one tells them what is
+// durable.
+Status wait_for_stores(StoredPages& pages, Lsn position) {
+  const io::Deadline deadline = io::after(patience_with_stores);
+  while (true) {
+    const Status advanced = pages.advance_to(position);
+    if (advanced.ok() || advanced.is(Code::not_permitted) || io::now() >= deadline) return advanced;
+    RETURN_IF_ERROR(io::sleep_for(pause_between_asking));
+  }
+}
+
+Status read_quarantined_page(StoredPages& pages, PageId id, page::Page& out) {
   RETURN_IF_ERROR(pages.read(id, out));
   return out.is_quarantined() ? Status() : error(Code::invalid_argument, "page {} is not quarantined", id);
+}
+
+// Without a primary the end of the log may be unknown, or the stores may never get there, and this page may
+// be why there is none. What they have by then can show that it is quarantined, but not that it is sound.
+Status find_quarantined_page(StoredPages& pages, PageId id, const Result<Lsn>& end_of_log, page::Page& out) {
+  const Status caught_up = end_of_log.ok() ? wait_for_stores(pages, *end_of_log) : end_of_log.status();
+  if (caught_up.ok()) {
+    RETURN_IF_ERROR(read_quarantined_page(pages, id, out));
+    return wait_for_stores(pages, std::max(*end_of_log, out.lsn()));
+  }
+  if (pages.advance_to(no_lsn).ok() && read_quarantined_page(pages, id, out).ok()) {
+    return pages.advance_to(out.lsn());
+  }
+  return caught_up.with_context(fmt::format("cannot tell yet whether page {} is quarantined", id));
 }
 
 // In one group.
@@ -103,12 +129,11 @@ Status append_formats(log::Tail& tail, std::vector<page::Page>& pages) {
 }  // namespace
 
 Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
-                                       PageId id) {
+                                       PageId id, const Result<Lsn>& end_of_log) {
   Peers peers(environment, options.cluster);
   StoredPages before(peers, options.nodes);
   const auto page = std::make_unique<page::Page>();
-  RETURN_IF_ERROR(read_quarantined_page(before, id, no_lsn, *page));
-  RETURN_IF_ERROR(before.advance_to(page->lsn()));
+  RETURN_IF_ERROR(find_quarantined_page(before, id, end_of_log, *page));
   Refitter refitter;
   RETURN_IF_ERROR(refitter.study(*page, before));
 
@@ -117,7 +142,8 @@ Result<Refit> release_quarantined_page(io::Environment& environment, const log::
                    log::Writer::take_over(environment, options, io::after(release_patience)));
   Peers own(environment, options.cluster, Peers::only_of(writer->lineage()));
   StoredPages after(own, writer->nodes());
-  RETURN_IF_ERROR(read_quarantined_page(after, id, writer->tail().start(), *page));
+  RETURN_IF_ERROR(wait_for_stores(after, writer->tail().start()));
+  RETURN_IF_ERROR(read_quarantined_page(after, id, *page));
   ASSIGN_OR_RETURN(Refit refit, refitter.finish(*page, after));
   RETURN_IF_ERROR(append_formats(writer->tail(), refit.pages));
   RETURN_IF_ERROR(writer->tail().wait_durable(refit.pages.back().lsn(), io::after(release_patience)));
