@@ -69,7 +69,8 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | Somebody needs a lock of a writer that waits before its commit, also with NOWAIT or SKIP LOCKED | It commits, or gets its `57014` early. After three have committed so and then cancelled, it gets `40001` |
 | A build spends most of its time on the log of other tables | Nobody pauses for it, so it may not catch up before they write less |
 | A sequence is dropped or restarted beside overlapping reports and calls of `nextval` | Those calls wait 40 ms, and twice as long at each further attempt |
-| `setval` follows a change of the sequence's limits in one transaction | If it goes back or beyond the old limits, it locks the table, and gets `0A000` in a statement that changes rows or in a later savepoint. Going back, it gets `40001` if others draw meanwhile |
+| `setval` follows a change of the sequence's limits in one transaction | If it goes back or beyond the old limits, it gets `0A000` in a statement that changes rows or in a later savepoint |
+| ALTER SEQUENCE, or a change of an identity column's type | It waits for the table's readers and writers and for those who have drawn, and keeps them out until COMMIT |
 | A transaction draws a number in a savepoint while a drop or restart of the sequence waits | It keeps the table's shared lock past ROLLBACK TO |
 | A drop meets four large commits in a row | Payments on that table wait for the rest of the last fold |
 | Writers move many rows out of an overlay | Until its fold ends, a scan of those keys passes the emptied leaves, which also keep their room in the memory nodes |

@@ -252,3 +252,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`drain-storage` struck off a store that had shards, drained one that was not named, and hid a keeper](roster-struck-off-wrongly.md) |
 |  | [A released parent that had missed a split left keys without a leaf](missed-split.md) |
 |  | [After a change of the secret, every command warned that a removed node's record was forged](roster-removed-node-passed-for-forged.md) |
+|  | [Numbers came twice if others drew between an ALTER SEQUENCE and its setval](txn-alter-sequence-let-others-draw.md) |

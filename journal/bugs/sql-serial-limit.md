@@ -13,8 +13,8 @@ It was done on purpose. There was no ALTER SEQUENCE, so a widened serial could o
 ## Fix
 
 Only the sequence of an identity column follows its column, and a limit that does not fit is `22023`. So that a serial can still be
-widened, the one form that PostgreSQL's users send for that is accepted: `ALTER SEQUENCE ... AS`, to a wider type. It waits for no reader or
-writer. A call that fails at the limit no longer spends a number, so the sequence goes on without a gap.
+widened, the one form that PostgreSQL's users send for that is accepted: `ALTER SEQUENCE ... AS`, to a wider type. At first it waited for no reader or
+writer ([why it does now](txn-alter-sequence-let-others-draw.md)). A call that fails at the limit no longer spends a number, so the sequence goes on without a gap.
 
 No stored format changed: only its type sets the maximum of a serial's sequence, so the maximum tells the type.
 

@@ -17,8 +17,8 @@ A number that lies ahead and within the old limits goes to the old counter at on
 limits cannot be overtaken. One that goes back fails with `40001` if the old counter has moved during the wait. These two are refused in a
 savepoint that began after the ALTER.
 
-As with any `setval`, a number that others have overtaken before the call does move the sequence back. PostgreSQL's ALTER SEQUENCE keeps them out, and ours does not
-(the known issue "waits that are left out").
+As with any `setval`, a number that others have overtaken before the call does move the sequence back. ALTER SEQUENCE
+[keeps them out now](txn-alter-sequence-let-others-draw.md), which has also ended the `40001`.
 
 ## Tests
 

@@ -7,10 +7,11 @@
 //   V4. A rewrite copies the latest rows. If those are not the snapshot's, the transaction cannot use the
 //       table afterwards: it would see others' changes, and overwrite them without a conflict.
 //   V5. Taking in a change cannot fail. If that overdraws the connection's memory, its next check notices.
-//   V6. A sequence is not dropped or restarted while a transaction uses it. Otherwise a number of the old
-//   counter
-//       could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the new one. A user holds
-//       the lock of its table or that of its counter, and whoever takes the counter away needs both.
+//   V6. A sequence is not dropped, restarted or altered while a transaction uses it. Otherwise a number of
+//   the
+//       old counter could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the new one.
+//       So could one that is drawn between an ALTER SEQUENCE and its setval to max(id). A user holds the lock
+//       of its table or that of its counter, and whoever makes such a change needs both.
 //   V7. A transaction cannot use a table that another has truncated since its snapshot.
 #pragma once
 
@@ -47,7 +48,7 @@ class CatalogView {
   std::shared_ptr<const Table> lock_name(std::string_view name);
   std::shared_ptr<const Table> lock_owner(std::string_view name, LockMode mode);
 
-  // As lock_owner() in mode `exclusive`, for taking away all the table's counters (V6).
+  // As lock_owner() in mode `exclusive`, for a change of the table's sequences (V6).
   std::shared_ptr<const Table> lock_owner_and_sequences(std::string_view name);
 
   // For a user of the sequence of that name (V6), who may have to wait for DDL in the middle of a statement.

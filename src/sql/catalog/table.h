@@ -31,6 +31,10 @@ struct Sequence {
   int64_t minimum = 1;
   int64_t maximum = INT64_MAX;
   std::shared_ptr<Counter> counter;
+
+  bool has_limits_of(const Sequence& other) const {
+    return minimum == other.minimum && maximum == other.maximum;
+  }
 };
 
 enum class Identity : uint8_t { none, always, by_default };

@@ -100,9 +100,9 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
 void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   const std::string_view name = statement.sequence.name;
-  // The old limit holds until the commit, so the table's writers may go on.
+  // Also if nothing changes, since a setval may follow (V6 in catalog_view.h).
   const std::shared_ptr<const Table> owner =
-      lock_owner(session, statement.sequence.schema, name, LockMode::alter);
+      lock_owner(session, statement.sequence.schema, name, LockMode::exclusive, Sequences::lock);
   if (!owner && !statement.if_exists) fail_undefined_table(statement.sequence);
   if (!owner) {
     return session.notice(NoticeLevel::notice, sqlstate::successful_completion,

@@ -57,7 +57,7 @@ class Migration {
     }
     settle_index_formats(table_);
     find_unused_trees();
-    find_dropped_sequences();
+    find_changed_sequences();
     // Even a RENAME rewrites a table that has too many fields.
     if (!unused_trees_.empty()) require_no_open_query(execution_.session(), old());
     // Such a value is drawn once for each row (RC1), so no row may change afterwards.
@@ -69,7 +69,7 @@ class Migration {
       execution_.set_has_helpers(true);
       const absl::Cleanup alone = [this] { execution_.set_has_helpers(false); };
       assign(build_online(execution_, old().tree, conversion, alteration_.final_mode, unused_trees_,
-                          dropped_sequences_, progress));
+                          changed_sequences_, progress));
     }
     lock();
     if (table_.tree != old().tree) execution_.session().catalog.note_rewrite(old().tree, table_.tree);
@@ -80,7 +80,7 @@ class Migration {
   const Table& old() const { return alteration_.old; }
   void lock() {
     or_fail(transaction_.lock_tree_before_dropping(old().tree, alteration_.final_mode, unused_trees_,
-                                                   dropped_sequences_));
+                                                   changed_sequences_));
   }
 
   bool any_origin(absl::FunctionRef<bool(const Dependencies&)> test) const {
@@ -156,13 +156,16 @@ class Migration {
     std::erase_if(unused_trees_, [&](TreeId tree) { return std::ranges::count(kept, tree) > 0; });
   }
 
-  void find_dropped_sequences() {
-    for (size_t position = 0; position < old().columns.size(); ++position) {
-      const std::optional<Sequence>& sequence = old().columns[position].sequence;
-      const auto is_kept = [&](const ColumnOrigin& origin) { return origin.column == position; };
-      if (sequence && std::ranges::none_of(alteration_.origins, is_kept)) {
-        dropped_sequences_.push_back(sequence->counter->lock());
-      }
+  // Those that are dropped, or get other limits.
+  void find_changed_sequences() {
+    for (const Column& column : old().columns) {
+      if (!column.sequence) continue;
+      const Sequence& before = *column.sequence;
+      const auto keeps_it = [&](const Column& now) {
+        return now.sequence && now.sequence->counter == before.counter && now.sequence->has_limits_of(before);
+      };
+      if (std::ranges::none_of(table_.columns, keeps_it))
+        changed_sequences_.push_back(before.counter->lock());
     }
   }
 
@@ -171,7 +174,7 @@ class Migration {
   const Alteration& alteration_;
   Table& table_;
   std::vector<TreeId> unused_trees_;             // Of the old table.
-  std::vector<ExternalLock> dropped_sequences_;  // V6 in catalog_view.h.
+  std::vector<ExternalLock> changed_sequences_;  // V6 in catalog_view.h.
 };
 
 }  // namespace

@@ -95,7 +95,7 @@ std::optional<Sequence> before_new_limits(const Counter& counter, const TableCha
     const std::shared_ptr<const Schema> committed = catalog.current();
     if (!committed->tables().contains(id)) break;
     const Sequence* old = sequence_with(counter, *committed->tables().at(id));
-    if (old != nullptr && (old->minimum != changed->minimum || old->maximum != changed->maximum)) return *old;
+    if (old != nullptr && !old->has_limits_of(*changed)) return *old;
   }
   return std::nullopt;
 }
@@ -125,10 +125,7 @@ std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& se
       before_new_limits(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
     refuse("in a later savepoint");
   }
-  Table table = *session.catalog.lock_owner_and_sequences(sequence.name);
-  if (goes_back && sequence.counter->peek() != position) {
-    fail(Status(Code::conflict, "others drew numbers while setval was waiting to go back"));
-  }
+  Table table = *session.catalog.schema()->owner_of(sequence.name);  // The change has locked it (V6).
   std::shared_ptr<Counter> counter = catalog.new_counter(sequence.start);
   for (Column& column : table.columns) {
     if (column.sequence && column.sequence->counter == sequence.counter) column.sequence->counter = counter;
