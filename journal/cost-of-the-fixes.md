@@ -99,7 +99,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | An incremental backup | It reads its bases as a restore would, so that it inherits no damage, and takes at least that long |
 | A serializable transaction rolls back to before its own CREATE INDEX or rewrite | It counts as having read the whole table, so any change to that since its snapshot gives it `40001` |
 | A transaction has drawn from a sequence in a savepoint, and rolled that back | DDL that drops or restarts the sequence waits for its end |
-| Under READ COMMITTED, a unique key belongs to a row that another transaction has updated | The statement waits for that transaction before it gives `23505` |
+| A unique key belongs to a row that another transaction has updated | The statement waits for that transaction before it gives `23505` |
 | `release-page` on an inner node | It reads the children, and the whole database if one is missing, before it takes the log. A page below another quarantined one must wait for the release of that |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |
 | The administrator sets the password of a user whose account is locked | The user's connections are closed |

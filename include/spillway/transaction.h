@@ -173,8 +173,11 @@ class Transaction {
   // ---- Writing. Except under read_committed, a key changed since the snapshot is a conflict.
 
   // Writes only if the key is absent, after waiting for any transaction that is writing it. It does not wait
-  // for one that has merely locked the row. A key that exists is left unlocked.
-  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value);
+  // for one that has merely locked the row. A key that exists is left unlocked, and `existing` gets its
+  // latest value.
+  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing = nullptr);
+  // Only that wait. It reads nothing, so it is never a conflict.
+  Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);  // Erasing an absent key is not an error.
 

@@ -12,7 +12,7 @@ The check looked only at the lock of the index's entry, which such an update doe
 ## Fix
 
 Under READ COMMITTED, a statement that finds the key taken waits for whoever has written the row that has it, and tries again. At the higher
-levels a key that was freed after the snapshot cannot be taken anyway, so they still fail at once. That is a known issue (waits that are left out).
+levels a key that was freed after the snapshot cannot be taken anyway, so they still failed at once. That was [mended later](sql-unique-key-with-one-snapshot.md).
 
 ## Tests
 

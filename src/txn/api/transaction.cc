@@ -149,10 +149,15 @@ bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction di
 
 void Transaction::preload() const { session_->preload(); }
 
-Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value) {
+Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value, std::string* existing) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
-  return answer(*session_, session_->writer().insert(tree, key, value));
+  return answer(*session_, session_->writer().insert(tree, key, value, existing));
+}
+
+Status Transaction::await_writer(TreeId tree, Bytes key) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return answer(*session_, session_->writer().await_writer(tree, key));
 }
 
 Status Transaction::put(TreeId tree, Bytes key, Bytes value) {

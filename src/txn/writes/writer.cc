@@ -201,26 +201,40 @@ Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, 
   return true;
 }
 
-Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value) {
+Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::string* existing) {
   RETURN_IF_ERROR(enter(key, value));
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   const Stack stack = latest_stack();
+  const auto report = [&](InsertOutcome outcome) -> Result<InsertOutcome> {
+    if (existing == nullptr) return outcome;
+    *existing = scratch_;
+    RETURN_IF_ERROR(stack.unpack(key, *existing, context_.deadline()));
+    return outcome;
+  };
   RETURN_IF_ERROR(read_and_lock(stack, scratch_, Wanted::absent_row, LockWait::wait));
   context_.gate().depend_on(row_.found.depends_on);
   if (row_.found.exists && row_.changed_since_snapshot &&
       !context_.reads().covers(stack.base(), row_.stored_key)) {
     if (context_.options().isolation == Isolation::serializable) context_.reads().note_read_past_snapshot();
-    return InsertOutcome::exists_after_snapshot;
+    return report(InsertOutcome::exists_after_snapshot);
   }
   RETURN_IF_ERROR(refuse_changed_row());
   // A lock that is kept to the end vouches for the read by itself.
   if (!row_.found.is_own && (row_.found.exists || context_.writes().may_roll_back())) note_read(stack);
-  if (row_.found.exists) return InsertOutcome::exists;
+  if (row_.found.exists) return report(InsertOutcome::exists);
   RETURN_IF_ERROR(context_.gate().pass_early());
   write_value(value);
   locks.keep();
   return InsertOutcome::inserted;
+}
+
+Status Writer::await_writer(TreeId tree, Bytes key) {
+  RETURN_IF_ERROR(enter(key, {}));
+  const LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
+  if (context_.locks().is_merely_locked(row_.name)) return {};
+  return lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait);
 }
 
 Status Writer::lock_for_write(TreeId tree, Bytes key) {

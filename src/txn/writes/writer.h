@@ -30,7 +30,8 @@ class Writer {
   void preload() const { preload_buffer(row_.stored_key); }
 
   Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait);
-  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value);
+  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing);
+  Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);
   Status lock_key(TreeId tree, Bytes key, LockWait wait);

@@ -12,15 +12,6 @@ namespace {
 
 constexpr size_t max_waiting_bytes = 128 * KiB;
 
-// Whoever has changed the row's other columns holds no lock on its entry, and may yet delete it. An insert of
-// the row's own key waits for just such a writer, and not for one who has merely locked it.
-void await_writer_of_row(Transaction& transaction, TreeId table, Bytes row_key) {
-  const Savepoint before = or_fail(transaction.savepoint());
-  or_fail(transaction.insert(table, row_key, {}));
-  or_fail(transaction.rollback_to(before));
-  or_fail(transaction.release(before));
-}
-
 }  // namespace
 
 void EntryQueue::submit(const Entry& entry) {
@@ -66,18 +57,15 @@ void EntryQueue::write(const Entry& entry) {
   const auto& [index, key, value, row] = entry;
   if (row == nullptr) return or_fail(transaction.erase(index->tree, key));
   if (!index->is_unique()) return or_fail(transaction.put(index->tree, key, value));
-  // Each further round needs another row to have taken the key during the wait.
+  // Whoever has changed the other columns of the row in our way holds no lock on its entry, and may yet
+  // delete it. Each further round needs another row to have taken the key during the wait.
+  std::string row_key;
+  std::string* const owner = index->is_primary() ? nullptr : &row_key;
   std::optional<std::string> awaited;
-  while (or_fail(transaction.insert(index->tree, key, value)) != InsertOutcome::inserted) {
-    // With one snapshot, a key that is freed later cannot be taken either.
-    if (index->is_primary() || execution_.session().block.options().isolation != Isolation::read_committed) {
-      fail_unique(execution_, table_, *index, row);
-    }
-    std::string row_key;
-    if (!or_fail(transaction.get(index->tree, key, row_key))) row_key.clear();
-    if (row_key == awaited) fail_unique(execution_, table_, *index, row);
-    if (!row_key.empty()) await_writer_of_row(transaction, table_.tree, row_key);
-    awaited = std::move(row_key);
+  while (or_fail(transaction.insert(index->tree, key, value, owner)) != InsertOutcome::inserted) {
+    if (owner == nullptr || row_key == awaited) fail_unique(execution_, table_, *index, row);
+    or_fail(transaction.await_writer(table_.tree, row_key));
+    awaited = row_key;
   }
 }
 
