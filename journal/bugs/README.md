@@ -254,3 +254,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After a change of the secret, every command warned that a removed node's record was forged](roster-removed-node-passed-for-forged.md) |
 |  | [Numbers came twice if others drew between an ALTER SEQUENCE and its setval](txn-alter-sequence-let-others-draw.md) |
 |  | [Above READ COMMITTED, a unique key still gave `23505` at once while its row was being changed](sql-unique-key-with-one-snapshot.md) |
+|  | [A row that was copied twice in one fold counted as changed](txn-row-copied-twice-in-a-fold.md) |

@@ -11,9 +11,8 @@ The fold leaves its rows in the overlay, so the lock copied the row a second tim
 
 ## Fix
 
-A move only erases what the fold has passed, which the fold notes after each group, before it pauses. If both copy a row in the same
-moment, there are still two edits. That conflict
-is needless but safe, and is the known issue "lock beside a fold". To excuse it by equal values would also excuse `SET v = v`.
+A move only erases what the fold has passed, which the fold notes after each group, before it pauses. If both copied a row in the same
+moment, there were still two edits, which was [mended later](txn-row-copied-twice-in-a-fold.md). To excuse it by equal values would also excuse `SET v = v`.
 
 ## Tests
 

@@ -25,7 +25,7 @@ Result<std::optional<Bytes>> BulkWriter::add_from(btree::RangeReader& reader) {
 }
 
 template <typename... Validator>
-Status BulkWriter::write_groups(AfterGroup after_group, Validator... validator) {
+Status BulkWriter::write_groups(Validator... validator) {
   const absl::Cleanup forget = [this] {
     mutations_.clear();
     copies_.reset();
@@ -36,26 +36,22 @@ Status BulkWriter::write_groups(AfterGroup after_group, Validator... validator) 
     if (pacing_ == Pacing::bulk) store_.forest().prefetcher().fetch_ahead_of(rest);
     const size_t count = std::min(rest.size(), keys_per_group_);
     const Lsn end_before = store_.tail().end();
-    const Result<Lsn> applied = store_.write(rest.first(count), interrupt_.deadline(), validator...);
+    const Result<Lsn> applied = store_.write(rest.first(count), interrupt_.deadline(),
+                                             [&](Lsn /*end*/) { return validator(rest[count - 1].key); }...);
     if (applied.status().is(Code::too_large) && count > 1) {
       keys_per_group_ = count / 2;
       continue;
     }
     RETURN_IF_ERROR(applied.status());
-    after_group(rest[count - 1].key);
     rest = rest.subspan(count);
     keep_pace_with_the_log(end_before, *applied);
   }
   return {};
 }
 
-Status BulkWriter::flush() {
-  return write_groups([](Bytes) {});
-}
+Status BulkWriter::flush() { return write_groups(); }
 
-Status BulkWriter::flush(btree::Validator validator, AfterGroup after_group) {
-  return write_groups(after_group, validator);
-}
+Status BulkWriter::flush(GroupValidator validator) { return write_groups(validator); }
 
 void BulkWriter::keep_pace_with_the_log(Lsn end_before, Lsn group_end) {
   if (pacing_ == Pacing::none) return;

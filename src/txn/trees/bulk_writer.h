@@ -26,7 +26,7 @@ enum class Pacing : uint8_t {
 
 class BulkWriter {
  public:
-  using AfterGroup = absl::FunctionRef<void(Bytes last_key)>;  // Before any pause.
+  using GroupValidator = absl::FunctionRef<Status(Bytes last_key)>;  // As a btree::Validator.
 
   BulkWriter(TreeStore& store, RootId target, Erasures erasures, const Interrupt& interrupt,
              Pacing pacing = Pacing::bulk)
@@ -42,7 +42,7 @@ class BulkWriter {
 
   // Whatever they return, nothing is left to flush. The validator is asked about each group.
   Status flush();
-  Status flush(btree::Validator validator, AfterGroup after_group);
+  Status flush(GroupValidator validator);
 
   // Adds and flushes all that `source` holds of these keys.
   Status copy_from(RootId source, page::KeySpan keys = {});
@@ -51,7 +51,7 @@ class BulkWriter {
 
  private:
   template <typename... Validator>
-  Status write_groups(AfterGroup after_group, Validator... validator);
+  Status write_groups(Validator... validator);
   void keep_pace_with_the_log(Lsn end_before, Lsn group_end);
 
   // Small enough that other commits hardly notice such a group, or the latches that it holds.

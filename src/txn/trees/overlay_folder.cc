@@ -1,6 +1,7 @@
 #include "txn/trees/overlay_folder.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <optional>
@@ -80,8 +81,8 @@ class OverlayFolder::Fold {
     if (!row.found) return false;
     ChunkKeys chunks(key_of_row(stored_key));
     const std::string first_chunk(chunks.key(0));
-    RETURN_IF_ERROR(move({first_chunk, chunks.end()}, interrupt));
-    RETURN_IF_ERROR(move({stored_key, key_after(stored_key)}, interrupt));
+    RETURN_IF_ERROR(move_chunks({first_chunk, chunks.end()}, interrupt));
+    RETURN_IF_ERROR(move_entry(stored_key, value, interrupt));
     return true;
   }
 
@@ -97,27 +98,43 @@ class OverlayFolder::Fold {
 
   bool has_passed(page::KeySpan keys) const {
     const std::lock_guard guard(latch_);
-    return !keys.is_below_upper(end_of_copied_);
+    return !keys.is_below_upper(next_key_);
   }
 
-  void note_copied(Bytes last_key) {
+  // OF4. False if the fold has passed them, and will not write them again anyway.
+  bool note_move(page::KeySpan keys) {
     const std::lock_guard guard(latch_);
-    end_of_copied_ = key_after(last_key);
+    if (!keys.is_below_upper(next_key_)) return false;
+    if (!first_moved_ || keys.lower < *first_moved_) first_moved_ = std::string(keys.lower);
+    return true;
   }
 
-  Status move(page::KeySpan keys, const Interrupt& interrupt) {
-    // A second copy would look like a change to older snapshots (txn/reads/folded_rows.h).
+  Status move_chunks(page::KeySpan keys, const Interrupt& interrupt) {
     if (!has_passed(keys)) {
       RETURN_IF_ERROR(BulkWriter(store_, tree().base(), Erasures::apply, interrupt, Pacing::none)
                           .copy_from(root(), keys));
     }
     // Some of the keys may have left even if this fails.
     Status erased = BulkWriter(store_, root(), Erasures::apply, interrupt, Pacing::none).erase(keys);
-    const std::lock_guard guard(latch_);
-    if (keys.is_below_upper(next_key_) && (!first_moved_ || keys.lower < *first_moved_)) {
-      first_moved_ = std::string(keys.lower);
-    }
+    note_move(keys);
     return erased;
+  }
+
+  // OF7. The entry is noted while its leaves are latched, so a fold that reads it again finds it gone.
+  Status move_entry(Bytes key, Bytes stored_value, const Interrupt& interrupt) {
+    RETURN_IF_ERROR(interrupt.check());
+    const std::string after = key_after(key);
+    const btree::Mutation erasure{.root = root(), .key = key, .keeps_leaf = true};
+    if (!has_passed({key, after})) {
+      btree::Mutation copy{tree().base(), key};
+      if (tag_of(stored_value) != Tag::erased) copy.value = stored_value;
+      const auto refuse_if_passed = [&](Lsn /*end*/) {
+        return note_move({key, after}) ? Status() : Status(Code::conflict, "passed");
+      };
+      Status moved = store_.write(std::array{copy, erasure}, interrupt.deadline(), refuse_if_passed).status();
+      if (!moved.is(Code::conflict)) return moved;
+    }
+    return store_.write({&erasure, 1}, interrupt.deadline()).status();
   }
 
   Status copy_the_rest() {
@@ -128,22 +145,29 @@ class OverlayFolder::Fold {
     while (true) {
       ASSIGN_OR_RETURN(const std::optional<Bytes> last, writer.add_from(reader));
       if (!last) return {};
-      std::string first(writer.first_key());  // The keys before it have left, and their leaves stay (OF5).
-      std::string next = key_after(*last);
-      const auto refuse_if_moved = [&](Lsn /*end*/) {
-        const std::lock_guard guard(latch_);
-        return first_moved_ && *first_moved_ < next ? Status(Code::conflict, "moved") : Status();  // OF4.
-      };
-      Status written = writer.flush(refuse_if_moved, [this](Bytes key) { note_copied(key); });
+      pass_up_to(writer.first_key());  // The keys before it have left, and their leaves stay (OF5).
+      Status written = writer.flush([this](Bytes last_key) { return pass_unless_moved(last_key); });
       if (!written.ok() && !written.is(Code::conflict)) return written;
-      begin_batch(std::move(written.ok() ? next : first));
+      begin_batch();
       if (!written.ok()) reader.start(root(), {.lower = next_key_}, btree::Order::ascending, max_lsn);
     }
   }
 
-  void begin_batch(std::string first_key) {
+  void pass_up_to(Bytes key) {
     const std::lock_guard guard(latch_);
-    next_key_ = std::move(first_key);
+    next_key_ = key;
+  }
+
+  // As a group takes its place in the log.
+  Status pass_unless_moved(Bytes last_key) {
+    const std::lock_guard guard(latch_);
+    if (first_moved_ && *first_moved_ <= last_key) return {Code::conflict, "moved"};  // OF4.
+    next_key_ = key_after(last_key);
+    return {};
+  }
+
+  void begin_batch() {
+    const std::lock_guard guard(latch_);
     first_moved_.reset();
     outcome_.reset();
   }
@@ -167,8 +191,7 @@ class OverlayFolder::Fold {
   std::atomic<State> state_ = State::at_rest;
 
   mutable Latch latch_;
-  std::string next_key_;       // All keys before it are in the base. Only the fold's task changes it.
-  std::string end_of_copied_;  // The same, but it moves on within a batch.
+  std::string next_key_;  // All keys before it are in the base. Only the fold's task changes it.
   // The lowest of the later keys that writers have moved since the fold began to read its present batch.
   std::optional<std::string> first_moved_;
   std::optional<Status> outcome_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "page/page_editor.h"
 #include "spillway/online.h"
 #include "txn/testing/story.h"
@@ -234,8 +232,33 @@ TEST_F(Folding, NorIsALockOnARowThatItIsCopying) {
     int conflicts = 0;
     for (uint64_t row = 0; row < loaded_.size(); row += 10)
       conflicts += writer.put(first_tree, key_of(row), "newer").is(Code::conflict) ? 1 : 0;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(conflicts, 0) << "known bug: lock beside a fold", "known bug");
+    EXPECT_EQ(conflicts, 0);
   });
+}
+
+// Rows this short make several groups of each batch, and the log fills up between any two groups of a fold or
+// a lock.
+TEST_F(Folding, NorIsAFoldOrALockThatAFullLogHasInterrupted) {
+  for (uint64_t room = 2 * KiB; room < 200 * KiB; room += room / 2) {
+    tell(options_, [&] {
+      commit_rows({{key_of(0), "old"}});
+      Client loader = client();
+      CHECK_OK(loader.start().lock_tree(first_tree, LockMode::exclusive));
+      CHECK_OK(loader.put_all(numbered_rows(0, 3000, 20)));
+      CHECK_OK(loader.commit([&] { leave_room(0); }));
+      Client writer = client();
+      writer.start(Isolation::snapshot).value(key_of(0));
+      leave_room(room);
+      CHECK_OK(io::sleep_for(10s));
+      std::string value;
+      client().start().get_for_update(first_tree, key_of(2999), value).status().ignore();
+      finish_fold();
+      int conflicts = 0;
+      for (uint64_t row = 99; row < 3000; row += 100)
+        conflicts += writer.put(first_tree, key_of(row), "newer").is(Code::conflict) ? 1 : 0;
+      EXPECT_EQ(conflicts, 0) << room;
+    });
+  }
 }
 
 TEST_F(Folding, HidesNoChangeThatCameAfterTheSnapshot) {
