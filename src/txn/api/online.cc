@@ -42,6 +42,7 @@ Result<std::vector<std::string>> ChangeFeed::split_keys(size_t ranges) {
 
 Result<bool> ChangeFeed::is_busy() const {
   const auto refusal = MemoryRefusal::forbidden();
+  if (!follower_->sees_commits()) return false;  // Any fold is of rows that have been truncated away (OF6).
   RETURN_IF_ERROR(follower_->context().engine().folder().obstacle(follower_->tree()));
   return !follower_->tree().is_settled();
 }

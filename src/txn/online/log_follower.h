@@ -43,6 +43,7 @@ class LogFollower {
 
   Context& context() const { return context_; }
   const Tree& tree() const { return tree_; }
+  bool sees_commits() const { return base_ != no_root; }
   BackPressure& back_pressure() const { return tree_.back_pressure(); }
 
   void ignore_changes_within(std::vector<ChangeFeed::ByteSpan> spans) { ignored_ = std::move(spans); }
