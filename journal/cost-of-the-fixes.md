@@ -88,7 +88,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |
 | A database node's limit on descriptors is below 15,000 | It takes fewer than 10,000 clients, and an eighth of that limit in temporary files |
-| `DROP USER` or `REVOKE` finds the account locked | That user's connections are closed at once, also if the change is rolled back |
+| `DROP USER` or `REVOKE` finds the account locked by its user | That user's connections are closed at once, also if the change is rolled back |
 | Strangers flood the port for nodes | An honest caller may be pushed out before its greeting is read, since unfinished handshakes have a share of memory. It tries up to 8 times. Half of the greeting's random number is now a ticket, in the same format |
 | A grouping spills | It has one file, and so the share of the disk of one sort. Where holes cannot be punched, merged runs keep their space until it ends |
 | Clients leave more than 16 MiB of holes in the heap | Those count against the budget. Every block of a client is watched for that, at a cost that a busy machine did not show |
@@ -103,3 +103,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | `release-page` on an inner node | It reads the children, and the whole database if one is missing, before it takes the log. A page below another quarantined one must wait for the release of that |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |
 | The administrator sets the password of a user whose account is locked | The user's connections are closed |
+| The administrator sets the password of a user who has locked its account | The user's connections are closed |

@@ -256,3 +256,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Above READ COMMITTED, a unique key still gave `23505` at once while its row was being changed](sql-unique-key-with-one-snapshot.md) |
 |  | [A row that was copied twice in one fold counted as changed](txn-row-copied-twice-in-a-fold.md) |
 |  | [CREATE INDEX behind a TRUNCATE failed beside a fold that damage had stopped](txn-index-behind-a-stopped-fold.md) |
+|  | [A new password closed the sessions of a user who was not in its way](security-password-closed-sessions.md) |

@@ -22,5 +22,5 @@ user's new sessions get `55P03` if they ask for it (U2).
 
 ## Cost
 
-If the account is locked, even by another session of the administrator, the user loses its connections although the change may
+If the user has locked the account (at first, [whoever had](security-password-closed-sessions.md)), it loses its connections although the change may
 yet be rolled back.

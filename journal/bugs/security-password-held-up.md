@@ -21,4 +21,4 @@ password still calls for `DROP USER`.
 
 ## Cost
 
-If the account is locked, even by another session of the administrator, a new password closes the user's connections.
+If the user has locked the account, a new password closes its connections. At first it did so [whoever had](security-password-closed-sessions.md).

@@ -23,6 +23,21 @@ Revocations::Pending::~Pending() {
   revocations_.pending_.erase(position_);
 }
 
+Revocations::Claim::Claim(Revocations& revocations, std::string user) : revocations_(revocations) {
+  const std::lock_guard held(revocations_.mutex_);
+  position_ = revocations_.claims_.insert(std::move(user));
+}
+
+Revocations::Claim::~Claim() {
+  const std::lock_guard held(revocations_.mutex_);
+  revocations_.claims_.erase(position_);
+}
+
+bool Revocations::is_claimed(const std::string& user) {
+  const std::lock_guard held(mutex_);
+  return claims_.contains(user);
+}
+
 bool Revocations::is_pending(const std::string& user) {
   const std::lock_guard held(mutex_);
   return pending_.contains(user);

@@ -43,13 +43,29 @@ class Revocations {
     std::multiset<std::string>::iterator position_;
   };
 
+  // While it lives, a session of the user may hold or await the lock of its account.
+  class Claim {
+   public:
+    Claim(Revocations& revocations, std::string user);
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim();
+
+   private:
+    Revocations& revocations_;
+    std::multiset<std::string>::iterator position_;
+  };
+
   void announce(const std::string& user);
+  // Each side makes its own note before it asks for the other's, so at least one sees the other.
   bool is_pending(const std::string& user);
+  bool is_claimed(const std::string& user);
 
  private:
   std::mutex mutex_;
   Watches watches_;
   std::multiset<std::string> pending_;
+  std::multiset<std::string> claims_;
 };
 
 }  // namespace spillway::sql

@@ -108,6 +108,10 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
+void TransactionBlock::claim_account(const std::string& user) {
+  if (!claim_) claim_.emplace(catalog_.catalog().revocations(), user);
+}
+
 void TransactionBlock::require_writable(std::string_view statement) const {
   if (!options_.read_only) return;
   sql::fail(sqlstate::read_only_sql_transaction, "cannot execute {} in a read-only transaction", statement);
@@ -150,6 +154,7 @@ void TransactionBlock::undo_all() {
   catalog_.roll_back_to({});
   settings_.rollback();
   transaction_.rollback();
+  claim_.reset();
   marks_.clear();
 }
 
@@ -159,6 +164,7 @@ void TransactionBlock::end() {
   marks_.clear();
   catalog_.forget_snapshot();
   revoked_users_.clear();
+  claim_.reset();
   portals_.end_all();
 }
 

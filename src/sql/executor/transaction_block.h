@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,8 @@ class TransactionBlock {
   void note_query() { has_queried_ = true; }
   // That user's sessions end if this commits.
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
+  // Before a user asks for the lock of its own account. It lasts as long as that lock can.
+  void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
   void forbid_block(std::string_view statement) const;
@@ -98,6 +101,7 @@ class TransactionBlock {
   Portals portals_;
   std::vector<Mark> marks_;
   std::vector<std::string> revoked_users_;
+  std::optional<Revocations::Claim> claim_;
 };
 
 }  // namespace spillway::sql

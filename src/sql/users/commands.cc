@@ -111,8 +111,8 @@ std::optional<Account> locked(Execution& execution, std::string_view name) {
 }
 
 // U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. So
-// if the account is locked, the user's sessions are ended, and those that it opens meanwhile cannot ask for
-// the lock.
+// if the account is locked and the user may be in the way, its sessions are ended. Those that it opens
+// meanwhile cannot ask for the lock.
 void lock_for_revocation(Execution& execution, const std::string& name) {
   check_for_interrupts();
   if (name == administrator_name) return;
@@ -120,7 +120,7 @@ void lock_for_revocation(Execution& execution, const std::string& name) {
   const Revocations::Pending pending(revocations, name);
   const Status tried = try_to_lock_account(execution, name);
   if (!tried.is(Code::lock_unavailable)) return or_fail(tried);
-  revocations.announce(name);
+  if (revocations.is_claimed(name)) revocations.announce(name);
   locked(execution, name);
 }
 
@@ -140,8 +140,12 @@ std::unique_ptr<Command> change_users(std::string_view verb, Planner& planner,
 
 std::optional<Account> lock_account_for_change(Execution& execution, std::string_view name) {
   const User& user = execution.settings().user();
-  if (!user.is_administrator() && revocations_of(execution).is_pending(user.name)) {
-    fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")", user.name);
+  if (!user.is_administrator()) {
+    execution.session().block.claim_account(user.name);
+    if (revocations_of(execution).is_pending(user.name)) {
+      fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")",
+           user.name);
+    }
   }
   return or_fail(lock_account(execution, name));
 }
