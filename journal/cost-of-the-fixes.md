@@ -104,3 +104,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |
 | The administrator sets the password of a user whose account is locked | The user's connections are closed |
 | The administrator sets the password of a user who has locked its account | The user's connections are closed |
+| A build is behind with the log of other tables | Its table's bulk writers go on until it comes to their commits, so it may take longer |

@@ -19,5 +19,5 @@ makes nobody pause (WT6 in `sql/ddl/online/writer_throttle.h`).
 
 ## Cost
 
-A build that spends that much of its time on the log of others may not catch up before they write less. The table's bulk writers are still
-held whenever it is behind (the known issue "held for other tables").
+A build that spends that much of its time on the log of others may not catch up before they write less. The table's bulk writers were still
+held whenever it was behind, which was [mended later](txn-held-for-other-tables.md).

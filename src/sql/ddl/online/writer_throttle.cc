@@ -27,7 +27,7 @@ constexpr io::Duration longest_wait_for_lock = 24h;
 
 void WriterThrottle::begin_lap() {
   const std::lock_guard guard(latch_);
-  if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work);
+  lap_start_ = io::now();
 }
 
 void WriterThrottle::note_time_for_others(io::Duration time) {
@@ -39,6 +39,8 @@ void WriterThrottle::note_time_for_others(io::Duration time) {
 
 void WriterThrottle::note_step(uint64_t bytes_behind) {
   const std::lock_guard guard(latch_);
+  const io::Duration own_time = io::now() - lap_start_ - laps_.time_for_others;  // WT7.
+  if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work - own_time);
   if (stretch_) {
     const io::Duration time = io::now() - stretch_->start;
     if (time < shortest_stretch) return;
@@ -52,7 +54,7 @@ void WriterThrottle::end_lap(io::Duration time) {
   stretch_.reset();
   stretches_.time_for_others = {};
   if (time <= longest_short_lap) stretches_.setbacks = stretches_.setbacks_without_bulk_work = 0;
-  if (time >= longest_lap_beside_bulk_work) hold_bulk_writers();
+  if (time - laps_.time_for_others >= longest_lap_beside_bulk_work) hold_bulk_writers();
   judge(laps_, time);
   if (time <= longest_short_lap && !is_about_to_end()) {  // WT1, WT4.
     holds_bulk_writers_ = false;
@@ -110,8 +112,9 @@ void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   trend.since_bulk_work = sees_bulk_work ? 0 : std::min(trend.since_bulk_work + 1, laps_with_its_traces);
 
   const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces;
-  const bool is_due_to_others = std::exchange(trend.time_for_others, {}) > time - time / 4;  // WT6.
-  trend.setbacks = is_setback ? trend.setbacks + 1 : 0;
+  const io::Duration own_time = time - std::exchange(trend.time_for_others, {});
+  const bool is_due_to_others = own_time < time / 4;                              // WT6.
+  trend.setbacks = is_setback && own_time >= time / 16 ? trend.setbacks + 1 : 0;  // WT7.
   trend.setbacks_without_bulk_work =
       is_setback && is_without_bulk_work && !is_due_to_others ? trend.setbacks_without_bulk_work + 1 : 0;
 

@@ -10,6 +10,9 @@
 //        slower the more it lags, so the lap might never end, and the writers would never be slowed.
 //   WT6. The log holds the changes of all tables. Ground that is lost mostly by reading those of the others
 //        makes nobody pause, since that would not win it back.
+//   WT7. Bulk writers are held for much less, but not for that log alone. A lap is long for them by the time
+//   that
+//        it takes besides, and a setback counts unless next to nothing of it was the table's.
 #pragma once
 
 #include <optional>
@@ -25,8 +28,8 @@ class WriterThrottle {
   explicit WriterThrottle(ChangeFeed& feed) : feed_(feed) {}
 
   void begin_lap();
-  void note_time_for_others(io::Duration time);  // WT6.
-  void note_step(uint64_t bytes_behind);
+  void note_time_for_others(io::Duration time);  // WT6, WT7.
+  void note_step(uint64_t bytes_behind);         // Once its log has been read.
   void end_lap(io::Duration time);
 
   // From here on only the writers stand between the build and its end.
@@ -64,6 +67,7 @@ class WriterThrottle {
   Trend laps_;
   Trend stretches_;
   Trend rounds_;
+  io::Instant lap_start_;
   std::optional<Stretch> stretch_;
   bool holds_bulk_writers_ = false;
   io::Duration pause_for_a_row_{};

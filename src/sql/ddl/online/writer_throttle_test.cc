@@ -1,7 +1,5 @@
 #include "sql/ddl/online/writer_throttle.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "sql/testing/test_engine.h"
@@ -121,6 +119,28 @@ class LongLap : public txn::Story {
     commit_rows({{"payment", std::to_string(growth_of_lag_bytes)}});
     return io::now() - start;
   }
+
+  io::Duration batch_after_five_seconds(io::Duration time_for_others) {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    throttle.begin_lap();
+    for (int second = 0; second < 5; ++second) {
+      throttle.note_time_for_others(time_for_others);
+      throttle.note_step(1 * GiB + second * 1000);
+      CHECK_OK(io::sleep_for(1s));
+    }
+    return time_of_a_batch();
+  }
+
+  io::Duration time_of_a_batch() {
+    txn::Client batch = client();
+    batch.start().begin_statement({.timeout = 10s});
+    CHECK_OK(batch.put_all(txn::numbered_rows(0, 300, 10)));
+    const io::Instant start = io::now();
+    CHECK_OK(batch.commit());
+    return io::now() - start;
+  }
 };
 
 TEST_F(LongLap, PaymentsPauseBeforeItEndsButOnlyIfTheFeedFallsFurtherBehind) {
@@ -139,22 +159,29 @@ TEST_F(LongLap, PaymentsDoNotPauseForTheLogOfOtherTables) {
 
 TEST_F(LongLap, NorAreBulkWritersHeldForIt) {
   tell([&] {
+    EXPECT_LT(batch_after_five_seconds(1s), 1ms);
+    EXPECT_GT(batch_after_five_seconds(900ms), 9s);  // What is left of their own may be what tips the scales.
+  });
+}
+
+TEST_F(LongLap, NotWhileItIsReadNorAfterwards) {
+  tell([&] {
     txn::Client builder = client();
     ChangeFeed feed = must(builder.start().follow_tree(first_tree));
     WriterThrottle throttle(feed);
-    throttle.begin_lap();
-    for (int second = 0; second < 5; ++second) {
-      throttle.note_time_for_others(1s);
-      throttle.note_step(1 * GiB + second * 1000);
-      CHECK_OK(io::sleep_for(1s));
+    for (const io::Duration time : {2s, 3s, 4s, 5s}) {
+      throttle.begin_lap();
+      CHECK_OK(io::sleep_for(time));
+      EXPECT_LT(time_of_a_batch(), 1ms);
+      throttle.note_time_for_others(time);
+      throttle.note_step(1 * GiB);
+      throttle.end_lap(time);
+      EXPECT_LT(time_of_a_batch(), 1ms);
     }
-    txn::Client batch = client();
-    batch.start().begin_statement({.timeout = 10s});
-    ASSERT_OK(batch.put_all(txn::numbered_rows(0, 300, 10)));
-    const io::Instant start = io::now();
-    ASSERT_OK(batch.commit());
-    const io::Duration time = io::now() - start;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 1s) << "known bug: held for other tables", "known bug");
+    throttle.begin_lap();
+    throttle.note_step(1 * GiB);
+    CHECK_OK(io::sleep_for(1s));  // On the table's own changes.
+    EXPECT_GT(time_of_a_batch(), 9s);
   });
 }
 
