@@ -258,3 +258,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [CREATE INDEX behind a TRUNCATE failed beside a fold that damage had stopped](txn-index-behind-a-stopped-fold.md) |
 |  | [A new password closed the sessions of a user who was not in its way](security-password-closed-sessions.md) |
 |  | [Bulk writers were held for a build that was behind with the log of other tables](txn-held-for-other-tables.md) |
+|  | [A query that failed before it ran did not fix the transaction's modes](sql-failed-query-did-not-count.md) |

@@ -21,8 +21,8 @@ Execution::Execution(SessionState& session)
 Execution::~Execution() = default;
 
 void Execution::take_view(const Plan& plan) {
+  session_.note_query_in(plan);
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
-  if (plan.is_query) session_.block.note_query();
   // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
   if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
     view_.emplace(

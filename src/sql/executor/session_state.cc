@@ -89,6 +89,10 @@ void SessionState::require_runnable(const Plan& plan) const {
        "current transaction is aborted, commands ignored until end of transaction block");
 }
 
+void SessionState::note_query_in(const Plan& plan) {
+  if (plan.is_query || !plan.writes_as.empty()) block.note_query();
+}
+
 const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current_plan) {
   catalog.refresh();
   const Plan* plan = &current_plan();

@@ -45,6 +45,8 @@ class SessionState final : public FunctionHost {
   // Fails with 25P02 in a failed block, unless the statement ends that. Fails with 53200 if earlier
   // statements have left the connection with more than its share of memory, unless this one frees some.
   void require_runnable(const Plan& plan) const;
+  // A query fixes the transaction's modes, also if it fails before it runs.
+  void note_query_in(const Plan& plan);
   // `current_plan` gives a plan for the schema that the session has at that moment. It is asked again if that
   // changes, perhaps during the wait. DDL publishes before it unlocks, so the plan that is returned stays
   // right for as long as its tables are locked.

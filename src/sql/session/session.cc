@@ -162,6 +162,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     const MemoryWaiver waiver(*state_, statement->has_memory_waiver());
     portal.close();
     begin_step_of(statement);
+    absl::Cleanup note_failure = [&] { state_->note_query_in(statement->plan()); };
     // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
     portal.statement_ = statement->plan().is_reusable ? statement : statements_.prepare_again(*statement);
     plan_and_lock(*portal.statement_);
@@ -185,6 +186,7 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
     if (run.bound_plan() == nullptr && !plan->written_tables.empty()) portal.write_plan_ = plan;
     state_->block.portals().add(*portal.member_);
     state_->pause_timer();
+    std::move(note_failure).Cancel();
   });
 }
 

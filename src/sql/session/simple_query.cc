@@ -112,6 +112,7 @@ const Plan& SimpleQuery::plan_with_literals(std::string_view text) {
   const Plan& plan = *find_plan(text, IfMissing::plan);
   session_.activity.show_query_id(plan.fingerprint.id);
   session_.require_runnable(plan);
+  session_.note_query_in(plan);
   bind_literals(plan);
   // PostgreSQL computes constants while planning, so 1 / 0 fails even if no row reaches it.
   return literals_.empty() || plan.folds_cleanly(run_.parameters()) ? plan : statements_.plan(text);

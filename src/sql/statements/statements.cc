@@ -1,5 +1,7 @@
 #include "sql/statements/statements.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/copy/copy.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
@@ -80,10 +82,7 @@ class StatementPlanner {
   CommandPointer ddl(std::string_view tag, void (*run)(const Parsed&, Execution&), const Parsed& node) {
     planner_.plan().writes_as = tag;
     // It takes no snapshot before it needs one. That of a build of hours would grow too old.
-    return make_action(tag, [run, &node](Execution& execution) {
-      execution.session().block.note_query();
-      run(node, execution);
-    });
+    return make_action(tag, [run, &node](Execution& execution) { run(node, execution); });
   }
 
   const ast::Stmt& statement_;
@@ -95,6 +94,14 @@ class StatementPlanner {
 bool is_fully_bound(const ast::Stmt& statement) {
   return statement.is<ast::SelectStmt>() || statement.is<ast::InsertStmt>() ||
          statement.is<ast::UpdateStmt>() || statement.is<ast::DeleteStmt>();
+}
+
+// PostgreSQL takes a snapshot for these before it looks at them, so they count even if they cannot be
+// planned.
+bool counts_as_query(const ast::Stmt& statement) {
+  return !statement.is<ast::TransactionStmt>() && !statement.is<ast::SetStmt>() &&
+         !statement.is<ast::ShowStmt>() && !statement.is<ast::FetchStmt>() &&
+         !statement.is<ast::UnlistenStmt>() && !statement.is<ast::RefusedStmt>();
 }
 
 bool closes_something(const ast::Stmt& statement) {
@@ -114,6 +121,9 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   plan->frees_memory = plan->ends_failed_block || closes_something(*statement);
   session.require_runnable(*plan);
 
+  absl::Cleanup note_failure = [&] {
+    if (statement != nullptr && counts_as_query(*statement)) session.block.note_query();
+  };
   Planner planner(*plan, parameters);
   if (statement == nullptr) {
     plan->command = make_action({}, [](Execution&) {});
@@ -125,6 +135,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   plan->has_time_literals = planner.binder().has_time_literals();
   parameters.check_all_known();
   plan->parameter_types = std::move(parameters.types);
+  std::move(note_failure).Cancel();
   return plan;
 }
 
