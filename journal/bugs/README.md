@@ -161,6 +161,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After ALTER TYPE, a new Parse got the old types of its parameters, and values were stored wrong](sql-new-parse-with-old-types.md) |
 |  | [A bound write went to the table that had taken the name, if its own was changed further](sql-bound-write-followed-a-name.md) |
 |  | [A few groupings used up their user's share of descriptors](sql-groupings-take-many-files.md) |
+|  | [After a wait, a join went on with a mix of the old and the new row](sql-join-mixed-two-versions.md) |
 
 ## Clients and the library
 

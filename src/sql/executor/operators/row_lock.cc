@@ -17,10 +17,13 @@ class LockedRows final : public Rows {
         evaluation_(execution),
         buffers_(plan.locks.size()) {}
 
-  void start() override { input_->start(); }
+  void start() override {
+    scanned_.forget();
+    input_->start();
+  }
 
   bool next() override {
-    while (input_->next()) {
+    while (next_scanned()) {
       remember_lateral_inputs();
       const RowLock::Outcome outcome = lock_all();
       if (outcome == RowLock::Outcome::unchanged) return true;
@@ -35,6 +38,13 @@ class LockedRows final : public Rows {
   }
 
  private:
+  bool next_scanned() {
+    scanned_.put_back(execution_.frame());
+    if (!input_->next()) return false;
+    scanned_.keep(execution_.frame(), plan_.locks);
+    return true;
+  }
+
   void remember_lateral_inputs() {
     scanned_inputs_.clear();
     for (const Expression* column : plan_.lateral_inputs)
@@ -62,6 +72,7 @@ class LockedRows final : public Rows {
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   std::vector<std::string> buffers_;
+  ScannedVersions scanned_;
   std::vector<Value> scanned_inputs_;  // Their bytes are the input's.
 };
 
@@ -99,6 +110,19 @@ RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buf
   }
   if (was_erased) fail(Status(Code::conflict, "another row has taken the row's primary key"));  // LR1.
   return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
+}
+
+void ScannedVersions::keep(const Value* frame, std::span<const RowLock> locks) {
+  for (const RowLock& lock : locks) {
+    for (Slot slot = lock.slots().first; slot < lock.slots().key(); ++slot) {
+      columns_.emplace_back(slot, frame[slot]);
+    }
+  }
+}
+
+void ScannedVersions::put_back(Value* frame) {
+  for (const auto& [slot, value] : columns_) frame[slot] = value;
+  forget();
 }
 
 std::unique_ptr<Rows> LockRows::make_rows(Execution& execution) const {

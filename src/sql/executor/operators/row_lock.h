@@ -8,9 +8,14 @@
 //        no update is lost silently, a row that is gone is a 40001 in a table whose keys have ever changed.
 //   LR3. A row that the transaction itself has written since the statement began is passed over. So no
 //        statement changes a row twice, or computes from its own results.
+//   LR4. The scanned version is back in the frame before the input is asked for its next row. A join may be
+//   in
+//        the middle of that row, and must go on with the values that it began with.
 #pragma once
 
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sql/executor/operators/scan.h"
@@ -46,6 +51,18 @@ class RowLock {
   TableSlots slots_;
   WhenLocked policy_;
   RowReader reader_;
+};
+
+// Keeps the columns of scanned rows while their latest versions are in the frame (LR4).
+class ScannedVersions {
+ public:
+  void keep(const Value* frame, std::span<const RowLock> locks);
+  // Does nothing unless some are kept.
+  void put_back(Value* frame);
+  void forget() { columns_.clear(); }
+
+ private:
+  std::vector<std::pair<Slot, Value>> columns_;  // Their bytes are the input's.
 };
 
 // FOR UPDATE.

@@ -71,7 +71,10 @@ uint64_t Modification::modify_by_scan(EntryQueue& entries, RowSink& sink) const 
   Evaluation evaluation(execution);
   uint64_t count = 0;
   const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
-  for (rows->start(); rows->next(); evaluation.reset()) {
+  ScannedVersions scanned;
+  for (rows->start(); rows->next(); scanned.put_back(execution.frame())) {
+    scanned.keep(execution.frame(), {&parts_.lock, 1});
+    evaluation.reset();
     const Bytes key = execution.frame()[parts_.lock.slots().key()].bytes();
     const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
     if (outcome == RowLock::Outcome::gone) continue;
