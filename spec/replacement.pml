@@ -51,6 +51,9 @@
 #ifndef HAS_EARLIER_LOG
 #define HAS_EARLIER_LOG(k) (SIZE(log[k]) >= sent_before)
 #endif
+#ifndef MAY_LEAVE_OUT  /* A winner leaves out a newcomer that it has no reason to believe in (EL7). */
+#define MAY_LEAVE_OUT(stage) ((stage) == LEARNING)
+#endif
 #ifndef NEWEST
 #define NEWEST(k) (stored[k] > view -> stored[k] : view)
 #endif
@@ -79,7 +82,8 @@ inline hear(k) {
   known[epoch - 1] = known[epoch - 1] | ONLY(k)
 }
 
-/* A candidate goes by the newest membership that it hears of, and does not listen to a learner. */
+/* A candidate goes by the newest membership that it hears of, and does not listen to a learner.
+ * A ballot whose membership it doubts (EL7) is one that never arrives. */
 inline ask_for_promise(k) {
   epoch > 1 && promised[k] <= epoch ->
   promised[k] = epoch;
@@ -148,7 +152,10 @@ proctype writer(byte epoch) {
   :: atomic {
        epoch == 1 || (QUORUM(STAGE(view), heard) && SIZE(mine) < LENGTH) ->
        mine = APPEND;
-       view = MEMBERSHIP(VERSION(view), STAGE(view));
+       if
+       :: view = MEMBERSHIP(VERSION(view), STAGE(view))
+       :: MAY_LEAVE_OUT(STAGE(view)) -> view = MEMBERSHIP(VERSION(view), OLD)
+       fi;
        sent_before = SIZE(mine);
        known[epoch - 1] = admitted; heard = 0;
        break

@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/known_keepers.h"
 #include "memory/member.h"
 #include "spillway/status.h"
 #include "spillway/transaction.h"
@@ -43,6 +44,9 @@ struct DatabaseOptions {
   // is then a read from storage; that cost was not measured. Turn it on for a small tree that grants rights,
   // as a database node does (journal/bugs/security-10-forged-users-and-orders.md).
   bool guards_first_tree = false;
+  // What the caller remembers from earlier primaries, so that no single storage node can mislead the
+  // election.
+  log::KnownKeepers known_keepers;
 };
 
 // Counted since open().

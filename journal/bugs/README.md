@@ -197,6 +197,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [No primary started while a full log kept it from sealing users](no-primary-while-sealing-waits.md) |
 |  | [True users and orders stopped counting, in four rare ways](users-hidden-by-late-floors.md) |
 |  | [One storage node made up a user, by claiming to be the only keeper](security-lone-keeper.md) |
+|  | [One storage node chose who votes, and so took the log back](security-keeper-chose-the-voters.md) |
+|  | [A liar and a keeper that lagged made the log abandon a `DROP USER`](security-liar-and-laggard.md) |
 | security 11 | [A forged row made the primary hand out its heap, and a forged pointer crashed it](security-11-forged-rows-and-pointers.md) |
 | security 12 | [A stranger could make any node take a gigabyte through its monitoring port](security-12-monitoring-port-memory.md) |
 | security 13 | [Too many tasks failed a CHECK in a storage node, or in the primary](security-13-too-many-tasks.md) |

@@ -11,9 +11,8 @@ An election takes the newest membership from any one ballot, so EL6 had no other
 Each sealing notes the keepers. An adoption that is due because a sealing seems abandoned needs those keepers, or ones that the operator has named. Otherwise the
 takeover is refused. Elections are unchanged.
 
-Floors can still be voided in this way, which is the known issue "lone keeper". The same check does not serve there: a floor stays abandoned for good, so a later
-replacement of keepers would revive it and lock out true users. Nor can a candidate tell the lie from replacements that it has missed. That takes memberships that
-the database nodes sign, which is a new format of the control file and the ballot, and has not been tried.
+Floors could still be voided in this way, and the guard could be got round, until [elections were mended](security-keeper-chose-the-voters.md). The same check does not serve there: a floor stays abandoned for good, so a later
+replacement of keepers would revive it and lock out true users.
 
 ## Tests
 `test/security/test_lone_keeper.py`, and `OnlyKnownKeepersCanSayThatTheLogHasGoneBackToBeforeItWasSealed` in `src/sql/catalog/seal_test.cc`.

@@ -33,4 +33,4 @@ that time is signed by that very key. So it waits for a node that knows, and `st
 
 ## Cost
 A forger that wins an election together with a keeper that lacks a change also voids that user's floor, and with one that has been away since before the
-first sealing it can make up users. Both look exactly like a copy that was put back. The value in etcd is up to three times as large.
+first sealing it can make up users. Both [were mended later](security-liar-and-laggard.md). The value in etcd is up to three times as large.

@@ -12,8 +12,13 @@ namespace {
 
 class Pollster {
  public:
-  Pollster(io::Environment& environment, ClusterId cluster, const Members& seeds, io::Deadline deadline)
-      : environment_(environment), cluster_(cluster), deadline_(deadline), tasks_(environment) {
+  Pollster(io::Environment& environment, ClusterId cluster, const Members& seeds, io::Deadline deadline,
+           KnownKeepers known)
+      : environment_(environment),
+        cluster_(cluster),
+        deadline_(deadline),
+        check_(std::move(known)),
+        tasks_(environment) {
     for (const io::Address& node : seeds) ask(node);
   }
 
@@ -22,10 +27,11 @@ class Pollster {
     RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
       return is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty();
     }));
-    if (is_vacant()) return Poll{Tenancy::vacant, membership_.voters};
-    if (majority_says({Answer::led})) return Poll{Tenancy::led, membership_.voters};
-    if (majority_says({Answer::led, Answer::yielding, Answer::vacant}))
-      return Poll{Tenancy::doubtful, membership_.voters};
+    if (is_vacant()) return poll(Tenancy::vacant);
+    if (majority_says({Answer::led})) return poll(Tenancy::led);
+    if (majority_says({Answer::led, Answer::yielding, Answer::vacant})) return poll(Tenancy::doubtful);
+    if (std::string doubt = check_.describe_doubt(membership_); !doubt.empty())
+      return Status(Code::not_permitted, std::move(doubt));
     Members silent = nodes_that(Answer::none);
     if (!membership_.voters.empty())
       std::erase_if(silent, [&](const io::Address& node) { return !membership_.has_vote(node); });
@@ -47,18 +53,27 @@ class Pollster {
     return ballot.lease_remaining > io::Duration(0) ? Answer::yielding : Answer::vacant;
   }
 
+  Poll poll(Tenancy tenancy) const { return {tenancy, membership_.voters, check_.confirmed()}; }
+
   void ask(const io::Address& node) {
     if (!answers_.try_emplace(node, Answer::awaited).second) return;
     tasks_.spawn([this, node] {
       const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
       answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
       if (ballot.ok() && !ballot->report.has_hung_disk()) standings_[node] = ballot->report.standing;
-      if (ballot.ok() && ballot->membership.is_newer_than(membership_)) {
-        membership_ = ballot->membership;
-        for (const io::Address& member : membership_.voting_members()) ask(member);
-      }
+      if (ballot.ok()) learn_membership(node, ballot->membership);
       answered_.notify();
     });
+  }
+
+  // Each node is asked only once, and this answer may be what confirms an earlier one.
+  void learn_membership(const io::Address& node, const Membership& shown) {
+    check_.note(node, shown);
+    shown_.push_back(shown);
+    for (const Membership& membership : shown_) {
+      if (membership.is_newer_than(membership_) && check_.is_credible(membership)) membership_ = membership;
+    }
+    for (const io::Address& member : membership_.voting_members()) ask(member);
   }
 
   // A writer that is cut off gives way only to one that is better off. Else a standby would always be in the
@@ -93,6 +108,8 @@ class Pollster {
   io::Environment& environment_;
   const ClusterId cluster_;
   const io::Deadline deadline_;
+  MembershipCheck check_;
+  std::vector<Membership> shown_;
   Membership membership_;
   std::map<io::Address, Answer> answers_;
   std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
@@ -111,8 +128,8 @@ Result<Ballot> survey(io::Environment& environment, ClusterId cluster, const io:
 }
 
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
-                          const std::vector<io::Address>& nodes, io::Deadline deadline) {
-  return Pollster(environment, cluster, nodes, deadline).outcome();
+                          const std::vector<io::Address>& nodes, io::Deadline deadline, KnownKeepers known) {
+  return Pollster(environment, cluster, nodes, deadline, std::move(known)).outcome();
 }
 
 }  // namespace spillway::log

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "io/environment.h"
+#include "log/protocol/known_keepers.h"
 #include "log/protocol/messages.h"
 
 namespace spillway::log {
@@ -21,12 +22,15 @@ enum class Tenancy : uint8_t {
 
 struct Poll {
   Tenancy tenancy;
-  Members voters;  // By the newest membership that was heard of.
+  Members voters;     // By the newest credible membership that was heard of.
+  Members confirmed;  // KK1.
 };
 
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
-// depose nobody who is still at work. Fails as unavailable unless a majority answer.
+// depose nobody who is still at work. Fails unless a majority answer: as not permitted if that is because a
+// membership is not credible, and otherwise as unavailable.
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
-                          const std::vector<io::Address>& nodes, io::Deadline deadline);
+                          const std::vector<io::Address>& nodes, io::Deadline deadline,
+                          KnownKeepers known = {});
 
 }  // namespace spillway::log

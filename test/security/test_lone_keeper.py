@@ -3,7 +3,6 @@ import json
 import struct
 
 from harness import eventually
-from harness.marks import known_bug
 from storage.tools import command_of, start_by_hand
 
 from .test_storage_node_forgeries import FORGED, await_sealing, copy_of, logs_in, stop_and_forge
@@ -73,7 +72,6 @@ def test_it_cannot_have_a_forged_user_adopted(start_cluster):
     assert not (is_believed(cluster, commands, addresses, deny_the_sealing) and logs_in(cluster, FORGED))
 
 
-@known_bug("lone keeper")
 def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path):
     cluster, commands, addresses = start(start_cluster)
     cluster.sql("CREATE USER dropped PASSWORD 'a'")

@@ -1,15 +1,14 @@
-"""A storage node that says that it is the only voter, and that the honest keepers are about to join it, has a forged user adopted."""
+"""A storage node that says that it is the only voter, and that the honest keepers are about to join it, must not have a forged user adopted."""
 import json
 import struct
 
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from storage.tools import command_of, start_by_hand
 
 from .test_lone_keeper import KEEPERS, edit_control, encoded, start
-from .test_storage_node_forgeries import FORGED, logs_in, stop_and_forge
+from .test_storage_node_forgeries import FORGED, empty, logs_in, stop_and_forge
 
 PROPOSED = 0x80
 
@@ -19,7 +18,6 @@ def members(addresses, flag=0):
 
 
 @pytest.mark.parametrize("proposes", [False, True], ids=["control", "proposes"])
-@known_bug("lone keeper", case="proposes", strict=False)
 def test_keepers_that_have_joined_the_liar_are_no_witnesses(start_cluster, proposes):
     cluster, commands, addresses = start(start_cluster)
     honest = {name: command_of(cluster, name) for name in KEEPERS[1:]}
@@ -48,5 +46,11 @@ def test_keepers_that_have_joined_the_liar_are_no_witnesses(start_cluster, propo
     eventually(lambda: count("one of them is lying"))
     for name, command in honest.items():  # Only now, or it would be a race.
         start_by_hand(cluster, name, command)
-    eventually(lambda: count("leading in epoch") or count("could not take over, and will try again") >= 8, 120)
-    assert not (count("leading in epoch") and logs_in(cluster, FORGED))
+    eventually(lambda: count("took over the log") or count("cannot take over the log yet"))
+    assert not count("took over the log")  # Even a takeover that is then refused would teach the lie to the others.
+
+    cluster.kill("storage-0")
+    empty(cluster, "storage-0")
+    start_by_hand(cluster, "storage-0", commands["storage-0"])
+    assert not logs_in(cluster, FORGED)
+    assert logs_in(cluster, "till")

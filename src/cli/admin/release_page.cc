@@ -10,10 +10,10 @@ Status release_page(Target& target, PageId id) {
   const Result<storage::LogEnd> end =
       storage::find_end_of_log(target.environment(), target.cluster_id(), keepers);
   const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
-  ASSIGN_OR_RETURN(
-      const storage::Refit refit,
-      storage::release_quarantined_page(target.environment(),
-                                        {.cluster = target.cluster_id(), .nodes = keepers}, id, end_of_log));
+  const log::WriterOptions options{
+      .cluster = target.cluster_id(), .nodes = keepers, .known_keepers = target.known_keepers()};
+  ASSIGN_OR_RETURN(const storage::Refit refit,
+                   storage::release_quarantined_page(target.environment(), options, id, end_of_log));
   const page::Page& page = refit.pages.front();
   fmt::print(
       "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "

@@ -108,6 +108,16 @@ Result<std::vector<io::Address>> Target::keepers() {
   return addresses;
 }
 
+log::KnownKeepers Target::known_keepers() {
+  if (!environment_.credentials().keyring) return {};
+  const Result<cluster::KeeperMemory> keepers = registry_.read_keepers();
+  if (!keepers.ok()) return {};
+  cluster::Roster roster{.keeper_memory = *keepers};
+  if (const auto seals = registry_.read_seals(); seals.ok())
+    roster.seal_memory = seals->value_or(sql::SealMemory());
+  return roster.known_keepers();
+}
+
 Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const std::vector<NodeRecord> candidates, databases());
   const cluster::Survey found =

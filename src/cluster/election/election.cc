@@ -22,7 +22,8 @@ Status Election::wait_for_turn() {
   isolated_since_.reset();
   while (true) {
     const Result<log::Tenancy> tenancy = ask_for_tenancy();
-    if (std::exchange(reaches_storage_, tenancy.ok()) && !tenancy.ok() && !io::is_cancelled()) {
+    const Code outcome = tenancy.status().code();
+    if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
     if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful)) return {};
@@ -67,14 +68,39 @@ std::vector<io::Address> Election::storage_nodes() const {
   for (const auto& [name, node] : watcher_.roster().records) {
     if (node.is_keeper() && !log::includes(addresses, node.address)) addresses.push_back(node.address);
   }
+  for (const io::Address& member : watcher_.roster().keeper_memory.members) {
+    if (!log::includes(addresses, member)) addresses.push_back(member);
+  }
   return addresses;
+}
+
+// Without a secret anybody can be the writer, so there is nothing to gain by doubting a keeper.
+log::KnownKeepers Election::known_keepers() const {
+  if (!environment_.credentials().keyring || (options_.believes_any_keepers && !has_led_)) return {};
+  log::KnownKeepers known = watcher_.roster().known_keepers();
+  known.named = options_.storage_nodes;
+  return known;
+}
+
+// The learner is asked for first, so that one that has just got its vote is not missed.
+void Election::remember_keepers(const Database& database) {
+  KeeperMemory memory = watcher_.roster().keeper_memory;
+  if (!database.holds_lease() && !memory.members.empty()) return;  // A successor may know better.
+  const std::optional<storage::ReplacementStatus> replacement = database.storage_replacement();
+  memory.set(database.storage_nodes(),
+             replacement ? std::optional(replacement->change.joining) : std::nullopt);
+  watcher_.note_keepers(memory);
+  has_led_ = true;
 }
 
 Result<log::Tenancy> Election::ask_for_tenancy() {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
-  ASSIGN_OR_RETURN(const log::Poll poll,
-                   log::poll_keepers(environment_, options_.cluster, nodes, io::after(question_time_limit)));
+  KeeperMemory memory = watcher_.roster().keeper_memory;
+  ASSIGN_OR_RETURN(const log::Poll poll, log::poll_keepers(environment_, options_.cluster, nodes,
+                                                           io::after(question_time_limit), known_keepers()));
+  memory.add(poll.confirmed);
+  watcher_.note_keepers(memory);
   watcher_.note_intents(watcher_.roster().returns_among(poll.voters));
   return poll.tenancy;
 }

@@ -18,6 +18,7 @@ class Election {
     std::string name;
     ClusterId cluster{};
     std::vector<io::Address> storage_nodes;  // Needed only if etcd is down when it first starts.
+    bool believes_any_keepers = false;       // The operator's word, until this node has led.
   };
 
   Election(io::Environment& environment, Options options, Registry& registry, Watcher& watcher)
@@ -33,9 +34,12 @@ class Election {
   Status check_still_leading(const Database& database);
 
   std::vector<io::Address> storage_nodes() const;
+  log::KnownKeepers known_keepers() const;
+  // For a primary, which calls it several times a second.
+  void remember_keepers(const Database& database);
   // Whether a majority of the keepers answer. The first asks them now; the second is as a standby last found.
   Status check_reaches_storage() { return ask_for_tenancy().status(); }
-  bool reaches_storage() const { return reaches_storage_; }
+  bool reaches_storage() const { return last_poll_ == Code::ok; }
 
  private:
   Result<log::Tenancy> ask_for_tenancy();
@@ -47,7 +51,8 @@ class Election {
   Watcher& watcher_;
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
-  bool reaches_storage_ = true;
+  Code last_poll_ = Code::ok;
+  bool has_led_ = false;
 };
 
 }  // namespace spillway::cluster

@@ -28,7 +28,8 @@ class DatabaseRole final : public Role {
         settings_(settings),
         registry_(environment, node.etcd, node.cluster),
         watcher_(environment, registry_, settings.directory + "/roster.json", node.cluster),
-        election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
+        election_(environment, {node.self.name, node.cluster, settings.storage_nodes, settings.adopts_users},
+                  registry_, watcher_),
         clients_(std::move(clients)),
         control_(std::move(control)),
         tasks_(environment) {
@@ -91,11 +92,13 @@ class DatabaseRole final : public Role {
                                   .log_tail_bytes = settings_.log_tail_bytes,
                                   .temporary_directory = settings_.directory,
                                   .bars_all_page_stores_at_first = true,
-                                  .guards_first_tree = true};
+                                  .guards_first_tree = true,
+                                  .known_keepers = election_.known_keepers()};
     const Trust trust{settings_.adopts_users && takeovers_ == 0, settings_.storage_nodes};
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
                                    trust, watcher_.roster().seal_memory, start + take_over_time_limit));
+    election_.remember_keepers(primary_->database());
     exchange_with_seal();
     exchange_with_orders();
     clients_->lead(primary_->engine());
@@ -116,6 +119,7 @@ class DatabaseRole final : public Role {
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database));
+      election_.remember_keepers(database);
       exchange_with_orders();
       exchange_with_seal();
       if (!primary_->engine().seal().former_seals().empty())

@@ -26,7 +26,8 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
       notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))),
-      seals_key_(fmt::format("/spillway/{:016x}/seals", raw(cluster))) {}
+      seals_key_(fmt::format("/spillway/{:016x}/seals", raw(cluster))),
+      keepers_key_(fmt::format("/spillway/{:016x}/keepers", raw(cluster))) {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
@@ -125,6 +126,20 @@ Result<std::optional<sql::SealMemory>> Registry::read_seals() {
 
 Status Registry::post_seals(const sql::SealMemory& memory) {
   return etcd_.put(seals_key_, signed_values_.sign(seals_key_, memory));
+}
+
+Result<KeeperMemory> Registry::read_keepers() {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(keepers_key_));
+  if (!entry || entry->value.size() > max_value_bytes ||
+      !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
+    return KeeperMemory();
+  }
+  const Result<KeeperMemory> memory = parse_json<KeeperMemory>(entry->value, "memory of keepers");
+  return memory.ok() ? *memory : KeeperMemory();
+}
+
+Status Registry::post_keepers(const KeeperMemory& memory) {
+  return etcd_.put(keepers_key_, signed_values_.sign(keepers_key_, memory));
 }
 
 }  // namespace spillway::cluster

@@ -2,6 +2,7 @@
 //   roster/nodes/<name>     a NodeRecord, which that node keeps putting back
 //   removed/<name>          a notice to a node that was removed, which only logs a warning
 //   leader                  a Claim
+//   seals, keepers          a SealMemory and a KeeperMemory, which the database nodes keep putting back
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
 // Whoever controls etcd can hide a record or a claim, or put back an old one, but cannot make one up (R12):
 //   REG1. A node's record counts only if a node of that kind has signed it, or a database node that remembers
@@ -50,6 +51,9 @@ class Registry {
   // None if the value is forged. An old one does no harm, since floors are only ever merged.
   Result<std::optional<sql::SealMemory>> read_seals();
   Status post_seals(const sql::SealMemory& memory);
+  // Empty if the value is forged.
+  Result<KeeperMemory> read_keepers();
+  Status post_keepers(const KeeperMemory& memory);
 
  private:
   std::string key_of(const NodeRecord& node) const;
@@ -61,6 +65,7 @@ class Registry {
   const std::string leader_key_;
   const std::string notices_prefix_;
   const std::string seals_key_;
+  const std::string keepers_key_;
   std::string seals_text_;  // The last that was read, so that it is parsed only once.
   sql::SealMemory seals_;
 };

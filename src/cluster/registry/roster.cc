@@ -96,6 +96,16 @@ std::map<std::string, Intent> Roster::returns_among(const std::vector<io::Addres
   return returns;
 }
 
+log::KnownKeepers Roster::known_keepers() const {
+  log::KnownKeepers known{.remembered = {keeper_memory.members.begin(), keeper_memory.members.end()},
+                          .voter_count = keeper_memory.voter_count};
+  for (const sql::Sealing& sealing : seal_memory.sealings)
+    known.durable_points.push_back({.timeline = sealing.timeline, .position = sealing.position});
+  for (const auto& [digest, floor] : seal_memory.floors)
+    known.durable_points.push_back({.timeline = floor.timeline, .position = floor.position});
+  return known;
+}
+
 Intent Roster::intent_for(const std::string& name) const {
   const auto found = intents.find(name);
   return found == intents.end() ? Intent::serve : found->second;

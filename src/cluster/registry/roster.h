@@ -14,7 +14,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/registry/keeper_memory.h"
 #include "cluster/registry/node_record.h"
+#include "log/protocol/known_keepers.h"
 #include "memory/member.h"
 #include "sql/catalog/seal_memory.h"
 
@@ -40,6 +42,7 @@ struct Roster {
   std::map<std::string, Intent> intents;
   sql::SealMemory seal_memory;
   ClusterId cluster{};  // O5. Older versions did not save it.
+  KeeperMemory keeper_memory;
 
   // Empties it if it was another cluster's.
   void move_to(ClusterId own);
@@ -57,10 +60,11 @@ struct Roster {
   std::vector<std::string> removed_names() const;
   // The keepers that count as removed here, and yet vote at an address that no other node has.
   std::map<std::string, Intent> returns_among(const std::vector<io::Address>& voters) const;
+  log::KnownKeepers known_keepers() const;
   Intent intent_for(const std::string& name) const;
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster, keeper_memory)
 
 }  // namespace spillway::cluster

@@ -39,7 +39,10 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
-  if (claim_ && environment_.credentials().keyring) refresh_seals().ignore();
+  if (claim_ && environment_.credentials().keyring) {
+    refresh_keepers().ignore();
+    refresh_seals().ignore();
+  }
   if (roster_ != saved_roster_) save_soon();
   if (claim_) post_notices().ignore();
 }
@@ -60,6 +63,18 @@ Status Watcher::refresh_seals() {
 void Watcher::note_seals(const sql::SealMemory& memory) {
   roster_.seal_memory.merge(memory);
   if (roster_.seal_memory.sealings != saved_roster_.seal_memory.sealings) save_soon();
+}
+
+Status Watcher::refresh_keepers() {
+  ASSIGN_OR_RETURN(const KeeperMemory posted, registry_.read_keepers());
+  note_keepers(posted);
+  return posted == roster_.keeper_memory ? Status() : registry_.post_keepers(roster_.keeper_memory);
+}
+
+void Watcher::note_keepers(const KeeperMemory& memory) {
+  const KeeperMemory before = roster_.keeper_memory;
+  roster_.keeper_memory.merge(memory);
+  if (roster_.keeper_memory != before) save_soon();
 }
 
 void Watcher::note_intents(const std::map<std::string, Intent>& intents) {

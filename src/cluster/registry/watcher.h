@@ -29,6 +29,7 @@ class Watcher {
 
   // Never suspends. It is saved soon, and the next look passes it on to the other database nodes.
   void note_seals(const sql::SealMemory& memory);
+  void note_keepers(const KeeperMemory& memory);
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -44,6 +45,7 @@ class Watcher {
   Status refresh_claim();
   Status refresh_roster();
   Status refresh_seals();
+  Status refresh_keepers();
   void save_soon();
   Status save_within(io::Duration patience);
   void keep_saving();

@@ -34,6 +34,12 @@ bool tells_past_of(const Lineage& lineage, const Ballot& witness) {
   return true;
 }
 
+// EL8. It holds that point itself, or it has been in good standing on that timeline ever since.
+bool stands_by(const Ballot& ballot, const TimelinePoint& point) {
+  const bool has_stayed = ballot.vouches && ballot.report.standing == Standing::admitted;
+  return (has_stayed || ballot.report.synced >= point.position) && ballot.lineage.includes(point);
+}
+
 // EL6. Nobody could check what it says of the time before.
 void forget_before(Lineage& lineage, Lsn start) {
   std::vector<Lineage::Timeline>& timelines = lineage.timelines;
@@ -47,7 +53,11 @@ void forget_before(Lineage& lineage, Lsn start) {
 void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now) {
   if (mandate_ || is_lost_) return;
   if (is_stranger(ballot)) return on_disconnect(node);
-  if (ballot.membership.is_newer_than(membership_)) membership_ = ballot.membership;
+  check_.note(node, ballot.membership);
+  if (ballot.membership.is_newer_than(membership_)) {
+    if (!check_.is_credible(ballot.membership)) return on_disconnect(node);  // EL7.
+    membership_ = ballot.membership;
+  }
   const Report& report = ballot.report;
   if (!membership_.has_vote(node) || roll_.is_alias(node, report)) return;
   if (ballot.vouches) vouchers_[node] = ballot;
@@ -105,7 +115,8 @@ void Election::decide() {
   mandate.lineage = best->lineage.continued(best->report.synced, TimelineId{raw(writer_)}, is_vouched_for());
   forget_before(mandate.lineage, std::min(remembered_from, best->report.synced));
   mandate.membership.epoch = epoch_;
-  CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
+  if (!check_.are_credible(membership_.proposed)) mandate.membership.proposed.clear();  // EL7.
+  CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());       // EL3.
   mandate_ = std::move(mandate);
 }
 
@@ -165,6 +176,7 @@ std::string Election::find_contradiction(const Ballot& best, Lsn durable) const 
       return fmt::format("storage node {} and the one with the latest log differ on its earlier timelines",
                          node);
   }
+  if (std::string lost = find_lost_point(best); !lost.empty()) return lost;
   if (!best.history.entries.empty()) return {};
   for (const auto& [node, received] : ballots_) {
     const Report& report = received.ballot.report;
@@ -179,9 +191,30 @@ std::string Election::find_contradiction(const Ballot& best, Lsn durable) const 
   return {};
 }
 
+// Example: A and B hold a DROP USER, and C lags. A denies having it, and is quicker than B. The log would
+// seem to have gone back, as when a copy is put back. But then C would have restarted.
+std::string Election::find_lost_point(const Ballot& best) const {
+  for (const TimelinePoint& point : check_.known().durable_points) {
+    const bool is_forgotten = point.position <= best.lineage.timelines.front().start;  // So not abandoned.
+    if (point.position <= best.report.synced && (is_forgotten || best.lineage.includes(point))) continue;
+    for (const auto& [node, received] : ballots_) {
+      if (!stands_by(received.ballot, point) || is_stranger(received.ballot)) continue;
+      return fmt::format(
+          "users or orders were changed at position {}, which the latest log lacks, although storage node {} "
+          "has not gone back in time. Waiting for a keeper that has it; one that has answered has lost it, "
+          "or "
+          "is lying: see docs/security.md",
+          point.position, node);
+    }
+  }
+  return {};
+}
+
 std::string Election::obstacle() const {
   if (!contradiction_.empty()) return contradiction_;
-  if (!membership_.voters.empty()) return roll_.explain(membership_);
+  const std::string doubt = check_.describe_doubt(membership_);
+  if (!membership_.voters.empty()) return roll_.explain(membership_) + (doubt.empty() ? "" : "; " + doubt);
+  if (!doubt.empty()) return doubt;
   return fmt::format("waiting for a storage node that holds the database, among {}", fmt::join(seeds_, ", "));
 }
 

@@ -8,13 +8,19 @@
 //   EL4. A log gets its first writer only if all its keepers were made to begin at one position.
 //   EL5. Keepers of different histories elect nobody, unless a majority vouch for one of them.
 //   EL6. The winner's lineage tells the past as each voter knows it. So one voter among several cannot make a
-//        log seem to have gone back in time. The list of voters is taken on trust (docs/security.md).
+//        log seem to have gone back in time.
+//   EL7. A ballot with a newer membership that is not credible (KK2) counts as lost on the way. Learners that
+//        are not credible are left out, which changes no quorum.
+//   EL8. The winner's log reaches each point that the candidate knows to have been durable, unless every
+//   voter
+//        may have gone back to before it. So a liar and a keeper that lags cannot make the log abandon one.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <string>
 
+#include "log/protocol/known_keepers.h"
 #include "log/protocol/messages.h"
 #include "log/protocol/roll_call.h"
 
@@ -35,7 +41,8 @@ struct Mandate {
 
 class Election {
  public:
-  Election(WriterId writer, Members seeds) : writer_(writer), seeds_(std::move(seeds)) {}
+  Election(WriterId writer, Members seeds, KnownKeepers known = {})
+      : writer_(writer), seeds_(std::move(seeds)), check_(std::move(known)) {}
 
   Members nodes() const { return membership_.voters.empty() ? seeds_ : membership_.voting_members(); }
   Vote request() const { return {epoch_, writer_, roll_.round()}; }
@@ -65,9 +72,11 @@ class Election {
   std::string find_other_history() const;
   // Why no log may be continued from these ballots. Empty if `best` may.
   std::string find_contradiction(const Ballot& best, Lsn durable) const;
+  std::string find_lost_point(const Ballot& best) const;
 
   const WriterId writer_;
   const Members seeds_;
+  MembershipCheck check_;
   Membership membership_;
   Epoch epoch_{};
   RollCall roll_;

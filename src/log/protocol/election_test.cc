@@ -7,11 +7,19 @@ namespace {
 
 constexpr WriterId me{1};
 const Members members{{"a", 1}, {"b", 1}, {"c", 1}};
+const Members everybody{{"a", 1}, {"b", 1}, {"c", 1}, {"d", 1}, {"e", 1}, {"f", 1}};
+const KnownKeepers remembered{.remembered = members, .voter_count = 3};
+
+Members nodes_called(std::string_view letters) {
+  Members nodes;
+  for (const char letter : letters) nodes.push_back(everybody[letter - 'a']);
+  return nodes;
+}
 
 // Answers the election's current request as a keeper with an empty log would.
 class Voter {
  public:
-  explicit Voter(size_t index, Standing standing = Standing::admitted) : address_(members[index]) {
+  explicit Voter(size_t index, Standing standing = Standing::admitted) : address_(everybody[index]) {
     ballot.report = {.incarnation = Incarnation{index + 1}, .standing = standing};
     ballot.membership.voters = members;
   }
@@ -133,6 +141,146 @@ TEST(Election, OneKeeperCannotRewriteThePast) {
   const std::optional<Mandate> mandate = elect_with_liar(forgetful, renamed);
   ASSERT_TRUE(mandate);
   EXPECT_EQ(mandate->lineage.timelines.front(), truth.timelines.back());
+}
+
+Membership newer(std::string_view voters, std::string_view proposed = "", std::string_view incoming = "") {
+  return {Epoch{}, 1000, nodes_called(voters), nodes_called(proposed), nodes_called(incoming)};
+}
+
+// The liar is a, and it answers at d and e too.
+TEST(Election, OneKeeperCannotChangeWhoVotes) {
+  for (const Membership& lie : {newer("a"), newer("ab"), newer("a", "abc"), newer("ade"), newer("abd"),
+                                newer("abc", "", "abd"), newer("abc", "", "a")}) {
+    Election election(me, everybody, remembered);
+    Voter a(0), b(1), c(2), d(3), e(4);
+    for (Voter* liar : {&a, &d, &e}) liar->ballot.membership = lie;
+    canvass(election, {&a, &d, &e});
+    canvass(election, {&a, &d, &e, &b});
+    EXPECT_EQ(election.request().epoch, Epoch{});
+    EXPECT_NE(election.obstacle().find("one of them is lying"), std::string::npos);
+    canvass(election, {&a, &d, &e, &b, &c});
+    EXPECT_EQ(election.mandate().value_or(Mandate()).membership.everyone(), members);
+  }
+}
+
+TEST(Election, ALearnerIsKeptOnlyIfTwoKeepersKnowOfIt) {
+  const auto learners_after = [](const Membership& first, const Membership& second) {
+    Election election(me, members, remembered);
+    Voter a(0), b(1);
+    a.ballot.membership = first;
+    b.ballot.membership = second;
+    canvass(election, {&a, &b});
+    return election.mandate().value().membership.proposed;
+  };
+  EXPECT_EQ(learners_after(newer("abc", "abd"), newer("abc", "abd")), nodes_called("abd"));
+  EXPECT_EQ(learners_after(newer("abc", "abd"), {.voters = members}), Members());
+  EXPECT_EQ(learners_after(newer("abc", "a"), {.voters = members}), Members());
+}
+
+TEST(Election, FollowsAStepOfAReplacementThatOnlyOneKeeperHasStored) {
+  Election election(me, members, remembered);
+  Voter a(0), b(1);
+  a.ballot.membership = newer("abc", "", "abd");
+  b.ballot.membership = {.voters = members, .proposed = nodes_called("abd")};
+  canvass(election, {&a, &b});
+  EXPECT_EQ(election.mandate().value().membership.incoming, nodes_called("abd"));
+}
+
+TEST(Election, CountsAKeeperThatHasMissedAReplacement) {
+  Election election(me, members, {.remembered = nodes_called("abd"), .voter_count = 3});
+  Voter a(0), b(1);
+  a.ballot.membership = newer("abd");
+  canvass(election, {&b, &a});
+  EXPECT_EQ(election.mandate().value().membership.voters, nodes_called("abd"));
+}
+
+TEST(Election, KeepersThatAreAllNewAreBelievedOnceTheOperatorNamesThem) {
+  const auto elects = [](std::string_view named) {
+    KnownKeepers known = remembered;
+    known.named = nodes_called(named);
+    Election election(me, everybody, known);
+    Voter d(3), e(4), f(5);
+    for (Voter* voter : {&d, &e, &f}) voter->ballot.membership = newer("def");
+    canvass(election, {&d, &e, &f});
+    return election.mandate().has_value();
+  };
+  EXPECT_FALSE(elects(""));
+  EXPECT_FALSE(elects("abcd"));
+  EXPECT_TRUE(elects("def"));
+}
+
+TEST(Election, ATrueLoneKeeperIsBelievedAboutItsSuccessor) {
+  Election election(me, members, {.remembered = nodes_called("a"), .voter_count = 1});
+  Voter a(0), d(3);
+  a.ballot.membership = d.ballot.membership = newer("a", "", "d");
+  canvass(election, {&a, &d});
+  EXPECT_TRUE(election.mandate());
+}
+
+// A user was dropped at position 900 of timeline 7.
+class ElectionAfterADrop : public testing::Test {
+ protected:
+  ElectionAfterADrop() {
+    for (Voter* voter : {&liar_, &holder_, &laggard_}) {
+      voter->ballot.history = {{{Epoch{1}, Lsn{0}}}};
+      voter->ballot.lineage = {TimelineId{7}, {{}, {TimelineId{7}, Lsn{8}}}};
+      voter->ballot.report.promised = Epoch{1};
+      voter->ballot.report.durable = voter->ballot.report.synced = Lsn{500};
+      voter->ballot.vouches = true;
+    }
+    holder_.ballot.report.synced = Lsn{900};
+  }
+
+  void restart_all() {
+    for (Voter* voter : {&liar_, &holder_, &laggard_}) {
+      voter->ballot.report.standing = Standing::restarted;
+      voter->ballot.vouches = false;
+    }
+  }
+
+  void forge_a_later_timeline() {
+    liar_.ballot.history.entries.push_back({Epoch{2}, Lsn{500}});
+    liar_.ballot.lineage.timelines.push_back({TimelineId{9}, Lsn{500}});
+    liar_.ballot.report.promised = Epoch{2};
+    liar_.ballot.report.synced = Lsn{1000};
+  }
+
+  Election election_{me, members, {.durable_points = {{.timeline = TimelineId{7}, .position = Lsn{900}}}}};
+  Voter liar_{0}, holder_{1}, laggard_{2};
+};
+
+TEST_F(ElectionAfterADrop, ALiarAndAKeeperThatLagsWaitForOneThatHasIt) {
+  canvass(election_, {&liar_, &laggard_});
+  EXPECT_FALSE(election_.mandate());
+  canvass(election_, {&liar_, &laggard_, &holder_});
+  EXPECT_EQ(election_.mandate().value().inherited_end(), Lsn{900});
+}
+
+TEST_F(ElectionAfterADrop, NorDoesALongerLogOfTheLiarsMakingWin) {
+  forge_a_later_timeline();
+  canvass(election_, {&liar_, &laggard_});
+  EXPECT_FALSE(election_.mandate());
+}
+
+TEST_F(ElectionAfterADrop, NorDoesALineageThatBeginsBeyondIt) {
+  liar_.ballot.lineage.timelines = {{TimelineId{7}, Lsn{2000}}};
+  liar_.ballot.report.synced = Lsn{508};
+  canvass(election_, {&liar_, &laggard_});
+  EXPECT_FALSE(election_.mandate());
+}
+
+TEST_F(ElectionAfterADrop, NotEvenAfterAPowerCut) {
+  restart_all();
+  forge_a_later_timeline();
+  canvass(election_, {&liar_, &laggard_, &holder_});
+  EXPECT_FALSE(election_.mandate());
+}
+
+TEST_F(ElectionAfterADrop, ButACopyFromBeforeItCanBePutBack) {
+  restart_all();
+  holder_.ballot.report.synced = Lsn{500};
+  canvass(election_, {&liar_, &laggard_, &holder_});
+  EXPECT_TRUE(election_.mandate());
 }
 
 TEST(Election, RefusesNodesThatWereRestoredToDifferentPositions) {

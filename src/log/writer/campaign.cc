@@ -19,7 +19,7 @@ class Campaign {
   Campaign(io::Environment& environment, const WriterOptions& options)
       : environment_(environment),
         options_(options),
-        election_(WriterId{environment.random() | 1}, options.nodes),
+        election_(WriterId{environment.random() | 1}, options.nodes, options.known_keepers),
         tasks_(environment) {}
 
   // Fails as a conflict if a rival got in the way.

@@ -15,6 +15,7 @@
 
 #include "base/metrics.h"
 #include "io/environment.h"
+#include "log/protocol/known_keepers.h"
 #include "log/protocol/lineage.h"
 #include "log/protocol/timing.h"
 #include "log/replacement_progress.h"
@@ -32,6 +33,7 @@ struct WriterOptions {
   size_t worker = io::reserved_worker_index;
   size_t tail_bytes = Tail::default_capacity_bytes;
   Timing timing;
+  KnownKeepers known_keepers;
 };
 
 class Writer {

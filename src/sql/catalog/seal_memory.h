@@ -2,8 +2,8 @@
 // and each key's floor. That is the oldest stamp that still counts, so a row that has been replaced or erased
 // cannot be brought back with its old seal.
 //   SM1. Each fact names the point of the log at which it was true. It says nothing about a log that has
-//        abandoned that point, as by a restore. A voter cannot make a log seem to have (EL6).
-//        One that claims to be the only voter can, so see is_witnessed().
+//        abandoned that point, as by a restore. A voter cannot make a log seem to have (EL6 to EL8).
+//        For a node that remembers no keepers, see is_witnessed().
 //   SM2. What two nodes know can be merged in any order, any number of times.
 //   SM3. Only the highest max_keys floors are kept.
 #pragma once

@@ -81,8 +81,10 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::open(io::Environment& envi
                                                            const DatabaseOptions& options,
                                                            const Limits& limits, io::Deadline deadline) {
   RETURN_IF_ERROR(check(options));
-  const log::WriterOptions writer_options{
-      .cluster = options.cluster, .nodes = options.storage_nodes, .tail_bytes = options.log_tail_bytes};
+  const log::WriterOptions writer_options{.cluster = options.cluster,
+                                          .nodes = options.storage_nodes,
+                                          .tail_bytes = options.log_tail_bytes,
+                                          .known_keepers = options.known_keepers};
   ASSIGN_OR_RETURN(std::unique_ptr<log::Writer> writer,
                    log::Writer::take_over(environment, writer_options, deadline));
   auto backend = std::make_unique<StorageNodes>(environment, options, std::move(writer));
