@@ -251,6 +251,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A build never ended beside writers whose timeout cut every wait short](waits-impatient-writers.md) |
 |  | [A new machine with an old name was a hidden store, or kept a dead keeper from being replaced](roster-name-at-another-address.md) |
 |  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |
+|  | [An old record in etcd brought a forgotten node back for good](roster-forgotten-node-came-back.md) |
 |  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |
 |  | [`drain-storage` struck off a store that had shards, drained one that was not named, and hid a keeper](roster-struck-off-wrongly.md) |
 |  | [A released parent that had missed a split left keys without a leaf](missed-split.md) |

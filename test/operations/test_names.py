@@ -9,7 +9,6 @@ import pytest
 from harness import eventually
 from harness.intruder import Etcd
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
-from harness.marks import known_bug
 
 STANDBY, OTHER_STANDBY = 41, 42
 
@@ -101,8 +100,7 @@ def test_a_dead_standby_is_forgotten_and_counts_again_if_it_comes_back(machines)
     machines.operate("switchover", "--to", name)
 
 
-@known_bug("forgotten node comes back", strict=False)  # A primary that is held up may not look at etcd in time.
-def test_a_forgotten_standby_whose_record_is_put_back_is_gone_once_etcd_is_wiped(machines):
+def test_a_forgotten_standby_whose_record_is_put_back_stays_forgotten_until_it_runs(machines):
     name = f"database-127.0.2.{STANDBY}"
     create_cluster(machines)
     etcd = Etcd(types.SimpleNamespace(etcd_url=lambda: f"http://{machines.address(ETCD)}", id=lambda: machines._cluster))
@@ -114,10 +112,19 @@ def test_a_forgotten_standby_whose_record_is_put_back_is_gone_once_etcd_is_wiped
     eventually(lambda: name not in roster_of(machines))
 
     etcd.put(f"roster/nodes/{name}", record)
-    with contextlib.suppress(AssertionError):  # It need not be believed at all.
-        eventually(lambda: name in roster_of(machines), timeout_s=10)
+    machines.kill(DATABASE)
+    machines.start_database_node(DATABASE)
+    machines.sql("SELECT 1")  # So it has looked at etcd, and saved what it saw.
+    assert name not in roster_of(machines)
+    machines.wait_until_healthy_with(4)
     etcd.wipe()
-    eventually(lambda: name not in roster_of(machines), timeout_s=10)
+    machines.wait_until_healthy_with(4)
+    assert not etcd.get(f"roster/nodes/{name}")
+
+    machines.start_database_node(STANDBY)
+    wait_until_known(machines, name, STANDBY)
+    machines.kill(STANDBY)
+    assert name in [node["name"] for node in eventually(machines.status, tolerate=ValueError)["nodes"]]
 
 
 @pytest.mark.parametrize("keeps_log", [True, False])

@@ -1,6 +1,7 @@
 // How a node is doing, as it says at /status.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -86,6 +87,7 @@ struct NodeStatus {
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
   size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
+  std::set<std::string> forgotten_nodes;   // Likewise. Etcd's word alone does not bring one back.
 
   // Of a primary.
   Epoch epoch{};
@@ -104,6 +106,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 uptime_s, resident_bytes, held_bytes, epoch, counters,
                                                 commit_p99_ms, outlined_pages, verified_pages, memory_links,
                                                 log_links, store_links, removed_nodes, roster_size, orders,
-                                                locks)
+                                                locks, forgotten_nodes)
 
 }  // namespace spillway::cluster

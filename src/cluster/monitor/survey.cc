@@ -107,6 +107,10 @@ void drop_removed_nodes(Survey& survey) {
   for (const Finding& node : survey.nodes) {
     if (node.record.kind != NodeKind::database || (survey.primary() != nullptr && !node.is_primary)) continue;
     removed.insert(removed.end(), node.status.removed_nodes.begin(), node.status.removed_nodes.end());
+    for (const Finding& other : survey.nodes) {
+      if (other.status.state == NodeState::down && node.status.forgotten_nodes.contains(other.record.name))
+        removed.push_back(other.record.name);
+    }
   }
   std::erase_if(survey.nodes,
                 [&](const Finding& node) { return std::ranges::count(removed, node.record.name) > 0; });
@@ -264,6 +268,11 @@ Survey survey_of(std::vector<Finding> answers) {
   drop_removed_nodes(survey);
   add_what_the_primary_sees(survey);
   return survey;
+}
+
+bool is_running(io::Environment& environment, ClusterId cluster, const NodeRecord& node,
+                io::Deadline deadline) {
+  return ask_over_channel(environment, cluster, node, deadline).ok();
 }
 
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,

@@ -50,6 +50,9 @@ Survey survey_of(std::vector<Finding> answers);
 // monitoring port is slow, as under a flood.
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
                    std::optional<ClusterId> cluster = std::nullopt);
+// Whether a node of that name runs there.
+bool is_running(io::Environment& environment, ClusterId cluster, const NodeRecord& node,
+                io::Deadline deadline);
 // It answers each caller with one message, which is the text of a NodeStatus.
 io::Service status_service_of(NodeKind kind);
 

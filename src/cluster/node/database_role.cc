@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/election/election.h"
+#include "cluster/monitor/survey.h"
 #include "cluster/node/control.h"
 #include "cluster/node/primary.h"
 #include "io/channel/channel_server.h"
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr io::Duration take_over_time_limit = 10s;
 constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
+constexpr io::Duration return_interval = 300ms;
+constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
 class DatabaseRole final : public Role {
@@ -38,6 +41,7 @@ class DatabaseRole final : public Role {
                     [this](const ControlRequest& request) { return carry_out(request); });
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
+    tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
   }
 
   ~DatabaseRole() override { control_->stop(); }
@@ -46,6 +50,7 @@ class DatabaseRole final : public Role {
     NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
     if (!primary_ && !election_.reaches_storage()) status.trouble = "cannot reach the storage nodes";
     status.removed_nodes = watcher_.roster().removed_names();
+    status.forgotten_nodes = watcher_.roster().forgotten;
     status.roster_size = watcher_.roster().nodes().size();
     return status;
   }
@@ -79,6 +84,16 @@ class DatabaseRole final : public Role {
       term.spawn([&] { spdlog::warn("standing by: {}", lead(embedded).message()); }, io::StackSize::large);
       term.join();
       stand_by(embedded);
+    }
+  }
+
+  // O6.
+  void watch_for_returns() {
+    while (io::sleep_for(return_interval).ok()) {
+      for (const NodeRecord& node : std::vector(watcher_.doubted_records())) {
+        if (is_running(environment_, node_.cluster, node, io::after(time_to_answer)))
+          watcher_.note_return(node);
+      }
     }
   }
 

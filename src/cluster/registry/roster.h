@@ -8,9 +8,12 @@
 //   O4. It takes in no more memory nodes than a primary can use, and those that it knows keep their places.
 //       Whoever has a memory node's keys can sign any number of records, and by O1 each would stay.
 //   O5. It is about one cluster. The directory that it is saved in may go on to serve a restored one.
+//   O6. A name that the operator has had forgotten is taken in again only once a node answers to it. Its old
+//       record is still validly signed, and anybody can put that back.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +46,7 @@ struct Roster {
   sql::SealMemory seal_memory;
   ClusterId cluster{};  // O5. Older versions did not save it.
   KeeperMemory keeper_memory;
+  std::set<std::string> forgotten;  // O6.
 
   // Empties it if it was another cluster's.
   void move_to(ClusterId own);
@@ -65,6 +69,7 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster, keeper_memory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster, keeper_memory,
+                                                forgotten)
 
 }  // namespace spillway::cluster

@@ -90,6 +90,17 @@ Status Watcher::note_removal(const std::string& name) {
   return saved;
 }
 
+void Watcher::let_lapse(const std::string& name) {
+  roster_.records.erase(name);
+  roster_.forgotten.insert(name);
+  save_soon();
+}
+
+void Watcher::note_return(const NodeRecord& node) {
+  if (roster_.forgotten.erase(node.name) > 0) roster_.merge({.records = {{node.name, node}}});
+  std::erase(doubted_records_, node);
+}
+
 void Watcher::save_soon() {
   ++saves_asked_for_;
   saving_.notify();
@@ -132,11 +143,10 @@ Status Watcher::post_notices() {
 }
 
 Status Watcher::refresh_roster() {
-  ASSIGN_OR_RETURN(const Roster news, registry_.read_roster());
-  for (const std::string& name : std::set(lapsing_)) {
-    if (news.records.contains(name)) continue;
-    roster_.records.erase(name);
-    lapsing_.erase(name);
+  ASSIGN_OR_RETURN(Roster news, registry_.read_roster());
+  doubted_records_.clear();
+  for (const std::string& name : roster_.forgotten) {
+    if (auto record = news.records.extract(name)) doubted_records_.push_back(std::move(record.mapped()));
   }
   const Roster before = roster_;
   roster_.merge(news);
@@ -145,7 +155,9 @@ Status Watcher::refresh_roster() {
   std::erase_if(missing, [&](const NodeRecord& node) { return news.records.contains(node.name); });
   std::ranges::partition(missing, [](const NodeRecord& node) { return node.kind != NodeKind::memory; });
   missing.resize(std::min(missing.size(), most_put_back_at_once));
-  for (const NodeRecord& node : missing) RETURN_IF_ERROR(registry_.remember(node));
+  for (const NodeRecord& node : missing) {
+    if (!roster_.forgotten.contains(node.name)) RETURN_IF_ERROR(registry_.remember(node));
+  }
   return {};
 }
 

@@ -6,8 +6,8 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/registry/registry.h"
 #include "io/log_throttle.h"
@@ -34,9 +34,11 @@ class Watcher {
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
   void follow_orders(const std::map<std::string, Intent>& ordered) { roster_.follow_orders(ordered); }
-  // Once etcd has lost this record, it is forgotten and not put back. Unlike a removal, that bars nobody: a
-  // node of this name may register again.
-  void let_lapse(const std::string& name) { lapsing_.insert(name); }
+  // Forgets this record, and does not put it back. Unlike a removal, that bars nobody (O6).
+  void let_lapse(const std::string& name);
+  // The records that etcd has under forgotten names. One counts once its node has been heard.
+  const std::vector<NodeRecord>& doubted_records() const { return doubted_records_; }
+  void note_return(const NodeRecord& node);
   // Saves it at once, or fails within seconds.
   Status note_removal(const std::string& name);
 
@@ -62,7 +64,7 @@ class Watcher {
   io::Signal saving_;
   io::LogThrottle complaints_{std::chrono::minutes(1)};
   std::map<std::string, Intent> posted_notices_;
-  std::set<std::string> lapsing_;
+  std::vector<NodeRecord> doubted_records_;
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;
