@@ -86,7 +86,8 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | The row of orders is lost, as in a repeated restore, or when a new order replaces a row whose seal is spoilt | The memory nodes and stores that it had removed are listed again, and have to be drained again |
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
 | `drain-storage` | It first asks all nodes how they are, which takes up to a second |
-| A database node that missed a whole secret leads first under the next | Users cannot log in, and `status` says so, until a node that knew that secret has started. The primary then takes over anew |
+| A database node that missed a whole secret leads first under the next, and no succession key has vouched for that secret | Users cannot log in, and `status` says so, until a node that knew that secret has started. The primary then takes over anew |
+| The master secret is changed | The first primary commits one more small transaction. Each database node's `roster.json` holds a key for each secret that it has run under, so keep it private |
 | A restore | It opens every image, which takes a little more of the processor |
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |

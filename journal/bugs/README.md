@@ -199,6 +199,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [One storage node made up a user, by claiming to be the only keeper](security-lone-keeper.md) |
 |  | [One storage node chose who votes, and so took the log back](security-keeper-chose-the-voters.md) |
 |  | [A liar and a keeper that lagged made the log abandon a `DROP USER`](security-liar-and-laggard.md) |
+|  | [A database node that had missed a whole secret ignored all users](users-missed-secret.md) |
 | security 11 | [A forged row made the primary hand out its heap, and a forged pointer crashed it](security-11-forged-rows-and-pointers.md) |
 | security 12 | [A stranger could make any node take a gigabyte through its monitoring port](security-12-monitoring-port-memory.md) |
 | security 13 | [Too many tasks failed a CHECK in a storage node, or in the primary](security-13-too-many-tasks.md) |

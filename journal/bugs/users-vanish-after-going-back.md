@@ -25,7 +25,7 @@ These were rejected:
 
 ## What cannot be had
 A node that missed a whole secret, and is alone, sees rows signed by a key of which it has never heard. A forger's would look the same, and what etcd has from
-that time is signed by that very key. So it waits for a node that knows, and `status` says so. That is the known issue (missed secret).
+that time is signed by that very key. So it waits for a node that knows, and `status` says so. That is the known issue (missed secret), most of which was [mended later](users-missed-secret.md).
 
 ## Tests
 `test/backup/test_users_come_back.py`; `test_a_copy_that_is_put_back_has_its_users` and `test_status_names_a_user_that_is_ignored` in

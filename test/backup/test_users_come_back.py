@@ -1,4 +1,5 @@
 """Restores and changes of the secret give back all users, with no care by the operator (docs/security.md)."""
+import json
 import shutil
 
 import psycopg
@@ -71,7 +72,7 @@ def start_database(machines, node):
     machines.start("database", node, "--clients", machines.address(node, 2))
 
 
-def let_the_spare_lead_after_a_secret_that_it_missed(machines):
+def let_the_spare_lead_after_a_secret_that_it_missed(machines, has_succession_keys=True):
     create_cluster(machines)
     start_database(machines, SPARE)
     machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
@@ -82,19 +83,23 @@ def let_the_spare_lead_after_a_secret_that_it_missed(machines):
         change_secret(machines)
         for node in KEEPERS:
             machines.start("storage", node)
+        if not has_succession_keys:  # As after a version that kept none.
+            roster = machines.disk(leader) / "roster.json"
+            roster.write_text(json.dumps(json.loads(roster.read_text()) | {"succession_keys": {}}))
         start_database(machines, leader)
         await_memory(machines, leader, '"former"', times=2)
 
 
 def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
-    let_the_spare_lead_after_a_secret_that_it_missed(machines)
+    let_the_spare_lead_after_a_secret_that_it_missed(machines, has_succession_keys=False)
     start_database(machines, DATABASE)
     await_memory(machines, SPARE, '"former"', times=4)
     machines.kill(SPARE)
     assert has_clerk(machines)
 
 
-@known_bug("missed secret")
-def test_it_has_the_users_before_another_has_started(machines):
-    let_the_spare_lead_after_a_secret_that_it_missed(machines)
+@pytest.mark.parametrize("has_succession_keys", [True, False], ids=["vouched-for", "not-vouched-for"])
+@known_bug("missed secret", case="not-vouched-for")
+def test_it_has_the_users_before_another_has_started(machines, has_succession_keys):
+    let_the_spare_lead_after_a_secret_that_it_missed(machines, has_succession_keys)
     assert has_clerk(machines, SPARE)

@@ -13,17 +13,23 @@ constexpr size_t longest_name_shown = 63;
 
 }  // namespace
 
-Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust) {
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust,
+                              const Succession& succession) {
   if (!trust.in_all_rows) RETURN_IF_ERROR(seal.check_witnesses(database, trust.in_keepers));
-  for (const std::string& former : trust.in_all_rows ? std::set<std::string>{""} : seal.former_seals()) {
+  std::set<std::string> former_seals = trust.in_all_rows ? std::set<std::string>{""} : seal.former_seals();
+  ASSIGN_OR_RETURN(std::set<std::string> missed,
+                   succession.find_missed(database, former_seals, seal.exchange_memory({})));
+  former_seals.merge(missed);
+  for (const std::string& former : former_seals) {
     RETURN_IF_ERROR(seal.adopt(database, sql::account_keys, former));
     RETURN_IF_ERROR(seal.adopt(database, OrderBook::keys, former));
   }
   return {};
 }
 
-Status seal_users_and_orders(Database& database, sql::Seal& seal) {
+Status seal_users_and_orders(Database& database, sql::Seal& seal, const Succession& succession) {
   if (!seal.is_adopting()) return {};
+  RETURN_IF_ERROR(succession.record(database));  // Before any row bears the new seal.
   ASSIGN_OR_RETURN(const size_t rows, seal.sign_adopted(database));
   if (rows > 0) {
     spdlog::warn(

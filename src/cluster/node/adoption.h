@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/node/succession.h"
 #include "spillway/database.h"
 #include "sql/catalog/seal.h"
 
@@ -18,9 +19,10 @@ struct Trust {
 };
 
 // Before any of them is read.
-Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust);
+Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust,
+                              const Succession& succession);
 // They count already, so if this fails, as while the log is full, it can be tried again later.
-Status seal_users_and_orders(Database& database, sql::Seal& seal);
+Status seal_users_and_orders(Database& database, sql::Seal& seal, const Succession& succession);
 
 // For people: the users and orders that are there and do not count. Empty if there are none.
 Result<std::string> describe_ignored_rows(Database& database, const sql::Seal& seal);

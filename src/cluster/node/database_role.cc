@@ -36,6 +36,7 @@ class DatabaseRole final : public Role {
         clients_(std::move(clients)),
         control_(std::move(control)),
         tasks_(environment) {
+    watcher_.note_succession_keys(Succession::key_for(environment.credentials()));
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
                     [this](const ControlRequest& request) { return carry_out(request); });
@@ -112,7 +113,8 @@ class DatabaseRole final : public Role {
     const Trust trust{settings_.adopts_users && takeovers_ == 0, settings_.storage_nodes};
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
-                                   trust, watcher_.roster().seal_memory, start + take_over_time_limit));
+                                   trust, watcher_.roster().seal_memory, watcher_.roster().succession_keys,
+                                   start + take_over_time_limit));
     election_.remember_keepers(primary_->database());
     exchange_with_seal();
     exchange_with_orders();

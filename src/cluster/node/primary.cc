@@ -36,7 +36,7 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
                                                const Trust& trust, const sql::SealMemory& seal_memory,
-                                               io::Deadline deadline) {
+                                               const SuccessionKeys& succession_keys, io::Deadline deadline) {
   ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
                    txn::DatabaseParts::open(environment, options, limits, deadline));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
@@ -44,27 +44,31 @@ Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, con
                                      {.temporary_directory = options.temporary_directory,
                                       .temporary_file_bytes = temporary_file_bytes,
                                       .seal_memory = seal_memory}));
-  RETURN_IF_ERROR(
-      adopt_users_and_orders(*database, engine->seal(), trust).with_context("adopting users and orders"));
-  if (const Status sealed = seal_users_and_orders(*database, engine->seal()); !sealed.ok())
+  Succession succession(environment.credentials(), options.cluster, succession_keys);
+  RETURN_IF_ERROR(adopt_users_and_orders(*database, engine->seal(), trust, succession)
+                      .with_context("adopting users and orders"));
+  if (const Status sealed = seal_users_and_orders(*database, engine->seal(), succession); !sealed.ok())
     spdlog::warn("users and orders will be sealed later: {}", sealed);
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
                                                                       engine->seal(), options.memory_nodes));
-  return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders));
+  return std::make_unique<Primary>(environment, std::move(database), std::move(engine), std::move(orders),
+                                   std::move(succession));
 }
 
 Primary::Primary(io::Environment& environment, std::unique_ptr<Database> database,
-                 std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders)
+                 std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders,
+                 Succession succession)
     : environment_(environment),
       database_(std::move(database)),
       engine_(std::move(engine)),
       orders_(std::move(orders)),
+      succession_(std::move(succession)),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
   tasks_.spawn(
       [this] {
         while (engine_->seal().is_adopting() && io::sleep_for(1s).ok())
-          seal_users_and_orders(*database_, engine_->seal()).ignore();
+          seal_users_and_orders(*database_, engine_->seal(), succession_).ignore();
       },
       io::StackSize::large);
   tasks_.spawn([this] { watch_for_ignored_rows(); }, io::StackSize::large);

@@ -27,10 +27,10 @@ class Primary {
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
                                                const Trust& trust, const sql::SealMemory& seal_memory,
-                                               io::Deadline deadline);
+                                               const SuccessionKeys& succession_keys, io::Deadline deadline);
 
   Primary(io::Environment& environment, std::unique_ptr<Database> database,
-          std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders);
+          std::unique_ptr<sql::Engine> engine, std::unique_ptr<OrderBook> orders, Succession succession);
 
   Database& database() { return *database_; }
   sql::Engine& engine() { return *engine_; }
@@ -52,6 +52,7 @@ class Primary {
   const std::unique_ptr<Database> database_;
   const std::unique_ptr<sql::Engine> engine_;
   const std::unique_ptr<OrderBook> orders_;
+  const Succession succession_;
   io::Duration recent_commit_p99_{};
   std::array<uint64_t, 4> recent_log_ends_{};              // One for each second, the oldest first.
   std::array<uint64_t, 5> recent_rounds_without_lease_{};  // Likewise.

@@ -46,7 +46,8 @@ struct Roster {
   sql::SealMemory seal_memory;
   ClusterId cluster{};  // O5. Older versions did not save it.
   KeeperMemory keeper_memory;
-  std::set<std::string> forgotten;  // O6.
+  std::set<std::string> forgotten;                     // O6.
+  std::map<std::string, std::string> succession_keys;  // Secret, so they never leave this node's directory.
 
   // Empties it if it was another cluster's.
   void move_to(ClusterId own);
@@ -70,6 +71,6 @@ struct Roster {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster, keeper_memory,
-                                                forgotten)
+                                                forgotten, succession_keys)
 
 }  // namespace spillway::cluster

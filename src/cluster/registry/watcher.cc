@@ -77,6 +77,11 @@ void Watcher::note_keepers(const KeeperMemory& memory) {
   if (roster_.keeper_memory != before) save_soon();
 }
 
+void Watcher::note_succession_keys(const std::map<std::string, std::string>& keys) {
+  for (const auto& [seal, key] : keys) roster_.succession_keys[seal] = key;
+  save_soon();
+}
+
 void Watcher::note_intents(const std::map<std::string, Intent>& intents) {
   for (const auto& [name, intent] : intents) {
     if (roster_.intent_for(name) != intent) roster_.intents[name] = intent;

@@ -10,7 +10,7 @@
 
 namespace spillway::sql {
 
-// The first byte of a key. Users have 'u', and their seals 'z'.
+// The first byte of a key. Users have 'u', their seals 'z', and the succession of secrets 'k'.
 enum class RecordKind : char {
   counter = 'c',
   name = 'n',
