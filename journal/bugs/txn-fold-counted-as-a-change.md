@@ -14,7 +14,7 @@ and so does another session that merely locks the row.
 
 `was_only_folded` excuses the edit if all of this holds: an overlay of the snapshot had the key; the base had something else then; it has the
 overlay's version now; and there has been exactly one edit. A writer moves a row before it changes it, so a real change is always a second edit,
-also if it restores the value.
+also if it restores the value. An exact rule [has since replaced that](txn-row-copied-twice-in-a-fold.md).
 
 ## Tests
 

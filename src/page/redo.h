@@ -101,6 +101,7 @@ struct Edit {
   size_t offset = 0;
   Bytes before;
   Bytes after;
+  Lsn lsn = no_lsn;  // Of its record, if it comes from a walk through the history.
 };
 
 // Reads the next edit of a change record's payload; nothing at its end, or if `in` fails.

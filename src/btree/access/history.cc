@@ -97,7 +97,7 @@ class Walk {
       moves_keys = true;
       switch (record.kind) {
         case page::RecordKind::change:
-          visit_edits(payload, span, gaps);
+          visit_edits(payload, lsn, span, gaps);
           moves_keys = false;
           break;
         case page::RecordKind::format:
@@ -116,8 +116,9 @@ class Walk {
     return {};
   }
 
-  void visit_edits(Decoder& payload, page::KeySpan span, EditGaps* gaps) {
-    while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+  void visit_edits(Decoder& payload, Lsn lsn, page::KeySpan span, EditGaps* gaps) {
+    while (std::optional<page::Edit> edit = page::read_edit(payload)) {
+      edit->lsn = lsn;
       ++edits_;
       if (gaps != nullptr) gaps->note_edit(edit->key);
       if (span.contains(edit->key)) visit_(*edit);

@@ -6,9 +6,9 @@
 
 namespace spillway::txn {
 
-// True only if all that the base has seen of this key since the snapshot is the arrival of what an overlay of
-// `then`, the snapshot's layout, held for it. False says nothing.
-Result<bool> was_only_folded(btree::Forest& forest, const Layout& then, Lsn snapshot, Bytes stored_key,
-                             io::Deadline deadline);
+// For a key that has been edited in the base since the snapshot: whether that was only the arrival of what an
+// overlay of `then`, the snapshot's layout, held for it.
+Result<bool> was_only_folded(btree::Forest& forest, Catalog& catalog, const Tree& tree, const Layout& then,
+                             Lsn snapshot, Bytes stored_key, io::Deadline deadline);
 
 }  // namespace spillway::txn

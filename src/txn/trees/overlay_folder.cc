@@ -120,7 +120,8 @@ class OverlayFolder::Fold {
     return erased;
   }
 
-  // OF7. The entry is noted while its leaves are latched, so a fold that reads it again finds it gone.
+  // The copy comes first in its group (OF7). The entry is noted while its leaves are latched, so a fold that
+  // reads it again finds it gone.
   Status move_entry(Bytes key, Bytes stored_value, const Interrupt& interrupt) {
     RETURN_IF_ERROR(interrupt.check());
     const std::string after = key_after(key);

@@ -13,9 +13,8 @@
 //        all of that whenever it came for a few rows as they were.
 //   OF6. A damaged page may stop a fold for ever. The tree can still be dropped or truncated: that commit
 //        withdraws the fold, and takes the overlay out of the catalog together with the base.
-//   OF7. Under one primary, a row's entry reaches the base once: from the fold or from a move, whichever
-//   comes
-//        first in the log. A second copy would look like a change to snapshots (txn/reads/folded_rows.h).
+//   OF7. A row's entry is copied to the base only while the overlay has it, and nothing else edits it there
+//        meanwhile. That is how a snapshot tells a copy from a change (txn/reads/folded_rows.h).
 #pragma once
 
 #include <memory>

@@ -261,6 +261,48 @@ TEST_F(Folding, NorIsAFoldOrALockThatAFullLogHasInterrupted) {
   }
 }
 
+// The copy of row 0 changes no byte, and that of the others is logged as two patches.
+TEST_F(Folding, NorIsACopyThatTakesSeveralEditsOrChangesNothing) {
+  tell(options_, [&] {
+    commit_rows(loaded_);
+    Rows changed = loaded_;
+    for (auto& [key, value] : changed) {
+      if (key != key_of(0)) value.front() = value.back() = '!';
+    }
+    Client loader = client();
+    CHECK_OK(loader.start().put_all(changed));
+    Client older = client();
+    older.start(Isolation::snapshot).value(key_of(0));
+    CHECK_OK(loader.commit([&] { leave_room(0); }));
+    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
+    Client writer = client();
+    writer.start(Isolation::snapshot).value(key_of(0));
+    leave_room(1 * GiB);
+    std::string value;
+    EXPECT_OK(client().start().get_for_update(first_tree, key_of(899), value));
+    finish_fold();
+    for (const uint64_t row : {0, 1, 899}) {
+      EXPECT_CODE(older.put(first_tree, key_of(row), "lost"), Code::conflict);
+      EXPECT_OK(writer.put(first_tree, key_of(row), "newer")) << row;
+    }
+  });
+}
+
+TEST_F(Folding, NorIsTheCopyThatANewPrimaryRepeats) {
+  tell(options_, [&] {
+    commit_with_a_stuck_fold();
+    leave_room(500 * KiB);
+    CHECK_OK(io::sleep_for(10s));
+    database().recover();
+    leave_room(0);
+    Client writer = client();
+    writer.start(Isolation::snapshot).value(key_of(0));
+    finish_fold();
+    for (uint64_t row = 0; row < loaded_.size(); row += 50)
+      EXPECT_OK(writer.put(first_tree, key_of(row), "newer")) << row;
+  });
+}
+
 TEST_F(Folding, HidesNoChangeThatCameAfterTheSnapshot) {
   for (const bool is_folded_first : {false, true}) {
     tell(options_, [&] {
