@@ -178,6 +178,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`nextval` ignored a cancel request and its timeout while it stored its counter](clients-nextval-ignored-a-cancel.md) |
 |  | [A cancel request was lost between the messages of a pipeline](clients-cancel-lost-in-a-pipeline.md) |
 |  | [COMMIT AND CHAIN answered 57P01 for a transaction that was committed](clients-chain-denied-its-commit.md) |
+|  | [An acknowledged erase() was lost in a crash](txn-erase-of-an-undurably-erased-row.md) |
 
 ## Security
 

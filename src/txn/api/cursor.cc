@@ -51,12 +51,14 @@ Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction directio
 
 Result<bool> View::was_written_since(TreeId tree, Bytes key) const {
   const auto refusal = MemoryRefusal::forbidden();
-  return view_->reader().was_written_since(*view_, tree, key);
+  txn::Reader& reader = view_->reader();
+  return reader.context().gate().pass(reader.was_written_since(*view_, tree, key));
 }
 
 Result<bool> View::was_erased_since(TreeId tree, Bytes key) const {
   const auto refusal = MemoryRefusal::forbidden();
-  return view_->reader().was_erased_since(*view_, tree, key);
+  txn::Reader& reader = view_->reader();
+  return reader.context().gate().pass(reader.was_erased_since(*view_, tree, key));
 }
 
 }  // namespace spillway

@@ -132,7 +132,7 @@ Result<uint64_t> Transaction::tree_bytes(TreeId tree) {
   txn::Context& context = session_->context();
   const txn::Tree* found = context.find_tree(tree);
   const RootId root = found == nullptr ? no_root : found->base();
-  if (root == no_root) return 0;
+  if (root == no_root) return answer(*session_, Result<uint64_t>(0));
   ASSIGN_OR_RETURN(const uint64_t pages, context.engine().forest().count_pages(root, context.deadline()));
   return answer(*session_, Result<uint64_t>(pages * page::page_bytes));
 }

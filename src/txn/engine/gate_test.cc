@@ -69,6 +69,67 @@ TEST_F(EarlyRelease, AConflictOrAMissingTreeIsNotConfirmedWhileItsCauseCouldStil
   });
 }
 
+TEST_F(EarlyRelease, AnErasureThatFindsNoRowIsNotAcknowledgedWhileTheRowCouldComeBack) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    place_undurable([](Client& first) { return first.erase(first_tree, "a"); });
+    EXPECT_CODE(client().start().erase(first_tree, "a"), Code::unavailable);
+    Client second = client(Confirmation::deferred);
+    ASSERT_OK(second.start().erase(first_tree, "a"));
+    ASSERT_OK(second.commit());
+    EXPECT_CODE(second.confirm(), Code::unavailable);
+    database().storage().resume();
+    EXPECT_OK(second.confirm());
+  });
+}
+
+TEST_F(EarlyRelease, WritesThatChangeNothingAreNoSaferThanTheCommitThatMadeThemNeedless) {
+  tell([&] {
+    commit_rows({{"erased", "1"}, {"put", "1"}});
+    place_undurable([](Client& first) {
+      RETURN_IF_ERROR(first.erase(first_tree, "erased"));
+      return first.put(first_tree, "put", "2");
+    });
+    Client putter = client(), eraser = client();
+    ASSERT_OK(putter.start().put(first_tree, "put", "2"));
+    EXPECT_CODE(putter.commit(), Code::outcome_unknown);
+    database().storage().resume();
+
+    commit_rows({{"erased", "1"}});
+    place_undurable([](Client& first) { return first.erase(first_tree, "erased"); });
+    ASSERT_OK(eraser.start().put(first_tree, "erased", "3"));
+    ASSERT_OK(eraser.erase(first_tree, "erased"));
+    EXPECT_CODE(eraser.commit(), Code::outcome_unknown);
+    database().storage().resume();
+  });
+}
+
+TEST_F(EarlyRelease, AViewTellsOfAnErasureOnlyOnceThatIsDurable) {
+  tell([&] {
+    commit_rows({{"a", "1"}});
+    Client reader = client();
+    const View view = must(reader.start().view());
+    place_undurable([](Client& writer) { return writer.erase(first_tree, "a"); });
+    ASSERT_OK(reader.lock_key(first_tree, "a"));
+    EXPECT_CODE(view.was_erased_since(first_tree, "a"), Code::unavailable);
+    database().storage().resume();
+    EXPECT_TRUE(must(view.was_erased_since(first_tree, "a")));
+  });
+}
+
+TEST_F(EarlyRelease, NoCallTellsOfADropThatCouldStillVanish) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client reader = client();
+    const View view = must(reader.start().view());
+    place_undurable([&](Client& writer) { return writer.drop_tree(tree); });
+    EXPECT_CODE(view.was_written_since(tree, "a"), Code::unavailable);
+    EXPECT_CODE(view.was_erased_since(tree, "a"), Code::unavailable);
+    EXPECT_CODE(client().start().tree_bytes(tree), Code::unavailable);
+    database().storage().resume();
+  });
+}
+
 TEST_F(EarlyRelease, ALockShowsAllThatItsLastHolderDid) {
   tell([&] {
     const TreeId tree = commit_new_tree();

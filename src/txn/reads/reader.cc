@@ -193,10 +193,14 @@ Result<bool> Reader::was_erased_since(const ReadView& view, TreeId tree_id, Byte
     erased_keys_ = std::make_unique<ChangedKeys>(engine.forest(), engine.memory(), btree::Changes::erasures);
   }
   const Bytes stored_key = make_row_key(key, stored_key_);
-  ASSIGN_OR_RETURN(const bool is_logged, erased_keys_->contains(tree->base(), stored_key, view.position_,
-                                                                context_.deadline(), btree::no_hint));
-  if (is_logged) return true;
-  return tree->reused_keys().contains(engine.forest(), stored_key, view.position_, context_.deadline());
+  ASSIGN_OR_RETURN(bool was_erased, erased_keys_->contains(tree->base(), stored_key, view.position_,
+                                                           context_.deadline(), btree::no_hint));
+  if (!was_erased) {
+    ASSIGN_OR_RETURN(was_erased, tree->reused_keys().contains(engine.forest(), stored_key, view.position_,
+                                                              context_.deadline()));
+  }
+  if (was_erased) context_.gate().depend_on(context_.tail().end());  // The erasure may not be durable yet.
+  return was_erased;
 }
 
 Result<bool> Reader::has_changed_since_snapshot(TreeId tree_id) {

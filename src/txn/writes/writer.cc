@@ -238,12 +238,13 @@ Status Writer::await_writer(TreeId tree, Bytes key) {
   return lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait);
 }
 
-Status Writer::lock_for_write(TreeId tree, Bytes key) {
+Status Writer::lock_for_write(TreeId tree, Bytes key, Tag tag) {
   if (has_in_hand(tree, key)) return context_.gate().pass_early();
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, Wanted::key, LockWait::wait));
   RETURN_IF_ERROR(refuse_changed_row());
+  if (tag == Tag::erased && !row_.found.exists) context_.gate().depend_on(row_.found.depends_on);  // U7.
   RETURN_IF_ERROR(context_.gate().pass_early());
   locks.keep();
   return {};
@@ -251,14 +252,14 @@ Status Writer::lock_for_write(TreeId tree, Bytes key) {
 
 Status Writer::put(TreeId tree, Bytes key, Bytes value) {
   RETURN_IF_ERROR(enter(key, value));
-  RETURN_IF_ERROR(lock_for_write(tree, key));
+  RETURN_IF_ERROR(lock_for_write(tree, key, Tag::whole));
   write_value(value);
   return {};
 }
 
 Status Writer::erase(TreeId tree, Bytes key) {
   RETURN_IF_ERROR(enter(key, {}));
-  RETURN_IF_ERROR(lock_for_write(tree, key));
+  RETURN_IF_ERROR(lock_for_write(tree, key, Tag::erased));
   if (row_.found.exists) {
     note_write();
     context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);

@@ -11,6 +11,8 @@
 //   U6. An insert does not wait for a row that is there and merely locked. Nobody has begun to erase it, so
 //   the
 //       key was taken when it looked, whatever the holder does later.
+//   U7. A write follows the row's last one in the log, and so is durable only if that is. An erasure that
+//       finds no row writes nothing, and must depend on what it has read instead.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -77,7 +79,7 @@ class Writer {
   Status enter(Bytes key, Bytes value);
   Status enter_tree_change();
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
-  Status lock_for_write(TreeId tree, Bytes key);
+  Status lock_for_write(TreeId tree, Bytes key, Tag tag);
   Stack latest_stack() const;
   Status read_row(const Stack& stack, std::string& stored_value);
   Status read_and_lock(const Stack& stack, std::string& stored_value, Wanted wanted, LockWait wait);
