@@ -110,3 +110,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | The administrator sets the password of a user who has locked its account | The user's connections are closed |
 | A build is behind with the log of other tables | Its table's bulk writers go on until it comes to their commits, so it may take longer |
 | The library's `erase` finds no row | It waits until the last change to that leaf is durable |
+| A transaction of the library writes to a tree that it follows | The write is refused. It used to be missing from the feed |

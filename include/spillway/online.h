@@ -32,6 +32,8 @@ class StepReader;
 //   CF1. A step gives exactly the rows that differ between its two ends, each of them once.
 //   CF2. A scan shows each row as it was at the end of some completed step, or at the feed's beginning.
 //        So a scan, together with all steps up to one that ends after it, gives that step's state.
+//   CF3. The transaction's own writes to the tree stand still while the feed lives. Another one is refused
+//        with invalid_argument, and so is a rollback to a savepoint that is older than the feed.
 // What it shows may not be durable yet. The transaction depends on all of it once the feed is destroyed.
 class ChangeFeed {
  public:

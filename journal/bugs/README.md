@@ -179,6 +179,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A cancel request was lost between the messages of a pipeline](clients-cancel-lost-in-a-pipeline.md) |
 |  | [COMMIT AND CHAIN answered 57P01 for a transaction that was committed](clients-chain-denied-its-commit.md) |
 |  | [An acknowledged erase() was lost in a crash](txn-erase-of-an-undurably-erased-row.md) |
+|  | [A replace() that was refused as too large ruined the loaded row](txn-refused-replace-ruined-a-row.md) |
+|  | [A change feed missed its own transaction's writes](txn-own-write-in-no-step.md) |
 
 ## Security
 

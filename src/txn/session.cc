@@ -109,8 +109,8 @@ Result<Savepoint> Session::savepoint() {
   }
   writer_.note_unwritten_lock();
   const Savepoint name{++savepoints_made_};
-  savepoints_.push_back(
-      {name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker())});
+  savepoints_.push_back({name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker()),
+                         context_.last_feed()});
   return name;
 }
 
@@ -122,6 +122,9 @@ Result<std::vector<Session::Mark>::iterator> Session::find(Savepoint savepoint) 
 
 Status Session::rollback_to(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
+  if (context_.has_feed_after(mark->last_feed)) {
+    return error(Code::invalid_argument, "a change feed that is younger than the savepoint is still open");
+  }
   reader_.end_views_after(mark->step);
   reader_.note_reads_of_copies_after(mark->step);
   writer_.forget_rows();

@@ -46,6 +46,7 @@ class Session {
     Savepoint name;
     Step step;
     LockMark locks;
+    Context::FeedNumber last_feed;
   };
 
   bool is_any_being_folded(std::span<const TreeId> trees);

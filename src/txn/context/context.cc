@@ -44,6 +44,7 @@ void Context::close() {
   writes_.clear();
   reads_.clear();
   leaf_hints_.clear();
+  feeds_.clear();
   if (trees_.size() > trees_kept_between_transactions) {
     trees_.clear();
     recent_trees_ = {};
@@ -94,6 +95,15 @@ Result<Tree*> Context::use_new_tree() {
 Status Context::use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait) {
   if (std::ranges::count(external_locks_, lock) == 0) external_locks_.push_back(lock);
   return engine_.locks().lock_tree(*locker_, *lock, mode, wait, interrupt_);
+}
+
+Context::FeedNumber Context::open_feed(TreeId tree) {
+  feeds_.push_back({FeedNumber{++feeds_opened_}, tree});
+  return last_feed();
+}
+
+void Context::close_feed(FeedNumber feed) {
+  std::erase_if(feeds_, [&](const Feed& each) { return each.number == feed; });
 }
 
 Status Context::conflict(std::string_view reason) {

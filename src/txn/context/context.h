@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 
 #include "spillway/transaction.h"
@@ -70,6 +71,20 @@ class Context {
   }
   const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()); }
 
+  // ---- Change feeds. They read the log, and so would miss a change to the transaction's own writes (CF3).
+
+  enum class FeedNumber : uint64_t {};  // They rise.
+  FeedNumber open_feed(TreeId tree);
+  void close_feed(FeedNumber feed);
+  FeedNumber last_feed() const { return FeedNumber{feeds_opened_}; }
+  bool has_feed_after(FeedNumber feed) const { return !feeds_.empty() && feeds_.back().number > feed; }
+  Status check_unfollowed(TreeId tree) const {
+    if (std::ranges::find(feeds_, tree, &Feed::tree) == feeds_.end()) [[likely]] {
+      return {};
+    }
+    return error(Code::invalid_argument, "a transaction cannot change a tree while it follows it");
+  }
+
   // ---- Other transactions
 
   // A lock may have come from a transaction that is not durable yet, and whoever holds it expects to
@@ -80,6 +95,11 @@ class Context {
   Status conflict(std::string_view reason);
 
  private:
+  struct Feed {
+    FeedNumber number;
+    TreeId tree;
+  };
+
   Tree* look_up_tree(TreeId id);
 
   Engine& engine_;
@@ -96,6 +116,8 @@ class Context {
   RowLocker row_locker_;
   ReadSet reads_;
   LeafHints leaf_hints_;
+  std::vector<Feed> feeds_;
+  uint64_t feeds_opened_ = 0;
 };
 
 }  // namespace spillway::txn

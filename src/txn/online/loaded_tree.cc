@@ -6,6 +6,15 @@
 #include "txn/reads/stack.h"
 
 namespace spillway::txn {
+namespace {
+
+Status check_sizes(Bytes key, Bytes value) {
+  if (key.size() <= max_key_bytes && value.size() <= max_value_bytes) return {};
+  return error(Code::too_large, "a key of {} bytes with a value of {} is over the limits of {} and {}",
+               key.size(), value.size(), max_key_bytes, max_value_bytes);
+}
+
+}  // namespace
 
 LoadedTree::~LoadedTree() {
   if (root_ != no_root) context_.store().discard(root_);
@@ -26,10 +35,7 @@ void LoadedTree::prefetch(Bytes key) const {
 }
 
 Status LoadWriter::add(Bytes key, Bytes value) {
-  if (key.size() > max_key_bytes || value.size() > max_value_bytes) {
-    return error(Code::too_large, "a key of {} bytes with a value of {} is over the limits of {} and {}",
-                 key.size(), value.size(), max_key_bytes, max_value_bytes);
-  }
+  RETURN_IF_ERROR(check_sizes(key, value));
   if (fits_in_row(key, value)) [[likely]] {
     return write_row(key, value, Tag::whole);
   }
@@ -39,6 +45,7 @@ Status LoadWriter::add(Bytes key, Bytes value) {
 }
 
 Status LoadWriter::replace(Bytes key, Bytes value) {
+  RETURN_IF_ERROR(check_sizes(key, value));  // Before the old value is touched.
   RETURN_IF_ERROR(erase_chunks(key));
   return add(key, value);
 }
@@ -87,7 +94,7 @@ Status LoadWriter::write_chunks(Bytes key, Bytes value) {
 }
 
 Status LoadWriter::erase_chunks(Bytes key) {
-  if (!tree_.has_chunks_ || key.size() > max_key_bytes) return {};
+  if (!tree_.has_chunks_) return {};
   ChunkKeys chunks(key);
   const std::string first(chunks.key(0));
   Status status = new_bulk_writer().erase({first, chunks.end()});

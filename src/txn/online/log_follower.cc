@@ -25,6 +25,7 @@ LogFollower::LogFollower(Context& context, Tree& tree)
       engine_(context.engine()),
       tree_(tree),
       base_(followed_base(context, tree)),
+      number_(context.open_feed(tree.id())),
       slot_(engine_.snapshots().new_slot()) {
   CHECK(TreeLocks::held(context.locker(), tree.lock()) >= TreeMode::alter);  // LF1.
   slot_->pin(engine_.tail());
@@ -32,6 +33,7 @@ LogFollower::LogFollower(Context& context, Tree& tree)
 }
 
 LogFollower::~LogFollower() {
+  context_.close_feed(number_);
   back_pressure().lift();
   slot_->unpin();
   context_.gate().depend_on(std::max(position(), step_.after.position));

@@ -70,6 +70,7 @@ class LogFollower {
   Engine& engine_;
   Tree& tree_;
   const RootId base_;  // no_root if the transaction has made or replaced the tree, and so sees no commit.
+  const Context::FeedNumber number_;
 
   Latch latch_;
   Snapshots::Loan slot_;

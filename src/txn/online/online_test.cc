@@ -364,5 +364,47 @@ TEST_F(Online, ATreeIsNotAdoptedWithoutTheRowsThatAWriterHasAccepted) {
   });
 }
 
+TEST_F(Online, AReplacementThatIsTooLargeLeavesTheLoadedRowAlone) {
+  tell([&] {
+    const std::string long_value(10'000, 'a');
+    Client owner = client();
+    TreeLoader loader = must(owner.start().load_tree());
+    {
+      TreeLoader::Writer writer = loader.writer();
+      ASSERT_OK(writer.add("k", long_value));
+      ASSERT_OK(writer.flush());
+      EXPECT_CODE(writer.replace("k", std::string(max_value_bytes + 1, 'b')), Code::too_large);
+      ASSERT_OK(writer.flush());
+    }
+    const TreeId tree = must(owner.adopt_tree(std::move(loader)));
+    std::string value;
+    ASSERT_OK(owner.get(tree, "k", value));
+    EXPECT_EQ(value, long_value);
+  });
+}
+
+TEST_F(Online, TheOwnerCannotChangeAFollowedTreeSinceNoStepWouldTell) {
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    Client owner = client();
+    const Savepoint before = must(owner.start().savepoint());
+    ASSERT_OK(owner.put(tree, "own", "row"));
+    {
+      const ChangeFeed feed = must(owner.follow_tree(tree));
+      const Savepoint after = must(owner.savepoint());
+      EXPECT_CODE(owner.put(tree, "a", "1"), Code::invalid_argument);
+      EXPECT_CODE(owner.insert(tree, "b", "1"), Code::invalid_argument);
+      EXPECT_CODE(owner.erase(tree, "own"), Code::invalid_argument);
+      EXPECT_CODE(owner.truncate_tree(tree), Code::invalid_argument);
+      EXPECT_OK(owner.put(first_tree, "a", "1"));
+      EXPECT_OK(owner.rollback_to(after));
+      EXPECT_CODE(owner.rollback_to(before), Code::invalid_argument);
+    }
+    EXPECT_OK(owner.put(tree, "c", "1"));
+    EXPECT_EQ(owner.rows(tree), (Rows{{"c", "1"}, {"own", "row"}}));
+    EXPECT_OK(owner.rollback_to(before));
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

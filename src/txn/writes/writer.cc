@@ -204,6 +204,7 @@ Result<bool> Writer::get_for_update(TreeId tree, Bytes key, std::string& value, 
 
 Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::string* existing) {
   RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
   const Stack stack = latest_stack();
@@ -239,6 +240,7 @@ Status Writer::await_writer(TreeId tree, Bytes key) {
 }
 
 Status Writer::lock_for_write(TreeId tree, Bytes key, Tag tag) {
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
   if (has_in_hand(tree, key)) return context_.gate().pass_early();
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
@@ -351,6 +353,7 @@ Result<TreeId> Writer::create_tree(RootId loaded) {
 
 Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
   RETURN_IF_ERROR(enter_tree_change());
+  RETURN_IF_ERROR(context_.check_unfollowed(tree_id));
   if (tree_id == first_tree && kind == Draft::Kind::drop) {
     return error(Code::not_permitted, "the first tree cannot be dropped");
   }
