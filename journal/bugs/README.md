@@ -60,6 +60,9 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A pause of the primary's machine made a read fail with "no storage node can be reached"](store-pause-taken-for-outage.md) |
 |  | [`release-page` put a leaf of a dropped table into a live one](store-release-took-a-dropped-leaf.md) |
 |  | [`release-page` said "not quarantined" on the word of a store that was behind](store-release-believed-a-late-store.md) |
+|  | [A store began to fold only after its runs had passed their bound](store-folding-began-past-the-bound.md) |
+|  | [An inner node that had lost its format together with its parent could not be mended](store-inner-node-without-a-place.md) |
+|  | [`release-page` guessed which table a leaf belongs to](store-release-guessed-whose-leaf.md) |
 
 ## Backups and the commands
 
@@ -101,6 +104,7 @@ among the README's [known issues](../../README.md#known-issues).
 | pool 4 | [Sound data was reported as corrupt when a memory node was late](pool-04-false-corruption.md) |
 |  | [Races against storage kept a full link full, and failed reads](pool-races-keep-a-link-full.md) |
 |  | [A memory node that froze among slow ones stalled payments for 2 s](pool-frozen-among-slow-ones.md) |
+|  | [The refill passed over a page while a blank frame stood in its place](pool-refill-passed-over-a-blank-frame.md) |
 
 ## Transactions and schema changes
 

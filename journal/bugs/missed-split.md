@@ -26,6 +26,6 @@ Afterwards it only checks that the page has the same version still. A tree is me
 ## Cost
 
 The release of an inner node reads its children, and the whole database if one is missing. It fails, and changes nothing, while a
-page that it needs cannot be read from any store, or a page above it is quarantined. If nothing says where an inner node belongs, as
-when it and its parent both lost their formats, the keys below it still give `XX001`. The command then fails and says so (the known issue "inner node without a place").
+page that it needs cannot be read from any store, or a page above it is quarantined. An inner node that lost its format together with its parent
+[was mended later](store-inner-node-without-a-place.md).
 A page that an earlier version has released is not mended.

@@ -13,7 +13,7 @@ A lost child was looked for by its root and level alone. A leaf that nothing lea
 
 RF5 in `refit.h`: of two nodes that claim a key, the older is left over. A leaf of a dropped table is older than every page of the next one.
 
-That leaves a leaked leaf whose keys no sound leaf claims, which takes a third fault in the same keys. It is in the README's known issues.
+That was got round twice, and [a proof](store-release-guessed-whose-leaf.md) has replaced it.
 
 ## Tests
 

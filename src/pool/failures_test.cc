@@ -23,6 +23,15 @@ TEST(MemoryNodeFailure, TheChangedPagesOfADeadNodeAreRebuiltAndRefilledElsewhere
   });
 }
 
+TEST(MemoryNodeFailure, APageIsRefilledAlsoWhileABlankFrameStandsInItsPlace) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    for (uint64_t id = 0; id < 16; ++id) ASSERT_OK(rig.pool().create(PageId{id}, io::after(1s)));
+    rig.kill_node(1);
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
 TEST(MemoryNodeFailure, TheLastOfManyNodesBecomesHomeToEveryPageAndGivesThemBack) {
   SimulatedPool::run({.memory_nodes = 8}, [](SimulatedPool& rig) {
     for (size_t node = 1; node < 8; ++node) rig.kill_node(node);

@@ -2,8 +2,16 @@
 
 #include "storage/backup/common/log_end.h"
 #include "storage/repair/release_page.h"
+#include "txn/trees/catalog.h"
 
 namespace spillway::cli {
+namespace {
+
+Result<Lsn> planted_by(RootId root, storage::SavedPages& pages) {
+  return txn::planted_by(root, [&](PageId id, page::Page& out) { return pages.read(id, out); });
+}
+
+}  // namespace
 
 Status release_page(Target& target, PageId id) {
   ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
@@ -12,9 +20,17 @@ Status release_page(Target& target, PageId id) {
   const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
   const log::WriterOptions options{
       .cluster = target.cluster_id(), .nodes = keepers, .known_keepers = target.known_keepers()};
-  ASSIGN_OR_RETURN(const storage::Refit refit,
-                   storage::release_quarantined_page(target.environment(), options, id, end_of_log));
+  ASSIGN_OR_RETURN(
+      const storage::Refit refit,
+      storage::release_quarantined_page(target.environment(), options, id, end_of_log, planted_by));
   const page::Page& page = refit.pages.front();
+  if (refit.fits && page.kind() == page::Kind::node && page.root() == no_root) {
+    fmt::print(
+        "Page {} is quarantined no more. No tree leads to it, so it has been set aside. Run `spillway "
+        "verify`.\n",
+        id);
+    return {};
+  }
   fmt::print(
       "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "
       "did not apply, so run `spillway verify` and audit the data.\n",

@@ -106,15 +106,6 @@ struct Entry {
 
 static_assert(sizeof(Entry) == 16);
 
-// The version that the page's remote copy should have, or no_lsn if it should have none. The caller holds
-// the entry's latch.
-inline Lsn version_to_keep(const Entry& entry) {
-  if (entry.residence.is_absent()) return entry.residence.version();
-  if (!entry.residence.is_resident()) return no_lsn;
-  const page::Page& page = *entry.residence.page();
-  return page.kind() == page::Kind::blank || page.kind() == page::Kind::free ? no_lsn : page.lsn();
-}
-
 // Any thread may call it. It takes memory only for the stretches of ids that are in use.
 class Directory {
  public:

@@ -71,6 +71,17 @@ struct Frame {
   alignas(cache_line_bytes) page::Page page;
 };
 
+// The version that the page's remote copy should have, or no_lsn if it should have none. The caller holds
+// the entry's latch.
+inline Lsn version_to_keep(const Entry& entry) {
+  if (entry.residence.is_absent()) return entry.residence.version();
+  if (!entry.residence.is_resident()) return no_lsn;
+  const page::Page& page = *entry.residence.page();
+  // If no format comes, the page is again what it was before the blank frame.
+  if (page.kind() == page::Kind::blank) return Frame::of(page).base_version;
+  return page.kind() == page::Kind::free ? no_lsn : page.lsn();
+}
+
 class Frames {
  public:
   // Empties the frame and calls vacate(), or returns false if it cannot now.

@@ -2,6 +2,8 @@
 
 #include <mutex>
 
+#include "pool/local/frames.h"
+
 namespace spillway::pool {
 namespace {
 

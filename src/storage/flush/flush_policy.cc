@@ -23,6 +23,11 @@ constexpr Span memory_span{0.65, 0.85};
 constexpr Span lag_span{0.25, 0.45};
 constexpr Span disk_span{1.34, 1.44};
 
+// What is buffered will be in the runs, so it counts already. Or folding would start only after a flush had
+// passed the bound. But a small store may buffer more than it has pages, and must not fold all the time for
+// that.
+constexpr uint64_t pages_per_counted_buffer = 20;
+
 // A store with few pages would otherwise be over its share of disk from rounding to blocks alone.
 constexpr uint64_t min_counted_blocks = 16;
 
@@ -104,7 +109,9 @@ FlushPlan relieve_lag(std::span<const ExtentSurvey> extents, const StoreOptions&
 FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions& options) {
   uint64_t disk_bytes = 0;
   uint64_t page_bytes = 0;
+  uint64_t buffered_bytes = 0;
   for (const ExtentSurvey& extent : extents) {
+    buffered_bytes += extent.memory_bytes;
     disk_bytes += extent.disk_bytes;
     page_bytes += extent.free_pages * bytes_of_a_free_page;
     // Otherwise dropping a table would set the flusher to full speed.
@@ -116,6 +123,7 @@ FlushPlan relieve_disk(std::span<const ExtentSurvey> extents, const StoreOptions
                            : static_cast<double>(extent.disk_bytes) / static_cast<double>(extent.pages + 1);
   };
   page_bytes = std::max(page_bytes, min_counted_blocks * options.layout.block_bytes);
+  disk_bytes += std::min(buffered_bytes, page_bytes / pages_per_counted_buffer);
   return {
       .extents = best(extents, bloat), .fold = true, .pressure = disk_span.pressure(disk_bytes, page_bytes)};
 }

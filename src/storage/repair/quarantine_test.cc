@@ -118,7 +118,8 @@ Result<Refit> release(io::Simulation& simulation, SimulatedFleet& fleet, PageId 
   const log::WriterOptions options{.cluster = fleet.options(0).cluster, .nodes = fleet.keepers()};
   const Result<LogEnd> end = find_end_of_log(simulation.environment(), options.cluster, options.nodes);
   return release_quarantined_page(simulation.environment(), options, id,
-                                  end.ok() ? Result<Lsn>(end->synced) : end.status());
+                                  end.ok() ? Result<Lsn>(end->synced) : end.status(),
+                                  [](RootId, SavedPages&) { return max_lsn; });
 }
 
 // Page 0 is hot, so it is an image in the buffer when the record arrives.

@@ -6,13 +6,18 @@
 //        one version of it holds for as long as that is the latest.
 //   RF3. A node gives up keys only to a node that has them, and takes on only keys that no node has.
 //   RF4. A tree is mended from the top: a node below a quarantined one is refused as conflict.
-//   RF5. Of two nodes that claim a key, the older is left over: from an earlier release, or from a tree that
-//   was
-//        dropped and whose root has been used again.
+//   RF5. A node that nothing leads to outlives its tree, and the next tree may get its root. So rows get into
+//        a tree only with a proof: the parent still names their node, or it is sound and no older than a page
+//        that was written after the tree was planted. Without one the release is refused as conflict.
+//   RF6. A release leaves nothing behind that could pass that proof falsely. It sets aside a node whose keys
+//        it gives to another, and one that it would otherwise rewrite although nothing leads to it.
+//   RF7. An inner node that has lost its shape holds nothing of its own. So where a parent lacks one, any
+//        such page that nothing names will do. Its own release then finds its children.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -33,13 +38,21 @@ class SavedPages {
   virtual Status for_each(absl::FunctionRef<void(const page::Page&)> visit) = 0;
 };
 
+// A position after the planting of the present tree with that root, or max_lsn if none is known. It is no_lsn
+// if no proof is needed: no tree has had that root before, or nobody will read this one again.
+using PlantedBy = std::function<Result<Lsn>(RootId root, SavedPages& pages)>;
+
 struct Refit {
-  std::vector<page::Page> pages;  // The node itself, and then the leaves that take on keys.
-  bool fits = true;               // Otherwise some keys below it have no node, or two.
+  // The node itself, then the leaves that take on keys, and then the nodes that are set aside as leaves of no
+  // tree.
+  std::vector<page::Page> pages;
+  bool fits = true;  // Otherwise some keys below it have no node, or two.
 };
 
 class Refitter {
  public:
+  explicit Refitter(PlantedBy planted_by) : planted_by_(std::move(planted_by)) {}
+
   // While the primary still runs. If the node lacks a child or its shape, this reads all pages.
   Status study(const page::Page& saved, SavedPages& pages);
   // When the primary is fenced. It reads only a few pages, unless the node has changed since. If it has, and
@@ -62,23 +75,39 @@ class Refitter {
     PageId id;
     std::optional<std::string> upper;  // Unknown if it is quarantined itself.
   };
+  struct Claim;
+  using Versions = std::map<PageId, Lsn>;
   using Children = std::map<std::string, Child>;  // By their lower fences.
 
   Status find_lost_place(PageId id, SavedPages& pages);
   Status survey(const page::Page& saved, SavedPages& pages);
   Result<bool> descend(PageId id, int level, Bytes key, SavedPages& pages, page::Page& out) const;
   Status give_up_split_keys(PageId id, SavedPages& pages);
+  Result<bool> is_in_tree(PageId id, SavedPages& pages) const;
+  Status find_rivals(PageId id, SavedPages& pages);
   Status read_children(const page::Page& saved, SavedPages& pages);
+  void settle(std::vector<Claim> claims);
+  Status prove_children(const page::Page& saved, SavedPages& pages);
+  Result<bool> leads_to_as_old_a_page(const page::Page& node, Lsn version, SavedPages& pages);
+  Status set_leftovers_aside(SavedPages& pages, Refit& refit) const;
   bool is_child(const page::Page& page) const;
   page::KeySpan keys_of(Children::const_iterator child) const;
   bool has_children_for_all_keys(bool must_be_sound) const;
+  std::vector<std::string> find_gaps() const;
+  Status fill_gaps(PageId parent, SavedPages& pages);
   Result<Refit> rebuild_inner_node(const page::Page& saved, SavedPages& pages) const;
 
+  const PlantedBy planted_by_;
+  Lsn witness_ = max_lsn;            // The oldest version that is known to be of this tree's time.
   std::optional<Place> lost_place_;  // Of a node whose format did not apply.
   std::set<PageId> found_children_;  // By reading all pages.
+  std::set<PageId> unplaced_;        // RF7.
   Lsn surveyed_version_ = no_lsn;
   Place place_;
   Children children_;
+  Versions strangers_;  // The children that it does not name. A version that proves nothing is no_lsn.
+  Versions leftovers_;  // Those that have lost their keys to its children,
+  Versions rivals_;     // and to itself.
 };
 
 }  // namespace spillway::storage

@@ -13,7 +13,10 @@ namespace {
 // Page 2 is the root. A node is described as "lower..upper: entries", where a child is "key>page".
 class RefitTest : public testing::Test, public SavedPages {
  protected:
-  RefitTest() {
+  RefitTest() { plant(); }
+
+  void plant() {
+    planted_by = end_ + 4096;
     inner(2, 2, {}, {{"", 3}, {"m", 4}});
     inner(3, 1, {"", "m"}, {{"", 5}, {"f", 6}});
     inner(4, 1, {"m", ""}, {{"m", 7}, {"t", 8}});
@@ -48,8 +51,20 @@ class RefitTest : public testing::Test, public SavedPages {
     apply_redo();
   }
 
+  Refitter new_refitter() {
+    return Refitter([this](RootId root, SavedPages&) {
+      return root == RootId{2} ? planted_by : root == RootId{20} ? max_lsn : no_lsn;
+    });
+  }
+
+  // A leaf of an earlier tree with the same root. The present one is written anew.
+  void leak(uint64_t id, page::KeySpan fences, Bytes keys) {
+    leaf(id, fences, keys);
+    plant();
+  }
+
   std::string release(uint64_t id) {
-    Refitter refitter;
+    Refitter refitter = new_refitter();
     EXPECT_OK(refitter.study(at(id), *this));
     const Refit refit = must(refitter.finish(at(id), *this));
     std::string text = refit.fits ? "" : "misfit ";
@@ -59,8 +74,10 @@ class RefitTest : public testing::Test, public SavedPages {
         text += fmt::format(" {}", page.key(i));
         if (page.level() > 0) text += fmt::format(">{}", load<PageId>(page.value(i).data()));
       }
-      text += "]";
-      pages_[page.id()] = page;
+      text += page.root() == no_root ? "] aside" : "]";
+      redo_.begin_format(page.id(), page.shape());
+      for (size_t i = 0; i < page.size(); ++i) redo_.add_entry(page.entry(i));
+      apply_redo();
     }
     return text;
   }
@@ -80,6 +97,7 @@ class RefitTest : public testing::Test, public SavedPages {
   }
 
   int searches = 0;
+  Lsn planted_by = no_lsn;
 
  private:
   void apply_redo() {
@@ -138,6 +156,14 @@ TEST_F(RefitTest, ANodeThatMissedItsOwnSplitGivesUpWhatItsSiblingHas) {
   EXPECT_EQ(release(3), "[..m: >5 f>6]");
 }
 
+TEST_F(RefitTest, AlsoIfThatSiblingHasLostItsShape) {
+  leaf(5, {"", "m"}, "abgh");
+  quarantine(5);
+  inner(6, 1, {}, {});
+  spoil_format(6);
+  EXPECT_EQ(release(5), "[..f: a b]");
+}
+
 TEST_F(RefitTest, ALeafKeepsTheKeysThatNoOtherHas) {
   leaf(5, {"", "m"}, "abgh");
   leaf(6, {}, "", RootId{20});
@@ -149,18 +175,15 @@ TEST_F(RefitTest, ASplitThatBothParentAndLeafMissedIsCompletedFromTheTop) {
   leaf(9, {"h", "m"}, "hi");
   quarantine(3);
   quarantine(6);
-  EXPECT_CODE(Refitter().study(at(6), *this), Code::conflict);
+  EXPECT_CODE(new_refitter().study(at(6), *this), Code::conflict);
   EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
   EXPECT_EQ(release(6), "[f..h: g]");
 }
 
 TEST_F(RefitTest, AnInnerNodeWhoseFormatDidNotApplyIsBuiltAnew) {
-  spoil_format(2);
   spoil_format(4);
-  EXPECT_EQ(release(2), "misfit [..: >3]");  // Nothing says where page 4 belongs.
-  inner(2, 2, {}, {{"", 3}, {"m", 4}});
   quarantine(2);
-  EXPECT_CODE(Refitter().study(at(4), *this), Code::conflict);
+  EXPECT_CODE(new_refitter().study(at(4), *this), Code::conflict);
   EXPECT_EQ(release(2), "[..: >3 m>4]");
   EXPECT_EQ(release(4), "[m..: m>7 t>8]");
   spoil_format(2);
@@ -170,14 +193,79 @@ TEST_F(RefitTest, AnInnerNodeWhoseFormatDidNotApplyIsBuiltAnew) {
 TEST_F(RefitTest, AlsoIfItsParentsFormatDidNotApplyEither) {
   spoil_format(2);
   spoil_format(4);
-  const std::string root = release(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(root, "[..: >3 m>4]") << "known bug: inner node without a place",
-                          "known bug");
+  EXPECT_CODE(new_refitter().study(at(4), *this), Code::conflict);
+  EXPECT_EQ(release(2), "[..: >3 m>4]");
+  EXPECT_EQ(release(4), "[m..: m>7 t>8]");
+}
+
+TEST_F(RefitTest, NoPageThatHasAPlaceElsewhereStandsInForAnInnerNodeThatIsNowhere) {
+  leaf(4, {}, "", RootId{4});
+  inner(20, 1, {}, {});
+  inner(6, 1, {}, {});
+  for (const uint64_t id : {2, 6, 20}) spoil_format(id);
+  EXPECT_EQ(release(2), "misfit [..: >3]");
+}
+
+TEST_F(RefitTest, ALeafOfADroppedTreeDoesNotStandInForOneThatIsNowhereEvenIfItFitsExactly) {
+  leak(9, {"h", "m"}, "i");
+  leaf(6, {"f", "h"}, "g");
+  quarantine(3);
+  EXPECT_CODE(new_refitter().study(at(3), *this), Code::conflict);
+  spoil_format(3);
+  EXPECT_CODE(new_refitter().study(at(3), *this), Code::conflict);
+  quarantine(9);  // Which makes it no younger.
+  EXPECT_CODE(new_refitter().study(at(3), *this), Code::conflict);
+
+  planted_by = no_lsn;  // This tree has been dropped too.
+  EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
+}
+
+TEST_F(RefitTest, NorOneThatAnEarlierVersionHasReleasedSince) {
+  leak(9, {"h", "m"}, "i");
+  leaf(9, {"h", "m"}, "i");
+  leaf(6, {"f", "h"}, "g");
+  quarantine(3);
+  const Status studied = new_refitter().study(at(3), *this);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(studied.ok()) << "known bug: leaked leaf made young", "known bug");
+}
+
+TEST_F(RefitTest, AnyOlderPageOfTheTreeIsAProofForAChild) {
+  planted_by = max_lsn;
+  spoil_format(4);
+  EXPECT_EQ(release(4), "[m..: m>7 t>8]");
+}
+
+TEST_F(RefitTest, ALeafWhoseKeysAnotherHasIsSetAside) {
+  leak(9, {"h", "m"}, "i");
+  leaf(10, {"f", "m"}, "j");  // A named child comes before a newer one.
+  spoil_format(5);
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6][h..m:] aside[f..m:] aside");
+}
+
+TEST_F(RefitTest, AlsoIfTheOtherGetsThemWithItsPlace) {
+  leaf(6, {"f", "h"}, "g");
+  leaf(9, {"h", "m"}, "h");
+  inner(6, 1, {}, {});
+  spoil_format(6);
+  EXPECT_EQ(release(6), "[f..m:][h..m:] aside");
+}
+
+TEST_F(RefitTest, ALeafThatNothingLeadsToIsSetAsideAndNotMadeYoung) {
+  leak(9, {"h", "m"}, "i");
+  quarantine(9);
+  EXPECT_EQ(release(9), "[h..m: i] aside");
+}
+
+TEST_F(RefitTest, AChildIsNotTakenForTheRootThatItsPageOnceWas) {
+  leaf(9, {"h", "m"}, "i", RootId{4});
+  spoil_format(4);
+  EXPECT_EQ(release(4), "[m..: m>7 t>8]");
 }
 
 TEST_F(RefitTest, NoLeafTakesTheKeysOfOneThatIsYoungerThanTheSearch) {
   quarantine(3);
-  Refitter refitter;
+  Refitter refitter = new_refitter();
   ASSERT_OK(refitter.study(at(3), *this));
   leaf(6, {"f", "h"}, "g");
   leaf(9, {"h", "m"}, "h");

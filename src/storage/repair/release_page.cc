@@ -129,12 +129,13 @@ Status append_formats(log::Tail& tail, std::vector<page::Page>& pages) {
 }  // namespace
 
 Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
-                                       PageId id, const Result<Lsn>& end_of_log) {
+                                       PageId id, const Result<Lsn>& end_of_log,
+                                       const PlantedBy& planted_by) {
   Peers peers(environment, options.cluster);
   StoredPages before(peers, options.nodes);
   const auto page = std::make_unique<page::Page>();
   RETURN_IF_ERROR(find_quarantined_page(before, id, end_of_log, *page));
-  Refitter refitter;
+  Refitter refitter(planted_by);
   RETURN_IF_ERROR(refitter.study(*page, before));
 
   // A primary that has the page in its cache may go on changing it until it is fenced, so read it again.

@@ -33,7 +33,7 @@ TEST(PageStore, ARestartReplaysOnlyFromTheCheckpoint) {
   });
 }
 
-TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
+void expect_reads_lag_and_disk_to_stay_bounded(uint64_t seed) {
   StoreOptions options = SimulatedStores::small_options();
   options.layout = {.extent_pages = 256, .block_bytes = 32 * KiB};
   options.log_limit_bytes = 1 * MiB;
@@ -64,7 +64,15 @@ TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
           ASSERT_LE(stores.metric(0, "store_disk_reads_total") - reads_before, 8);
         }
       },
-      options);
+      options, seed);
+}
+
+TEST(PageStore, ReadsLagAndDiskStayBoundedHoweverLongTheLogIs) {
+  expect_reads_lag_and_disk_to_stay_bounded(1);
+}
+
+TEST(PageStore, NoFlushTakesTheDiskPastItsBoundBeforeAFoldHasBegun) {
+  for (const uint64_t seed : {8, 10}) expect_reads_lag_and_disk_to_stay_bounded(seed);
 }
 
 // Like a large store: the buffer has a few KiB for each extent, and every extent is busy.

@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <memory>
 #include <shared_mutex>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "btree/access/node.h"
 
 namespace spillway::txn {
 namespace {
@@ -15,6 +18,18 @@ struct CatalogEntry {
   RootId root;
   bool is_overlay;
 };
+
+Result<CatalogEntry> decode(const page::Entry& entry) {
+  Decoder key(entry.key);
+  const TreeId tree{big_endian(key.get<uint64_t>())};
+  const bool is_overlay = !key.at_end();
+  Decoder root(is_overlay ? key.rest() : entry.value);
+  const auto named = root.get<RootId>();
+  if (!key.ok() || !root.ok() || !root.at_end() || named == no_root || named == catalog_root) {
+    return error(Code::corrupt, "bad catalog entry {}", to_hex(entry.key));
+  }
+  return CatalogEntry{tree, named, is_overlay};
+}
 
 // A tree's base comes before its overlays.
 Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeySpan keys, Lsn position,
@@ -26,18 +41,36 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
   while (!reader.is_finished()) {
     ASSIGN_OR_RETURN(const std::span<const page::Entry> entries, reader.next(batch_entries, deadline));
     for (const page::Entry& entry : entries) {
-      Decoder key(entry.key);
-      const TreeId tree{big_endian(key.get<uint64_t>())};
-      const bool is_overlay = !key.at_end();
-      Decoder root(is_overlay ? key.rest() : entry.value);
-      decoded.push_back({tree, root.get<RootId>(), is_overlay});
-      const RootId named = decoded.back().root;
-      if (!key.ok() || !root.ok() || !root.at_end() || named == no_root || named == catalog_root) {
-        return error(Code::corrupt, "bad catalog entry {}", to_hex(entry.key));
-      }
+      ASSIGN_OR_RETURN(decoded.emplace_back(), decode(entry));
     }
   }
   return decoded;
+}
+
+// planted_by(), as far as the part of the catalog below `parent` tells. That is null for its root.
+Result<Lsn> look_for_root(RootId root, PageId id, const page::Page* parent,
+                          absl::FunctionRef<Status(PageId, page::Page&)> read_page) {
+  const auto node = std::make_unique<page::Page>();
+  const Status read = read_page(id, *node);
+  if (read.is(Code::not_found)) return max_lsn;
+  RETURN_IF_ERROR(read);
+  const bool fits = parent == nullptr ? btree::is_node(*node, catalog_root, node->level())
+                                      : btree::is_child_of(*parent, *node);
+  if (!fits || node->is_quarantined()) return max_lsn;
+  Lsn latest = no_lsn;
+  for (size_t index = 0; index < node->size(); ++index) {
+    if (node->is_leaf()) {
+      ASSIGN_OR_RETURN(const CatalogEntry entry, decode(node->entry(index)));
+      const bool is_original = entry.tree == first_tree && raw(root) == raw(catalog_root) + 1;
+      if (entry.root == root) return is_original ? no_lsn : node->lsn();
+    } else {
+      if (node->value(index).size() != sizeof(PageId)) return max_lsn;
+      ASSIGN_OR_RETURN(const Lsn below,
+                       look_for_root(root, btree::child_at(*node, index), node.get(), read_page));
+      latest = std::max(latest, below);
+    }
+  }
+  return latest;
 }
 
 // Storage may have forged them.
@@ -59,6 +92,11 @@ Status check_entries(const std::vector<CatalogEntry>& entries) {
 std::string base_key(TreeId tree) { return std::string(bytes_of(big_endian(raw(tree)))); }
 std::string overlay_key(TreeId tree, RootId overlay) { return base_key(tree).append(bytes_of(overlay)); }
 std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1}); }
+
+Result<Lsn> planted_by(RootId root, absl::FunctionRef<Status(PageId, page::Page&)> read_page) {
+  if (root == catalog_root) return no_lsn;
+  return look_for_root(root, btree::page_of(catalog_root), nullptr, read_page);
+}
 
 // Each primary numbers its trees from its own epoch, so no counter needs to be stored.
 Catalog::Catalog(btree::Forest& forest, Epoch epoch, bool guards_first_tree)

@@ -23,6 +23,12 @@ std::string overlay_key(TreeId tree, RootId overlay);
 // The first key after all of the tree's entries.
 std::string end_of_entries(TreeId tree);
 
+// For a tool that reads the stores' pages: a position after the planting of the tree that now has this root.
+// That is the version of the leaf that names it, or max_lsn if the catalog is damaged. It is no_lsn for the
+// first two trees, whose roots no other has had, and for a tree that the catalog lacks, which is only going
+// to be destroyed.
+Result<Lsn> planted_by(RootId root, absl::FunctionRef<Status(PageId, page::Page&)> read_page);
+
 // Rows of a committed transaction that are not all in the base yet. They hide the base's.
 struct Overlay {
   TreeHandle tree;
