@@ -84,6 +84,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 14 | [Nodes that were restored with different zones disagreed for good, under Healthy](backup-14-restored-with-other-zones.md) |
 | backup 15 | [check-backup passed with two of the archive's three copies ruined](backup-15-check-overlooked-damage.md) |
 | backup 15b | [check-backup passed although a node's newest files of the archive were lost](backup-15b-newest-files-lost.md) |
+| backup 15c | [check-backup passed although an archive had lost its end, or all of a node's files](backup-15c-losses-without-a-trace.md) |
 | backup 16 | [The recipes for moving a table committed a part of it, and exited with 0](backup-16-part-of-a-table-moved.md) |
 | backup 17 | [`down` killed other processes if the cluster ran in another PID namespace](backup-17-down-killed-strangers.md) |
 | backup 18 | [Several commands exited with 0 though they had not done what was asked](backup-18-commands-that-misled.md) |
@@ -91,6 +92,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 19b | [A restore went by two late stamps although the true one was lost, and by a clock that had run backwards](backup-19b-times-without-a-witness.md) |
 | last commits stamped late | [A restore lacked the last commits before the primary or the keepers died](backup-last-commits-stamped-late.md) |
 | held and undated stamps | [A restore believed one slow clock against two that held the log, and took a keeper's start for a commit](backup-held-and-undated-stamps.md) |
+| times without a witness | [A restore went by one wrong clock, or ended before its time without a word](backup-times-without-a-witness.md) |
 | backup 20 | [One damaged file stopped incremental backups and expiry, or was inherited](backup-20-one-damaged-file.md) |
 | backup 21 | [`verify` called a sound cluster unsound while pages moved](backup-21-verify-beside-moves.md) |
 

@@ -12,8 +12,8 @@ lost what followed. The check lists that node's files again before it says so, s
 
 Three losses still leave the very bytes of an honest archive, so no check of it can find them: the end of a node's last file (it may have been
 killed then), all files of a node (it may never have run), and the files after one whose server was failing when the trailer was due.
-If two nodes lose more than 30 s in those ways, the check still says that only one copy is left. They are the known issue backup 15c,
-and `ArchiveDamage.SoIsALossThatNoTrailerTellsOf` is expected to fail.
+If two nodes lose more than 30 s in those ways, the check still says that only one copy is left. They became [backup 15c](backup-15c-losses-without-a-trace.md),
+which keeps the evidence elsewhere.
 
 ## Tests
 `ArchiveDamage.TheNewestFileThatOneNodeHasLostIsNamed` and the tests after it, and

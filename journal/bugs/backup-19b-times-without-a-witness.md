@@ -14,7 +14,7 @@ answer, it fails, unless the last commit that it has is from within a second of 
 that log, is no loss. It also fails if the one clock that it goes by has stamped the end over a second before the last log that others share.
 
 Two cases were left (*times without a witness*), since each leaves the very stamps of an archive for which the restore is right.
-Keepers [now tell the first apart](backup-last-commits-stamped-late.md). The second is open.
+Keepers [now tell the first apart](backup-last-commits-stamped-late.md). Their [notes](backup-times-without-a-witness.md) tell the second.
 
 - No keeper saw the commit on time, because the primary or all keepers failed just after it. Its stamps are those of the next primary's first log.
   To refuse them would refuse every time within a failover. A lost copy that [no check can see](backup-15b-newest-files-lost.md) is the same,

@@ -23,6 +23,6 @@ In `ArchiveClocks`: `OneThatIsBehindIsNamedByTwoThatHeldTheLastLogOfAWriter` and
 ## Cost
 If two keepers were frozen with the last log of a primary on its way to them, a time before their thaw may be refused although no clock is wrong.
 
-The same tester found two more cases, which are under the known issue "times without a witness". Keepers archive nothing that they have not heard to be
+The same tester found two more cases, which [were fixed later](backup-times-without-a-witness.md). Keepers archive nothing that they have not heard to be
 durable, so the last commit is missing until a primary follows (`test/backup/test_no_primary_followed.py`). And three copies of five can look just like
 those of three keepers, where a refusal would be needless (`ArchiveClocks.NotEvenIfTwoOfThoseCopiesAreLost`).

@@ -37,4 +37,4 @@ A restore may have a commit that was sent before the chosen time and acknowledge
 After all keepers have died under load, a time before their return is refused. The random faults then restore to the time that is offered, within the same bounds.
 
 Archives that were written before this fix keep their late stamps, and nothing in them shows cases 1 and 4. One clock that is put back just
-when it is the only witness is still believed: that archive is the same as one with a right clock (the known issue "times without a witness").
+when it is the only witness was still believed, until [the keepers noted their clocks](backup-times-without-a-witness.md).

@@ -52,6 +52,11 @@ class RedoFeed {
   virtual Lsn oldest() const = 0;
   // How far this keeper knows the log to be durable. Until it is admitted, that may be far too little.
   virtual Lsn durable() const = 0;
+  // How far it has the log on its disk, and those bytes, or the first of them. F1 does not hold for these.
+  virtual Lsn held() const = 0;
+  virtual std::string read_held(Lsn from, Lsn until) = 0;
+  // How far this node has copied the log to an archive, if it has one.
+  virtual TimelinePoint end_of_archive() const { return {}; }
 
   // Call it once after opening, and whenever a value has changed. It never suspends.
   virtual void report(const StoreProgress& progress) = 0;

@@ -4,12 +4,9 @@ import os
 import signal
 import time
 
-from harness.marks import known_bug
-
 from .tools import restore_and_ask
 
 
-@known_bug("times without a witness", strict=False)  # The kill has to come before the primary's next message.
 def test_a_restore_while_there_is_still_no_primary_has_the_last_commit(start_cluster, tmp_path):
     backup, archive = tmp_path / "backup", tmp_path / "archive"
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)

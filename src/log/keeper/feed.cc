@@ -110,6 +110,14 @@ Lsn Feed::durable() const {
   return io::run_task(environment_, keeper_worker_, [this] { return replica_.durable(); });
 }
 
+Lsn Feed::held() const {
+  return io::run_task(environment_, keeper_worker_, [this] { return replica_.synced(); });
+}
+
+std::string Feed::read_held(Lsn from, Lsn until) {
+  return io::run_task(environment_, keeper_worker_, [&] { return replica_.read_held(from, until); });
+}
+
 Status Feed::check_files() {
   return io::run_task(environment_, keeper_worker_, [this]() -> Status {
     RETURN_IF_ERROR(replica_.check_control_file());

@@ -30,6 +30,8 @@ class Feed final : public RedoFeed {
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override;
   Lsn oldest() const override { return oldest_.load(); }
   Lsn durable() const override;
+  Lsn held() const override;
+  std::string read_held(Lsn from, Lsn until) override;
   void report(const StoreProgress& progress) override;
   bool admitted() const override { return admitted_.load(); }
   Lineage lineage() const override;

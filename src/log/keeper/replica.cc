@@ -227,6 +227,13 @@ Lsn Replica::read(Lsn from, Lsn until, std::string& out) {
   return reached;
 }
 
+std::string Replica::read_held(Lsn from, Lsn until) {
+  const Epoch adopted = acceptor_.adopted();
+  std::string bytes;
+  if (start() <= from && from < synced()) log_.read(from, std::min(until, synced()), bytes);
+  return acceptor_.adopted() == adopted ? bytes : std::string();
+}
+
 Status Replica::patch(Epoch adopted, Lsn from, Bytes bytes) {
   const std::lock_guard guard(stepping_);
   if (adopted != acceptor_.adopted() || from < start()) return {};

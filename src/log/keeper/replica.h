@@ -72,6 +72,8 @@ class Replica {
 
   // Adds synced log to `out`, up to `until` or the first damage, which it notes. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
+  // The same for log that may yet be cut. It notes no damage, and yields nothing if a writer comes meanwhile.
+  std::string read_held(Lsn from, Lsn until);
   std::optional<Lsn> damage() const { return damage_; }
   void set_damage(std::optional<Lsn> position) { damage_ = position; }
   Status patch(Epoch adopted, Lsn from, Bytes bytes);

@@ -50,6 +50,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment, c
   for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::keep_times})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
+  archiver->notes_.start(options.first_worker + 1);
   return archiver;
 }
 
@@ -68,6 +69,7 @@ Archiver::Archiver(io::Environment& environment, const StoreOptions& options, De
       writer_(archive_, cluster_, directory_),
       second_writer_(archive_, cluster_, directory_),
       peers_(feed.peers()),
+      notes_(environment, archive_, cluster_, self_.to_string(), *this),
       making_directory_(environment),
       tasks_(environment) {}
 
@@ -85,6 +87,7 @@ Archiver::~Archiver() {
   is_stopping_ = true;
   tasks_.join_until(io::after(longest_stop)).ignore();
   tasks_.cancel_and_join();
+  notes_.stop();
   if (io::is_cancelled()) return;
   const Lsn durable = feed_.durable();
   if (const std::optional<log::Silence> silence = silence_at(durable);
@@ -176,6 +179,7 @@ Lsn Archiver::find_end(const log::Lineage& lineage, bool finds_strays) {
   // A process that was killed may have written it and not synced it.
   const bool is_synced = last->repository->sync_archive(last->path).ok();
   const Lsn end = is_synced ? intact_end(*last).value_or(last->name.start) : last->name.start;
+  if (end > last->name.start) note_written(end, last->name.timeline);
   for (const Stray& stray : strays) strays_.push_back({stray.start, std::min(stray.end, end), stray.server});
   return end;
 }
@@ -214,6 +218,7 @@ Status Archiver::write_gathered() {
   Result<size_t> server = size_t{0};
   noting_times([&] { server = write(writer_, gathered_, servers); });
   RETURN_IF_ERROR(server.status());
+  note_written(gathered_.end, ArchivedTimeline::at(lineage_, gathered_.start));
 
   if (keeps_two_copies() && (!has_own_server || *server != servers.front())) {
     if (strays_.empty() || strays_.back().end != gathered_.start || strays_.back().server != *server)
@@ -225,6 +230,13 @@ Status Archiver::write_gathered() {
   synced_at_ = io::now();
   publish();
   return {};
+}
+
+// AV8. Unlike `synced_`, this does not move when the node passes over log.
+void Archiver::note_written(Lsn end, const ArchivedTimeline& timeline) {
+  notes_.note_archived(end, timeline);
+  const std::lock_guard lock(latch_);
+  written_ = {timeline.history, timeline.id, end};
 }
 
 void Archiver::note_time() {
@@ -421,6 +433,11 @@ void Archiver::pass_on_progress() {
 std::string Archiver::trouble() const {
   const std::lock_guard lock(latch_);
   return trouble_.empty() ? trouble_with_second_copies_ : trouble_;
+}
+
+log::TimelinePoint Archiver::end_of_archive() const {
+  const std::lock_guard lock(latch_);
+  return written_;
 }
 
 Lsn Archiver::archived() const {

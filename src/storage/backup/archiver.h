@@ -10,6 +10,7 @@
 //   AV6. A chunk bears the time at which the node saw it become durable, however late it is written.
 //   AV7. Before it is destroyed, it archives all that the node knows to be durable, or says that it could
 //   not.
+//   AV8. It keeps notes beside the log, which say how far the archive has come, and when (NT1).
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -22,6 +23,7 @@
 #include "log/redo_feed.h"
 #include "storage/backup/archiving/archive_writer.h"
 #include "storage/backup/archiving/durable_times.h"
+#include "storage/backup/archiving/note_taker.h"
 #include "storage/backup/repository/archive_files.h"
 #include "storage/common/store_options.h"
 
@@ -39,6 +41,9 @@ class Archiver final : public log::RedoFeed {
   }
   Lsn oldest() const override { return feed_.oldest(); }
   Lsn durable() const override { return feed_.durable(); }
+  Lsn held() const override { return feed_.held(); }
+  std::string read_held(Lsn from, Lsn until) override { return feed_.read_held(from, until); }
+  log::TimelinePoint end_of_archive() const override;
   void report(const log::StoreProgress& progress) override;
   bool admitted() const override { return feed_.admitted(); }
   log::Lineage lineage() const override { return feed_.lineage(); }
@@ -70,6 +75,7 @@ class Archiver final : public log::RedoFeed {
   Lsn find_end(const log::Lineage& lineage, bool finds_strays);
   Status copy_next();
   Status write_gathered();
+  void note_written(Lsn end, const ArchivedTimeline& timeline);
   void note_time();
   void note_durable(Lsn end, Punctuality punctuality);
   Punctuality punctuality();
@@ -124,12 +130,14 @@ class Archiver final : public log::RedoFeed {
 
   std::atomic<bool> is_stopping_ = false;
   mutable Latch latch_;
-  log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
-  Lsn synced_{};          // With all the copies that it needs.
+  log::Lineage lineage_;        // That of the log that has been gathered. Only run() changes it.
+  Lsn synced_{};                // With all the copies that it needs.
+  log::TimelinePoint written_;  // The end of its newest file.
   log::StoreProgress progress_;
   std::string trouble_;
   std::string trouble_with_second_copies_;
 
+  NoteTaker notes_;
   io::TaskGroup making_directory_;
   io::TaskGroup tasks_;
 };

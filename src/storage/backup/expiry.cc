@@ -169,6 +169,14 @@ Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, 
     }
     expired.push_back(file);
   }
+  // A file of notes tells of the log up to where the next one begins.
+  std::map<std::pair<std::string, log::TimelineId>, const ArchiveFile*> former;
+  for (const ArchiveFile& file : listing.notes) {
+    const log::TimelineId history = file.name.timeline.history;
+    if (file.name.start > oldest_needed_log(report, cluster, history)) continue;
+    if (const ArchiveFile* older = std::exchange(former[{parent_of_path(file.describe()), history}], &file))
+      expired.push_back(*older);
+  }
   return expired;
 }
 

@@ -84,6 +84,15 @@ Result<io::WallTime> PeerLink::read_clock() {
   return time;
 }
 
+Result<log::TimelinePoint> PeerLink::read_archived() {
+  RETURN_IF_ERROR(send(MessageKind::read_archived, {}));
+  ASSIGN_OR_RETURN(const Reply reply, receive());
+  Decoder in(reply.content);
+  const auto point = in.get<log::TimelinePoint>();
+  RETURN_IF_ERROR(in.finish("end of an archive"));
+  return point;
+}
+
 Result<std::vector<Lsn>> PeerLink::receive_versions(const Layout& layout) {
   ASSIGN_OR_RETURN(const Reply reply, receive());
   Decoder in(reply.content);

@@ -33,6 +33,8 @@ enum class MessageKind : io::MessageType {
   read_point,  // Empty; answered by `data`, which has the TimelinePoint of the store's pages (LI3).
   // From a backup.
   read_clock,  // Empty; answered by `data`, which has the node's wall time in nanoseconds.
+  // From another keeper.
+  read_archived,  // Empty; answered by `data`, which has the TimelinePoint up to which the node has archived.
 
   page = 64,  // With the image as the attachment.
   data,       // With the answer after the number.

@@ -47,6 +47,8 @@ class MemoryFeed final : public log::RedoFeed {
   }
   Lsn oldest() const override { return oldest_; }
   Lsn durable() const override { return Lsn{log_.size()}; }
+  Lsn held() const override { return durable(); }
+  std::string read_held(Lsn /*from*/, Lsn /*until*/) override { return {}; }
   void report(const log::StoreProgress& progress) override { progress_ = progress; }
   bool admitted() const override { return admitted_; }
   log::Lineage lineage() const override { return {}; }

@@ -10,9 +10,10 @@
 namespace spillway::storage {
 namespace {
 
-constexpr io::Duration clocks_may_differ_by = std::chrono::seconds(1);
 // A restore may lack the commits of so long before its time.
 constexpr io::Duration usual_lag_of_stamps = std::chrono::milliseconds(10);
+// Notes that end so long before the log are from before the keepers went back to an earlier version.
+constexpr io::Duration longest_lead_over_notes = std::chrono::seconds(30);
 
 struct Stamp {
   io::WallTime time;
@@ -184,6 +185,29 @@ Status check_witness_runs_forwards(const ArchivedLog& log, io::WallTime until, L
   return describe_dispute(log, position, stamps, witness);
 }
 
+// AK6. The node alone has dated the log that ends at `end`.
+Status check_lone_clock(const ArchivedLog& log, io::WallTime until, const std::string& node, Lsn end,
+                        io::WallTime stamp) {
+  ASSIGN_OR_RETURN(const std::optional<ClockError> wrong, log.notes.clock_error(node, end));
+  if (!wrong) {
+    return error(
+        Code::conflict,
+        "only {} has dated the log at position {}, and it could then reach no other keeper to check its "
+        "clock. To go by that clock, move the files *.notes out of its directory in {}",
+        node, back_from(end, 1), log.name);
+  }
+  const bool is_in_time = stamp <= until;
+  const std::chrono::seconds by(is_in_time ? wrong->behind_seconds : wrong->ahead_seconds);
+  if (is_in_time ? until - stamp >= by : stamp - until > by) return {};
+  return error(
+      Code::conflict,
+      "only {} has dated the log at position {}, and its clock was then up to {} s {} the other "
+      "keepers'. To go by that clock, move the files *.notes out of its directory in {}, and give the "
+      "time that it showed: the same if it was right, or {} if the others were",
+      node, back_from(end, 1), by.count(), is_in_time ? "behind" : "ahead of", log.name,
+      format_time(is_in_time ? until - by : until + by));
+}
+
 // Whether a node without a stamp for `position` may have had one, in a file that is now missing or damaged.
 // One that was away says so in its next file, and one that has never come back has left no trailer.
 Result<bool> may_have_lost_a_copy(const ArchivedLog& log, Lsn position, const StampsByNode& stamps) {
@@ -239,6 +263,8 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
     }
     const Lsn shared = std::max(others.last_copy_end(), query.from);
     RETURN_IF_ERROR(check_witness_runs_forwards(log, query.until, shared, furthest, witness));
+    if (furthest.time && shared < furthest.position)
+      RETURN_IF_ERROR(check_lone_clock(log, query.until, witness, furthest.position, *furthest.time));
     return furthest;
   }
   agreed.timeline = log.continuation.lineage.point_at(agreed.position).timeline;
@@ -248,6 +274,8 @@ Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const Archiv
     if (agreed.position > std::max(others.last_copy_end(), query.from)) {
       ASSIGN_OR_RETURN(const StampsByNode last, stamps_at(log, back_from(agreed.position, 1)));
       if (last.contains(witness)) agreed.time = last.at(witness).time;
+      if (agreed.time)
+        RETURN_IF_ERROR(check_lone_clock(log, query.until, witness, agreed.position, *agreed.time));
     }
     return agreed;
   }
@@ -272,11 +300,19 @@ Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, 
 Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end) {
   const Lsn position = end.position;
   ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, position));
+  if (count(stamps, Punctuality::on_time) + count(stamps, Punctuality::held) == 1) {
+    for (const auto& [node, stamp] : stamps) {
+      if (stamp.is_on_time() || stamp.is_held())
+        RETURN_IF_ERROR(check_lone_clock(log, query.until, node, position + 1, stamp.time));
+    }
+  }
   if (count(stamps, Punctuality::on_time) > 0) return {};
   // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
   const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
   const size_t undated = count(stamps, Punctuality::caught_up);
-  if (count_doubtful(stamps) > std::max<size_t>(undated, 1)) {
+  // Two of five may both have been away, while the one without a time was of the majority.
+  const size_t may_be_away = undated == 0 ? 1 : std::max(undated, log.notes.minority());
+  if (count_doubtful(stamps) > may_be_away) {
     // Of so many, one was in the majority that made it durable, and has a true time for it (DT4). Its
     // archiver may have been held up, but only a third could say so.
     if (count(stamps, Punctuality::held) > 0) return {};
@@ -299,6 +335,28 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
       position, describe(stamps),
       dated ? fmt::format("{} to leave that log out", format_time(*dated + usual_lag_of_stamps))
             : "restore the backup alone");
+}
+
+Status check_archive_reaches_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end) {
+  const ArchiveNotes& notes = log.notes;
+  std::set<std::string> without_notes;
+  for (const ArchiveFile& file : log.files_around(end.position)) {
+    if (!notes.has_notes_of(file.node)) without_notes.insert(file.node);
+  }
+  if (notes.empty() || without_notes.size() > notes.minority() ||
+      (end.time && *end.time - notes.last_time() > longest_lead_over_notes))
+    return {};  // AN4.
+
+  ASSIGN_OR_RETURN(const std::optional<io::WallTime> dated, last_dated_time(log, query.from, end));
+  const io::WallTime complete =
+      std::max(notes.complete_until(end.position), dated ? *dated + usual_lag_of_stamps : io::WallTime());
+  if (query.until <= complete) return {};
+  return error(
+      Code::conflict,
+      "the archive in {} is not known to reach that time: commits after {} may be missing from it. If "
+      "the cluster can still run, let it archive them and restore again. Otherwise leave out --until, "
+      "to get all that there is",
+      log.name, complete == io::WallTime() ? "the backup" : format_time(complete));
 }
 
 Status check_backup_is_early_enough(const ArchivedLog& log, const ArchiveQuery& query) {

@@ -9,6 +9,8 @@
 //        hearing that writer, and saw on time that the log became durable only later.
 //   AK5. Two nodes that held the log count against a third whose stamp is over a second earlier. That is
 //        an error, since they may also have been frozen with that log on its way to them.
+//   AK6. A stamp that alone decides is not believed if its node's notes say that its clock was wrong, and by
+//        enough to matter, or that it could not check it.
 #pragma once
 
 #include "storage/backup/rebuild/archived_log.h"
@@ -35,6 +37,11 @@ Result<bool> goes_on_in_time(const ArchivedLog& log, const ArchiveQuery& query, 
 // one by one while the archive was down, and their times went with them. Or they all died before they had
 // archived it. It also fails if none was on time, and another node's copy has been lost.
 Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end);
+
+// For a restore that ends there because nothing follows. This fails unless the notes show that nothing was
+// committed from there until the query's time, or the keepers were of a version that wrote none. Example: the
+// archive has been out of reach since, or the keepers died with the last commits.
+Status check_archive_reaches_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end);
 
 // A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the
 // query begins is later than its time.

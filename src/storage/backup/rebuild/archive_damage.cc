@@ -131,6 +131,23 @@ Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, c
                                    newest.node, whole->end, newest.describe()));
 }
 
+// AN1. But for the notes, such a node would look like one that was killed, or has never run.
+std::optional<std::string> find_lost_end(const ArchivedLog& log, const CopiesByNode& nodes, Lsn from,
+                                         Lsn end) {
+  for (const auto& [node, archived] : log.notes.archived_by_node()) {
+    Lsn reached = from;
+    if (const auto own = nodes.find(node); own != nodes.end())
+      reached = std::ranges::max(own->second, {}, &FileCopy::end).end;
+    if (reached <= end && reached < archived) {  // Files beyond `end` have not been read.
+      return fmt::format(
+          "files are missing or cut short: {} had archived the log up to position {}, and has none "
+          "of it from {} on",
+          node, archived, reached);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> find_archive_damage(io::Environment& environment, const ArchivedLog& log,
@@ -183,6 +200,7 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
     if (loss || file.name.start != newest_start[file.node]) continue;
     ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, end));
   }
+  if (!loss) loss = find_lost_end(log, nodes, from, end);
   if (loss) damage.push_back(*std::move(loss));
   return damage;
 }

@@ -53,7 +53,12 @@ class ArchiveReader {
       }
     }
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());
-    if (!goes_on_later_ && !hidden) return end_;
+    const bool has_lost_its_end = !is_too_late_ && log_.notes.tell_of_log_beyond(end_.position) &&
+                                  log_.notes.complete_until(end_.position) < query_.until;
+    if (!goes_on_later_ && !hidden && !has_lost_its_end) {
+      if (!is_too_late_) RETURN_IF_ERROR(read_end_from_notes());
+      return end_;
+    }
     return error(Code::corrupt, "the archive in {} lacks the log at position {}, or is damaged there{}{}",
                  log_.name, end_.position,
                  end_.time ? fmt::format("; choose a time before {}", format_time(*end_.time)) : "",
@@ -61,6 +66,21 @@ class ArchiveReader {
   }
 
  private:
+  // AR7.
+  Status read_end_from_notes() {
+    if (const std::optional<UnconfirmedLog> last =
+            log_.notes.durable_log_after(end_.position, query_.until)) {
+      std::string chunk;
+      last->write(log_.cluster, chunk);
+      ArchiveQuery query = query_;
+      query.from = end_.position;
+      ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, ArchiveExcerpt::of(chunk, query));
+      RETURN_IF_ERROR(take_(excerpt.records));
+      end_ = {excerpt.end, excerpt.seen_at, log_.continuation.lineage.current()};
+    }
+    return query_.until == io::WallTime::max() ? Status() : check_archive_reaches_time(log_, query_, end_);
+  }
+
   // AR2. What one node has that cannot be read is not missed, if another's last file can be, and ends here.
   // That of two nodes takes two others: they were a majority, and may have gone on while the third was away.
   Result<std::optional<std::string>> find_what_may_hide_more() const {

@@ -45,6 +45,21 @@ class HandmadeArchive {
     return path_in(directory, ArchiveFileName{start}.to_string());
   }
 
+  // The node has archived all that it holds. So have its `peers`, as far as it knows.
+  void add_note(const std::string& node, io::Duration time, uint64_t chunks,
+                const std::vector<std::string>& peers, std::optional<ClockError> clock_error = ClockError()) {
+    const Lsn end{chunks * chunk_bytes};
+    KeeperNote note{io::WallTime(time), end, end, /*is_admitted=*/true};
+    note.is_clock_unchecked = !clock_error;
+    note.clock_error = clock_error.value_or(ClockError());
+    for (const std::string& peer : peers) note.peers.push_back({{peer, 1}, end});
+    std::string content;
+    note.write(cluster, content);
+    const std::string path =
+        fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node, name_of_notes({end}));
+    CHECK_OK(archive_.repositories.front()->append_to_archive(path, 0, content));
+  }
+
   Result<uint64_t> chunks_until(io::Duration time, uint64_t chunks_in_backup = 0) {
     const Lsn from{chunks_in_backup * chunk_bytes};
     const auto drop = [](const ExcerptsByShard&) { return Status(); };
@@ -55,7 +70,7 @@ class HandmadeArchive {
 
   std::vector<std::string> damage(absl::FunctionRef<void()> after_listing = [] {}) {
     const ArchivedLog log = open();
-    const Lsn end{must(chunks_until(24h)) * chunk_bytes};
+    const Lsn end{must(chunks_until(io::Duration::max())) * chunk_bytes};
     after_listing();
     return must(find_archive_damage(machine_, log, no_lsn, end, quietly));
   }
@@ -208,9 +223,15 @@ TEST(ArchiveClocks, NotEvenIfTwoOfThoseCopiesAreLost) {
     for (const char* node : {"a", "d", "e"}) archive.add_file(node, 0, {100s});
     archive.add_file("a", 1, {900s}, Punctuality::caught_up);
     for (const char* node : {"d", "e"}) archive.add_file(node, 1, {900s}, Punctuality::doubtful);
+    // Without notes, as an earlier version left it, this is also an archive of three keepers.
     const Result<uint64_t> chunks = archive.chunks_until(150s);
     const bool lacks_commit = chunks.ok() && *chunks == 1;
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
+
+    archive.add_note("d", 901s, 2, {"a", "b", "c", "e"});
+    EXPECT_THAT(archive.chunks_until(150s).status().to_string(),
+                HasSubstr("T00:01:40.010Z to leave that log out"));
+    EXPECT_EQ(must(archive.chunks_until(100'010ms)), 1);
   });
 }
 
@@ -294,7 +315,8 @@ TEST(ArchiveClocks, OneThatHasRunBackwardsIsNamedThoughTheOthersWereAway) {
   });
 }
 
-// The second commit was made at 200 s. These are also the stamps of a true clock, had it been made at 140 s.
+// The second commit was made at 200 s. Without notes, as an earlier version left them, these are also the
+// stamps of a true clock, had it been made at 140 s.
 TEST(ArchiveClocks, SoIsOneThatJumpedBackByLessThanHadPassedSince) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     archive.add_file("jumps", 0, {100s, 140s});
@@ -304,6 +326,39 @@ TEST(ArchiveClocks, SoIsOneThatJumpedBackByLessThanHadPassedSince) {
     const bool has_later_commit = chunks.ok() && *chunks == 2;
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_later_commit) << "known bug: times without a witness",
                             "known bug");
+
+    archive.add_note("jumps", 101s, 1, {"away", "lost"});
+    archive.add_note("jumps", 141s, 2, {"away", "lost"}, ClockError{.behind_seconds = 60});
+    EXPECT_THAT(archive.chunks_until(150s).status().to_string(), HasSubstr("up to 60 s behind"));
+    archive.add_file("jumps", 2, {900s});
+    archive.add_file("away", 2, {960s});
+    EXPECT_EQ(must(archive.chunks_until(120s)), 1);
+    EXPECT_EQ(must(archive.chunks_until(200s)), 2);
+  });
+}
+
+// The second commit was made at 140 s.
+TEST(ArchiveClocks, OrOneThatJumpedAhead) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("jumps", 0, {100s, 200s});
+    archive.add_file("away", 0, {100s});
+    archive.add_file("away", 1, {800s}, Punctuality::doubtful);
+    archive.add_note("jumps", 201s, 2, {"away", "lost"}, ClockError{.ahead_seconds = 60});
+    EXPECT_THAT(archive.chunks_until(150s).status().to_string(), HasSubstr("up to 60 s ahead"));
+    EXPECT_EQ(must(archive.chunks_until(120s)), 1);
+  });
+}
+
+TEST(ArchiveClocks, OrOneThatNoOtherKeeperHasCheckedSinceItsStart) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    archive.add_file("apart", 0, {100s, 140s, 200s});
+    archive.add_file("away", 0, {100s});
+    archive.add_file("away", 1, {800s, 800s}, Punctuality::doubtful);
+    archive.add_note("apart", 141s, 2, {"away", "lost"}, std::nullopt);
+    EXPECT_THAT(archive.chunks_until(150s).status().to_string(),
+                HasSubstr("could then reach no other keeper"));
+    archive.add_note("apart", 201s, 3, {"away", "lost"});
+    EXPECT_EQ(must(archive.chunks_until(150s)), 2);
   });
 }
 
@@ -427,7 +482,8 @@ TEST(ArchiveDamage, SoAreTheLastMomentsThatTwoNodesOrAllHaveLost) {
   });
 }
 
-// Each leaves the bytes of a node that was killed, or has never run.
+// Without notes, as an earlier version left them, each leaves the bytes of a node that was killed, or has
+// never run.
 TEST(ArchiveDamage, SoIsALossThatNoTrailerTellsOf) {
   enum class Loss : uint8_t { end_of_last_file, all_files, files_after_one_without_a_trailer };
   for (const Loss loss : {Loss::end_of_last_file, Loss::all_files, Loss::files_after_one_without_a_trailer}) {
@@ -445,6 +501,9 @@ TEST(ArchiveDamage, SoIsALossThatNoTrailerTellsOf) {
       }
       const std::vector<std::string> damage = archive.damage();
       EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15c", "known bug");
+
+      archive.add_note("a", 121s, loss == Loss::files_after_one_without_a_trailer ? 3 : 2, {"b", "c"});
+      EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("c:1 had archived the log up to position")));
     });
   }
 }

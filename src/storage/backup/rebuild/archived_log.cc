@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "io/tasks/task.h"
+
 namespace spillway::storage {
 namespace {
+
+constexpr io::Duration time_to_be_noted = std::chrono::seconds(5);
+constexpr io::Duration time_between_looks = std::chrono::milliseconds(200);
 
 // By every node that has its beginning.
 Result<bool> began_after(const ArchivedLog& log, const ArchivedTimeline& timeline, io::WallTime time) {
@@ -57,28 +62,32 @@ Result<std::vector<ArchivedTimeline>> without_later_forks(const ArchivedLog& log
   return timelines;
 }
 
-}  // namespace
-
-Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId cluster,
-                                      const log::TimelinePoint& backup, const ShowProgress& show,
-                                      io::WallTime until) {
-  const std::string directory = archive_directory_of(archive.path, cluster);
-  ArchivedLog log{cluster, archive.repositories.front()->describe(directory)};
-  log.archive = &archive;
+// A server that is lost is not waited for a second time.
+Result<ArchiveListing> list_archive(ArchivedLog& log, const Repository*& lost, const ShowProgress& show) {
+  const Destination& archive = *log.archive;
   ArchiveListing listing;
   for (const auto& repository : archive.repositories) {
-    const Status listed = listing.add_cluster(*repository, directory);
+    if (repository.get() == lost) continue;
+    const Status listed = listing.add_cluster(*repository, archive_directory_of(archive.path, log.cluster));
     if (listed.ok()) continue;
-    const bool can_spare_one = archive.repositories.size() >= 3 && log.lost_server.ok();
+    const bool can_spare_one = archive.repositories.size() >= 3 && lost == nullptr;
     if (!can_spare_one || !(may_pass(listed) || is_unreadable(listed))) return listed;
+    lost = repository.get();
     log.lost_server = listed;
     show(fmt::format("reading the archive from the other servers: {}", listed.message()));
   }
-  log.files = std::move(listing.files);
-  log.unreadable_directories = std::move(listing.unreadable_directories);
+  return listing;
+}
+
+Status follow_backup(ArchivedLog& log, const ArchiveListing& listing, const log::TimelinePoint& backup,
+                     io::WallTime until) {
+  log.files = listing.files;
+  log.unreadable_directories = listing.unreadable_directories;
+  log.continuation = {};
 
   std::set<ArchivedTimeline> all;
   for (const ArchiveFile& file : log.files) all.insert(file.name.timeline);
+  for (const ArchiveFile& file : listing.notes) all.insert(file.name.timeline);  // All its log may be lost.
   ASSIGN_OR_RETURN(std::vector<ArchivedTimeline> timelines,
                    without_later_forks(log, backup.position, until, {all.begin(), all.end()}));
   Result<ArchivedLineage> continuation = ArchivedLineage::find(backup, std::move(timelines));
@@ -87,9 +96,35 @@ Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId clus
   std::erase_if(log.files, [&](const ArchiveFile& file) {
     return file.name.start >= log.continuation.lineage.end_of(file.name.timeline.id);
   });
-  if (!log.files.empty()) return log;
+  if (!log.files.empty()) return {};
   if (!log.unreadable_directories.empty()) return log.unreadable_directories.begin()->second;
   return error(Code::not_found, "there is no archive of the backup's cluster in {}", log.name);
+}
+
+bool may_yet_be_noted(const ArchiveNotes& notes, io::WallTime until) {
+  const io::WallTime now = io::wall_time();
+  return until <= now + clocks_may_differ_by && now - time_to_be_noted < until &&
+         notes.complete_until(notes.archived()) < until;
+}
+
+}  // namespace
+
+Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId cluster,
+                                      const log::TimelinePoint& backup, const ShowProgress& show,
+                                      io::WallTime until) {
+  const std::string directory = archive_directory_of(archive.path, cluster);
+  ArchivedLog log{cluster, archive.repositories.front()->describe(directory)};
+  log.archive = &archive;
+  const Repository* lost = nullptr;
+  const io::Deadline deadline = io::after(time_to_be_noted + clocks_may_differ_by);
+  for (bool has_notes = false;;) {
+    ASSIGN_OR_RETURN(const ArchiveListing listing, list_archive(log, lost, show));
+    RETURN_IF_ERROR(follow_backup(log, listing, backup, until));
+    if (has_notes || listing.notes.empty()) return log;
+    ASSIGN_OR_RETURN(log.notes, ArchiveNotes::read(cluster, listing.notes, log.continuation.lineage));
+    has_notes = !may_yet_be_noted(log.notes, until) || io::now() >= deadline;
+    if (!has_notes) RETURN_IF_ERROR(io::sleep_for(time_between_looks));
+  }
 }
 
 std::span<const ArchiveFile> ArchivedLog::files_around(Lsn position) const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "storage/backup/common/progress_meter.h"
+#include "storage/backup/rebuild/archive_notes.h"
 #include "storage/backup/rebuild/archived_lineage.h"
 #include "storage/backup/repository/archive_files.h"
 
@@ -18,8 +19,11 @@ struct ArchivedLog {
   std::map<std::string, Status> unreadable_directories;  // By node.
   Status lost_server;                                    // Of three or more, it does without one.
   const Destination* archive = nullptr;
+  ArchiveNotes
+      notes;  // They were read before the files were listed, so they tell of no file that came later.
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
+  // If that was only a moment ago, this gives a running cluster some seconds to archive it.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
                                   const log::TimelinePoint& backup, const ShowProgress& show,
                                   io::WallTime until = io::WallTime::max());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/backup/format/keeper_notes.h"
+
 namespace spillway::storage {
 
 Status ArchiveListing::add_cluster(Repository& repository, const std::string& cluster_directory) {
@@ -27,8 +29,11 @@ Status ArchiveListing::add_node(Repository& repository, const std::string& clust
   for (const std::string& name : names) {
     if (const std::optional<ArchiveFileName> parsed = ArchiveFileName::parse(name))
       files.push_back({&repository, node, *parsed, path_in(directory, name)});
+    if (const std::optional<ArchiveFileName> parsed = parse_name_of_notes(name))
+      notes.push_back({&repository, node, *parsed, path_in(directory, name)});
   }
-  std::ranges::sort(files, {}, [](const ArchiveFile& file) { return std::tie(file.name, file.node); });
+  for (std::vector<ArchiveFile>* list : {&files, &notes})
+    std::ranges::sort(*list, {}, [](const ArchiveFile& file) { return std::tie(file.name, file.node); });
   return {};
 }
 

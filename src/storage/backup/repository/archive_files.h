@@ -23,6 +23,7 @@ inline bool is_unreadable(const Status& status) {
 
 struct ArchiveListing {
   std::vector<ArchiveFile> files;  // In the order of their names.
+  std::vector<ArchiveFile> notes;  // Likewise. See KeeperNotes.
   std::map<std::string, Status> unreadable_directories;
 
   // These add what one machine has of a cluster, or of one of its nodes. After a failure they have added

@@ -10,6 +10,7 @@
 #include "io/tasks/preemption.h"
 #include "io/tasks/run_task.h"
 #include "storage/backup/common/parallel.h"
+#include "storage/backup/format/keeper_notes.h"
 #include "storage/backup/rebuild/rebuild.h"
 #include "storage/backup/repository/archive_files.h"
 #include "storage/backup/repository/location.h"
@@ -29,7 +30,8 @@ constexpr size_t files_measured_at_once = 16;
 constexpr int32_t steps_to_open_image = 50;
 
 Status check_is_archive_file(const std::string& path) {
-  if (ArchiveFileName::parse(last_name_of_path(path))) return {};
+  const std::string name = last_name_of_path(path);
+  if (ArchiveFileName::parse(name) || parse_name_of_notes(name)) return {};
   return error(Code::invalid_argument, "{} is not the name of a file in an archive", path);
 }
 
