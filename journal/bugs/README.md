@@ -187,6 +187,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [An acknowledged erase() was lost in a crash](txn-erase-of-an-undurably-erased-row.md) |
 |  | [A replace() that was refused as too large ruined the loaded row](txn-refused-replace-ruined-a-row.md) |
 |  | [A change feed missed its own transaction's writes](txn-own-write-in-no-step.md) |
+|  | [After DROP COLUMN, JDBC wrote to another column](sql-column-number-named-another.md) |
 
 ## Security
 

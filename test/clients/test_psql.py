@@ -15,10 +15,12 @@ CREATE TABLE "Odd name" (
 CREATE INDEX ON "Odd name" (price DESC, "order" NULLS FIRST);
 CREATE UNIQUE INDEX by_memo ON payment (memo);
 CREATE TABLE plain (note text);
+CREATE TABLE thinned (gone int, id serial PRIMARY KEY, also_gone text, code text UNIQUE DEFAULT 'x', last_gone int);
+ALTER TABLE thinned DROP gone, DROP also_gone, DROP last_gone;
 """
 
 COMMANDS = [r"\dt", r"\d", r"\di", r"\ds", r"\dt pay*", r"\dt public.*", r"\d payment", r'\d "Odd name"', r"\d plain",
-            r"\d by_memo", r"\d payment_pkey", r'\d "Odd name_id_seq"',
+            r"\d by_memo", r"\d payment_pkey", r'\d "Odd name_id_seq"', r"\d thinned", r"\d thinned_id_seq",
             "SELECT tablename, indexname, indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1, 2",
             """SELECT table_name, column_name, ordinal_position, is_nullable, data_type, column_default
                FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 3""",

@@ -143,6 +143,22 @@ def test_what_no_generator_writes(twins):
     assert not differences, "\n".join(differences)
 
 
+def test_a_column_keeps_its_number_and_no_other_gets_it(twins):
+    """Of a dropped column, PostgreSQL also remembers the size and the storage."""
+    queries = [query + " AND NOT attisdropped" * ("FROM pg_attribute" in query) for query in DESCRIPTIONS] + [
+        "SELECT attnum, attname, attisdropped, atttypid, attnotnull, atthasdef, attidentity, attstattarget "
+        f"FROM pg_attribute WHERE attrelid {OF_TABLE} AND attnum > 0",
+        f"SELECT adnum FROM pg_attrdef WHERE adrelid {OF_TABLE}",
+        f"SELECT refobjsubid FROM pg_depend WHERE refobjid {OF_TABLE} AND objid = 't_id_seq'::regclass AND classid = 'pg_class'::regclass"]
+    twins.check("CREATE TABLE t (a int NOT NULL DEFAULT 1, b int, c int, id serial PRIMARY KEY, "
+                "d int DEFAULT 4 CHECK (d > c), e text, UNIQUE (d, c))")
+    for change in ["DROP b", "DROP e", "ADD e int DEFAULT 5 UNIQUE", "DROP a, ADD a text, ADD f int", "ALTER c TYPE numeric",
+                   "RENAME a TO b", "DROP f, DROP c", "ADD g int CHECK (g > e)"]:
+        assert twins.check(f"ALTER TABLE t {change}").sqlstate is None
+        differences = differences_in(twins, queries, change)
+        assert not differences, "\n".join(differences)
+
+
 @pytest.mark.parametrize("path", ["public", "''", "pg_catalog", "nowhere, public", "pg_catalog, public", "public, pg_catalog",
                                   "information_schema, public, public", '"$user", "Public"'])
 def test_search_path(twins, path):

@@ -10,7 +10,7 @@
 namespace spillway::sql {
 namespace {
 
-constexpr uint8_t newest_format = 3;
+constexpr uint8_t newest_format = 4;
 
 // The layout that formats 1 and 2 imply. They keep each backfill with its column.
 void give_plain_layout(Table& table, std::span<const std::string> backfills) {
@@ -38,8 +38,9 @@ bool has_plain_layout(const Table& table) {
 
 // Format 2 differs only in how numerics are laid out in keys. So a table without such a key keeps format 1,
 // and programs from before and after the change can both use it. Likewise, format 3 only adds a part for what
-// ALTER TABLE has made of the layout.
+// ALTER TABLE has made of the layout, and format 4 one for the numbers of dropped columns.
 uint8_t format_of(const Table& table) {
+  if (!table.dropped_numbers.empty()) return 4;
   if (!has_plain_layout(table)) return 3;
   for (const Index& index : table.indexes) {
     for (const IndexColumn& key : index.columns) {
@@ -195,7 +196,9 @@ std::string encode_table(const Table& table) {
   put_list(out, table.indexes, put_index);
   put_list(out, table.checks, put_check);
   if (table.primary_key() == nullptr) out.put(table.row_ids->id());
-  if (format == 3) put_layout(out, table);
+  if (format >= 3) put_layout(out, table);
+  if (format >= 4)
+    put_list(out, table.dropped_numbers, [](Encoder& rest, int16_t number) { rest.put(number); });
   return record;
 }
 
@@ -215,7 +218,8 @@ Table decode_table(Bytes record, CounterSource counters) {
               .indexes = get_list(in, get_index),
               .checks = get_list(in, get_check)};
   if (table.primary_key() == nullptr) table.row_ids = counters(in.get<ObjectId>(), 1);
-  if (version == 3) get_layout(in, table);
+  if (version >= 3) get_layout(in, table);
+  if (version >= 4) table.dropped_numbers = get_list(in, [](Decoder& rest) { return rest.get<int16_t>(); });
   finish(in);
   require_well_formed(has_sound_columns(table));
   if (version < 3) give_plain_layout(table, backfills);

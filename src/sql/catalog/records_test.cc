@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -27,6 +29,16 @@ TEST(CatalogRecords, IndexWithNumericsInTheOlderFormatIsRefusedRatherThanMisread
   EXPECT_THAT([&] { decoded(record); }, testing::ThrowsMessage<SqlError>(testing::HasSubstr("older format")));
 }
 
+TEST(CatalogRecords, OnlyATableThatHasLostAColumnNeedsTheFormatWithNumbers) {
+  Table table = decoded(record_of_table_keyed_by(TypeId::int8));
+  table.fields.push_back({.type = TypeId::int4, .is_retired = true});  // All that DROP COLUMN used to leave.
+  EXPECT_EQ(encode_table(table).front(), 3);
+  EXPECT_EQ(decoded(encode_table(table)).number_of_column(0), 1);
+  table.dropped_numbers = {1, 2, 4};
+  EXPECT_EQ(encode_table(table).front(), 4);
+  EXPECT_EQ(decoded(encode_table(table)).number_of_column(0), 3);
+}
+
 TEST(CatalogRecords, AForgedRecordIsRefusedOrGivesATableWhosePartsFit) {
   Table honest{.name = "t",
                .tree = TreeId{5},
@@ -36,8 +48,10 @@ TEST(CatalogRecords, AForgedRecordIsRefusedOrGivesATableWhosePartsFit) {
   honest.fields = fresh_fields(honest);
   const std::string plain = encode_table(honest);
   honest.fields.insert(honest.fields.begin(), {.column = 2, .type = TypeId::int4, .is_retired = true});
+  const std::string altered = encode_table(honest);
+  honest.dropped_numbers = {1, 4};
 
-  for (const std::string& record : {plain, encode_table(honest)}) {
+  for (const std::string& record : {plain, altered, encode_table(honest)}) {
     for (size_t at = 0; at < record.size(); ++at) {
       for (const char byte : {'\x00', '\x01', '\x03', '\x18', '\x7f', '\xff'}) {
         std::string forged = record;
@@ -45,6 +59,9 @@ TEST(CatalogRecords, AForgedRecordIsRefusedOrGivesATableWhosePartsFit) {
         try {
           const Table table = decoded(forged);
           for (const Column& column : table.columns) EXPECT_NE(to_string(column.type), "");
+          std::set<int> numbers(table.dropped_numbers.begin(), table.dropped_numbers.end());
+          for (size_t i = 0; i < table.columns.size(); ++i) numbers.insert(table.number_of_column(i));
+          EXPECT_EQ(numbers.size(), table.last_column_number());
           for (const Index& index : table.indexes) {
             for (const IndexColumn& part : index.columns) EXPECT_LT(part.column, table.columns.size());
           }

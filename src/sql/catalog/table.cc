@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "sql/types/descriptor.h"
 
@@ -12,6 +13,15 @@ std::optional<size_t> Table::find_column(std::string_view column_name) const {
   const auto found = std::ranges::find(columns, column_name, &Column::name);
   if (found == columns.end()) return std::nullopt;
   return found - columns.begin();
+}
+
+int16_t Table::number_of_column(size_t position) const {
+  const auto lies_before = [&](const int16_t& number) {
+    const ptrdiff_t columns_before_it = number - 1 - (&number - dropped_numbers.data());
+    return std::cmp_less_equal(columns_before_it, position);
+  };
+  const size_t gaps = std::ranges::partition_point(dropped_numbers, lies_before) - dropped_numbers.begin();
+  return static_cast<int16_t>(position + gaps + 1);
 }
 
 const Index* Table::find_index(std::string_view index_name) const {

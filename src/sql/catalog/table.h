@@ -1,6 +1,8 @@
 // The definition of a table, with all that belongs to it.
 //   T1. Once it is in a Schema it never changes, so threads share it. DDL makes a changed copy.
 //   T2. The lock on `tree` stands for the whole table, its indexes included.
+//   T3. A column keeps its number, and no other ever gets it. Drivers cache a column's name by that number,
+//       and would otherwise write to the column that had moved up.
 #pragma once
 
 #include <atomic>
@@ -22,6 +24,7 @@ class Counter;
 enum class ObjectId : uint32_t {};
 
 inline constexpr size_t max_columns = 1600;
+inline constexpr size_t max_column_number = INT16_MAX;
 
 // The sequence of a serial or identity column.
 struct Sequence {
@@ -96,6 +99,9 @@ struct Check {
 
 struct Table {
   std::optional<size_t> find_column(std::string_view column_name) const;
+  // What clients know a column by (T3). Everything else goes by its position in `columns`.
+  int16_t number_of_column(size_t position) const;
+  size_t last_column_number() const { return columns.size() + dropped_numbers.size(); }
   const Index* find_index(std::string_view index_name) const;
   const Sequence* find_sequence(std::string_view sequence_name) const;
   const Index* primary_key() const {
@@ -110,6 +116,7 @@ struct Table {
   std::string name;
   TreeId tree{};
   std::vector<Column> columns;
+  std::vector<int16_t> dropped_numbers;  // Of the columns that it once had, ascending.
   std::vector<RowField> fields;
   std::vector<Index> indexes;        // The primary key, if there is one, comes first.
   std::vector<Check> checks;         // By name, the order in which they are tried.

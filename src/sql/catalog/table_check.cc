@@ -1,6 +1,8 @@
 #include "sql/catalog/table_check.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "sql/types/descriptor.h"
 #include "sql/types/error.h"
@@ -43,6 +45,13 @@ bool is_sound(const Index& index, const Table& table) {
          std::ranges::all_of(index.columns, is_sound_part);
 }
 
+bool has_sound_numbers(const Table& table) {
+  const std::vector<int16_t>& dropped = table.dropped_numbers;
+  return dropped.empty() || (table.last_column_number() <= max_column_number && dropped.front() > 0 &&
+                             std::cmp_less_equal(dropped.back(), table.last_column_number()) &&
+                             std::ranges::adjacent_find(dropped, std::greater_equal()) == dropped.end());
+}
+
 // A retired field gives its value to old rows, and integers can be widened without a rewrite.
 bool gives_values_of(const RowField& field, const Column& column) {
   return storage_of(field.type) == storage_of(column.type) ||
@@ -53,7 +62,7 @@ bool gives_values_of(const RowField& field, const Column& column) {
 }  // namespace
 
 bool has_sound_columns(const Table& table) {
-  return table.columns.size() <= max_columns &&
+  return table.columns.size() <= max_columns && has_sound_numbers(table) &&
          std::ranges::all_of(table.columns, [](const Column& column) { return is_sound(column); }) &&
          std::ranges::all_of(table.indexes, [&](const Index& index) { return is_sound(index, table); });
 }

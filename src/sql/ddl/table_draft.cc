@@ -53,6 +53,10 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
   if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
   }
+  if (table_.last_column_number() == max_column_number) {
+    fail(sqlstate::too_many_columns, "tables can have at most {} columns, dropped ones included",
+         max_column_number);
+  }
 
   Column column = read_column(definition);
   if (definition.default_value != nullptr)

@@ -50,6 +50,8 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
   for (Index& index : table_.indexes) {
     for (IndexColumn& part : index.columns) part.column -= part.column > position ? 1 : 0;
   }
+  const int16_t number = table_.number_of_column(position);
+  table_.dropped_numbers.insert(std::ranges::lower_bound(table_.dropped_numbers, number), number);
   table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
   origins_.erase(origins_.begin() + static_cast<ptrdiff_t>(position));
 }

@@ -12,7 +12,7 @@ NamedValues columns_of(const Table& table, Slot first, Arena& arena) {
   for (const Column& column : table.columns) {
     const auto position = static_cast<Slot>(columns.size());
     columns.push_back({column.name, make_column(first + position, column.type, column.name, arena),
-                       static_cast<uint32_t>(table.id), static_cast<int16_t>(position + 1)});
+                       static_cast<uint32_t>(table.id), table.number_of_column(position)});
   }
   return columns;
 }

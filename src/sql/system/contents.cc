@@ -35,8 +35,9 @@ Value array_over(const Index& index, RowWriter& writer, int32_t lower_bound, Num
   return Array::pack(numbers, writer.arena(), lower_bound);
 }
 
-Value column_numbers(const Index& index, RowWriter& writer, int32_t lower_bound) {
-  return array_over(index, writer, lower_bound, [](const IndexColumn& column) { return column.column + 1; });
+Value column_numbers(const Table& table, const Index& index, RowWriter& writer, int32_t lower_bound) {
+  return array_over(index, writer, lower_bound,
+                    [&](const IndexColumn& key) { return table.number_of_column(key.column); });
 }
 
 DefinitionWriter definitions_of(const Table& table, RowWriter& writer) {
@@ -56,7 +57,8 @@ std::vector<ResultColumn> columns_of(const SystemRelation& relation, RowWriter& 
 template <typename Visit>
 void for_each_column(RowWriter& writer, Visit visit) {
   for (const Table* table : writer.tables()) {
-    for (size_t i = 0; i < table->columns.size(); ++i) visit(*table, table->columns[i], i + 1);
+    for (size_t i = 0; i < table->columns.size(); ++i)
+      visit(*table, table->columns[i], table->number_of_column(i));
   }
 }
 
@@ -86,6 +88,18 @@ void add_attribute(RowWriter& writer, Field relation, std::string_view name, Typ
               {"attcollation", collation_of(type)},
               {"attstattarget", -1},
               {"attstorage", storage_of(type)},
+              {"attislocal", true}});
+}
+
+// As in PostgreSQL, so that the numbers in pg_attribute have no gaps.
+void add_dropped_attribute(RowWriter& writer, const Table& table, int16_t number) {
+  writer.add({{"attrelid", table.id},
+              {"attname", fmt::format("........pg.dropped.{}........", number)},
+              {"attnum", number},
+              {"attisdropped", true},
+              {"atttypmod", -1},
+              {"attlen", -1},
+              {"attstorage", "p"},
               {"attislocal", true}});
 }
 
@@ -144,7 +158,7 @@ void fill_classes(RowWriter& writer) {
     writer.amend({{"relnamespace", oid_of_namespace(relation.space)}});
   }
   for (const Table* table : writer.tables()) {
-    add_class(writer, {"oid", table->id}, table->name, "r", table->columns.size());
+    add_class(writer, {"oid", table->id}, table->name, "r", table->last_column_number());
     writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
     for (const Index& index : table->indexes) {
       add_class(writer, {"oid", index.id}, index.name, "i", index.columns.size());
@@ -173,6 +187,7 @@ void fill_attributes(RowWriter& writer) {
     }
   });
   for (const Table* table : writer.tables()) {
+    for (const int16_t number : table->dropped_numbers) add_dropped_attribute(writer, *table, number);
     for (const Index& index : table->indexes) {
       for (size_t i = 0; i < index.columns.size(); ++i) {
         const Column& column = table->columns[index.columns[i].column];
@@ -209,7 +224,7 @@ void fill_indexes(RowWriter& writer) {
                   {"indisvalid", true},
                   {"indisready", true},
                   {"indislive", true},
-                  {"indkey", column_numbers(index, writer, 0)},
+                  {"indkey", column_numbers(*table, index, writer, 0)},
                   {"indcollation", array_over(index, writer, 0, collation)},
                   {"indoption", array_over(index, writer, 0, option)}});
     }
@@ -231,13 +246,13 @@ void fill_constraints(RowWriter& writer) {
     for (const Index& index : table->indexes) {
       if (!index.is_constraint()) continue;
       add(index.id, index.name, index.is_primary() ? "p" : "u");
-      writer.amend({{"conindid", index.id}, {"conkey", column_numbers(index, writer, 1)}});
+      writer.amend({{"conindid", index.id}, {"conkey", column_numbers(*table, index, writer, 1)}});
     }
     for (const Check& check : table->checks) {
       add(check.id, check.name, "c");
       std::vector<Value> numbers;
       for (const size_t position : definitions_of(*table, writer).columns_of(check)) {
-        numbers.push_back(Value::of_integer(static_cast<int64_t>(position) + 1));
+        numbers.push_back(Value::of_integer(table->number_of_column(position)));
       }
       writer.amend({{"convalidated", check.is_valid},
                     {"conbin", expression_handle(*table, check)},

@@ -148,7 +148,7 @@ constexpr View views[] = {
       FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
            JOIN pg_catalog.pg_attribute ON attrelid = c.oid
            LEFT JOIN pg_catalog.pg_attrdef ON adrelid = c.oid AND adnum = attnum
-      WHERE relkind = 'r')"},
+      WHERE relkind = 'r' AND NOT attisdropped)"},
 };
 
 constexpr uint32_t first_view_oid = 12100;  // PostgreSQL has no fixed ones.
