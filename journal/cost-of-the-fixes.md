@@ -119,3 +119,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | Only one keeper dated the log at the chosen time, and its clock differed from the others' or was unchecked | The restore is refused until that keeper's notes are moved away |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
+| `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |

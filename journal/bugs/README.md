@@ -95,6 +95,7 @@ among the README's [known issues](../../README.md#known-issues).
 | times without a witness | [A restore went by one wrong clock, or ended before its time without a word](backup-times-without-a-witness.md) |
 | backup 20 | [One damaged file stopped incremental backups and expiry, or was inherited](backup-20-one-damaged-file.md) |
 | backup 21 | [`verify` called a sound cluster unsound while pages moved](backup-21-verify-beside-moves.md) |
+|  | [One clock that was ahead made expiry remove what `--keep-days` needs](backup-a-clock-that-is-ahead.md) |
 
 ## The pool and the trees
 

@@ -67,3 +67,17 @@ def test_expiry_keeps_the_backup_that_is_furthest_on_in_the_log(start_cluster, t
 
     print(run_spillway("expire-backups", "--in", tmp_path / "daily", "--keep", 1, check=False).stdout)
     run_spillway("check-backup", "--from", tmp_path / "daily/second")
+
+
+@pytest.mark.parametrize("seconds_behind", [-30 * 86400])
+def test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept(start_cluster, tmp_path, run_with_slow_clock):
+    """The same machine takes the last backup, and runs the expiry."""
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("backup", "--to", tmp_path / "daily/first")
+    for name in "second", "third":
+        cluster.sql(f"CREATE TABLE {name} (id int)")
+        run = run_with_slow_clock if name == "third" else run_spillway
+        run("backup", "--dir", cluster.directory, "--to", tmp_path / "daily" / name)
+
+    run_with_slow_clock("expire-backups", "--in", tmp_path / "daily", "--keep", "1", "--keep-days", "7")
+    run_spillway("check-backup", "--from", tmp_path / "daily/first")

@@ -82,8 +82,7 @@ void add_expire_backups(Commands& commands) {
   };
   const auto flags = std::make_shared<Flags>();
   const auto expire = [flags] {
-    if (flags->keep_days != 0)
-      flags->options.policy.keep_since = io::wall_time() - std::chrono::days(flags->keep_days);
+    flags->options.policy.keep_days = std::chrono::days(flags->keep_days);
     return expire_backups(flags->access, flags->options);
   };
   CLI::App& command = commands.add(

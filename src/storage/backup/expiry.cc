@@ -13,6 +13,7 @@ namespace spillway::storage {
 namespace {
 
 constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
+// Only a backup that ended so long ago overtakes others. One that is running saves its redo seconds late.
 constexpr io::Duration time_to_settle = std::chrono::minutes(1);
 // A day of a busy ledger is 90,000 files.
 constexpr size_t files_removed_at_once = 16;
@@ -58,10 +59,10 @@ std::vector<io::WallTime> earliest_possible_times(const std::vector<CatalogEntry
 }
 
 // BE4.
-void expire_overtaken(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
+void expire_overtaken(const std::vector<CatalogEntry>& backups, io::WallTime now,
                       std::vector<BackupFate>& fates) {
   for (size_t later = 0; later < backups.size(); ++later) {
-    if (fates[later] != BackupFate::kept || backups[later].taken_at >= policy.settled_before) continue;
+    if (fates[later] != BackupFate::kept || backups[later].taken_at >= now - time_to_settle) continue;
     for (size_t index = 0; index < backups.size(); ++index) {
       const CatalogEntry& backup = backups[index];
       if (fates[index] == BackupFate::unfinished && backups[later].continues(backup) &&
@@ -99,12 +100,11 @@ Status set_marks(const Destination& where, const std::string& name, bool is_mark
 
 // BE2. It ends when a listing shows that all that is to go was marked before the listing began.
 Result<ExpiryReport> mark_expired(const Destination& where, const ExpiryOptions& options) {
-  ExpiryPolicy policy = options.policy;
-  policy.settled_before = io::wall_time() - time_to_settle;
+  const io::WallTime now = io::wall_time();
   for (std::set<std::string> marked;;) {
     ExpiryReport report;
     ASSIGN_OR_RETURN(report.backups, list_backups(where, where.path, FileCheck::sizes));
-    report.fates = decide_fates(report.backups, policy);
+    report.fates = decide_fates(report.backups, options.policy, now);
     bool is_settled = true;
     for (size_t index = 0; index < report.backups.size() && !options.is_dry_run; ++index) {
       const CatalogEntry& backup = report.backups[index];
@@ -182,10 +182,12 @@ Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, 
 
 }  // namespace
 
-std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy) {
+std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
+                                     io::WallTime now) {
   struct Kept {
     size_t count = 0;
     io::WallTime oldest = io::WallTime::max();
+    io::WallTime newest = io::WallTime::min();
   };
   const std::vector<io::WallTime> times = earliest_possible_times(backups);
   std::vector<BackupFate> fates(backups.size(), BackupFate::expired);
@@ -194,10 +196,11 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
     Kept kept;  // Only a backup that continues this one takes its place.
     for (size_t later = backups.size(); --later > index;) {
       if (fates[later] == BackupFate::kept && backups[later].continues(backup))
-        kept = {kept.count + 1, times[later]};
+        kept = {kept.count + 1, times[later], std::max(kept.newest, times[later])};
     }
-    const bool is_wanted =
-        kept.count < std::max<size_t>(policy.keep_newest, 1) || kept.oldest > policy.keep_since;
+    const bool is_wanted = kept.count < std::max<size_t>(policy.keep_newest, 1) ||
+                           (policy.keep_days.count() > 0 &&
+                            kept.oldest + policy.keep_days > std::min(now, kept.newest));  // BE6.
     if (backup.is_link) {
       fates[index] = BackupFate::linked;
     } else if (backup.is_damaged) {
@@ -213,7 +216,7 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
       fates[index] = BackupFate::broken;  // It does not count, or it could push out the last that works.
     }
   }
-  expire_overtaken(backups, policy, fates);
+  expire_overtaken(backups, now, fates);
   keep_bases(backups, fates);
   return fates;
 }

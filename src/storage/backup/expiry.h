@@ -9,7 +9,10 @@
 //        followed the log. Should it be taken up again just then, it looks for the mark after writing its
 //        label. So either it fails, or it is seen to be complete.
 //   BE5. Only a backup that is in this directory, and has every file that it needs, takes the place of
-//   another.
+//        another.
+//   BE6. The days that are kept end at the newest backup's date, unless our clock is earlier. So a clock that
+//   is ahead
+//        removes nothing more.
 #pragma once
 
 #include <string>
@@ -24,18 +27,17 @@ namespace spillway::storage {
 // It holds for each cluster by itself. A backup stays if either rule wants it.
 struct ExpiryPolicy {
   size_t keep_newest = 1;
-  // Enough is kept to restore to any time since, which includes the last backup before it. It is off because
-  // only the operator knows how far back that must reach; the room that it takes was not measured. Turn it on
-  // if you owe restores for a number of days (journal/backups.md).
-  io::WallTime keep_since = io::WallTime::max();
-  // Only a backup that ended before this overtakes others. One that is running saves its redo seconds late.
-  io::WallTime settled_before = io::WallTime::min();
+  // Enough is kept to restore to any time in so many days, which includes the last backup before them (BE6).
+  // It is off because only the operator knows how far back that must reach; the room that it takes was not
+  // measured. Turn it on if you owe restores for a number of days (journal/backups.md).
+  std::chrono::days keep_days{};
 };
 
 enum class BackupFate : uint8_t { kept, kept_as_base, unfinished, lacking_a_label, broken, linked, expired };
 
 // One for each of `backups`, which are oldest first. It does no I/O.
-std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy);
+std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
+                                     io::WallTime now);
 
 struct ExpiryOptions {
   std::string backups;  // The directory that holds them. See Location.

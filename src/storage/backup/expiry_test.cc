@@ -30,20 +30,22 @@ CatalogEntry unfinished_backup(int number, int base) {
 TEST(ExpiryPolicy, KeepsTheNewestAndAllThatTheyRestOn) {
   const std::vector backups{backup_of_day(1), backup_of_day(2), backup_of_day(3, 2), backup_of_day(4, 2),
                             backup_of_day(5, 4)};
-  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(expired, kept_as_base, expired, kept_as_base, kept));
-  EXPECT_THAT(decide_fates(backups, {4}), ElementsAre(expired, kept, kept, kept, kept));
+  EXPECT_THAT(decide_fates(backups, {1}, day(0)),
+              ElementsAre(expired, kept_as_base, expired, kept_as_base, kept));
+  EXPECT_THAT(decide_fates(backups, {4}, day(0)), ElementsAre(expired, kept, kept, kept, kept));
 }
 
 TEST(ExpiryPolicy, AWindowKeepsTheLastBackupBeforeItToo) {
   const std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(5), backup_of_day(7)};
-  EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(expired, kept, kept, kept));
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(7)),
+              ElementsAre(expired, kept, kept, kept));
 }
 
 TEST(ExpiryPolicy, OnlyBackupsThatCanBeRestoredCountAndEachClusterHasItsOwn) {
-  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(3, 2)}, {1}), ElementsAre(kept, broken));
-  EXPECT_THAT(decide_fates({unfinished_backup(3, 1), backup_of_day(1), backup_of_day(2)}, {1}),
+  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(3, 2)}, {1}, day(0)), ElementsAre(kept, broken));
+  EXPECT_THAT(decide_fates({unfinished_backup(3, 1), backup_of_day(1), backup_of_day(2)}, {1}, day(0)),
               ElementsAre(unfinished, kept_as_base, kept));
-  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(2, 0, ClusterId{8})}, {1}),
+  EXPECT_THAT(decide_fates({backup_of_day(1), backup_of_day(2, 0, ClusterId{8})}, {1}, day(0)),
               ElementsAre(kept, kept));
 }
 
@@ -56,26 +58,31 @@ TEST(ExpiryPolicy, OnlyABackupOfTheSameHistoryTakesThePlaceOfAnother) {
   };
   const std::vector backups{on_timeline(unfinished_backup(4, 0), 1), on_timeline(backup_of_day(1), 3),
                             on_timeline(backup_of_day(2), 2), on_timeline(backup_of_day(3), 2)};
-  EXPECT_THAT(decide_fates(backups, {.keep_newest = 1, .settled_before = day(9)}),
-              ElementsAre(unfinished, kept, expired, kept));
+  EXPECT_THAT(decide_fates(backups, {1}, day(9)), ElementsAre(unfinished, kept, expired, kept));
 }
 
 TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
   std::vector backups{backup_of_day(1), backup_of_day(2, 1), backup_of_day(3), backup_of_day(4, 2)};
   backups[1].name = "renamed";
-  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(kept_as_base, kept_as_base, kept, broken));
+  EXPECT_THAT(decide_fates(backups, {1}, day(0)), ElementsAre(kept_as_base, kept_as_base, kept, broken));
 }
 
 TEST(ExpiryPolicy, ALinkIsNeitherRemovedNorCountedButKeepsItsBase) {
   std::vector backups{backup_of_day(1), backup_of_day(2), backup_of_day(3), backup_of_day(4, 2)};
   backups[0].is_link = backups[3].is_link = true;
-  EXPECT_THAT(decide_fates(backups, {1}), ElementsAre(linked, kept_as_base, kept, linked));
+  EXPECT_THAT(decide_fates(backups, {1}, day(0)), ElementsAre(linked, kept_as_base, kept, linked));
 }
 
 TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
   std::vector backups{backup_of_day(1), backup_of_day(5), backup_of_day(6), backup_of_day(7)};
   backups[2].taken_at = day(2);
-  EXPECT_THAT(decide_fates(backups, {1, day(4)}), ElementsAre(kept, kept, kept, kept));
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(7)), ElementsAre(kept, kept, kept, kept));
+}
+
+TEST(ExpiryPolicy, AClockThatIsAheadDoesNotEndTheWindow) {
+  const std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(5), backup_of_day(7)};
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(37)),
+              ElementsAre(expired, kept, kept, kept));
 }
 
 Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
@@ -191,7 +198,9 @@ TEST(Expiry, NorIsTheFirstBackupOfTheWindowDatedBeforeItByASlowClock) {
     const io::WallTime window = io::wall_time();
     story.write(10);
     must(story.back_up_at_rest({.location = "/backups/2"}));
-    EXPECT_THAT(must(expire(story, {"/backups", "", {1, window}})).fates, ElementsAre(kept, kept));
+    const ExpiryReport report = must(expire(story, {"/backups", "", {1, std::chrono::days(1)}}));
+    ASSERT_THAT(report.fates, ElementsAre(kept, kept));
+    EXPECT_GT(report.backups[1].taken_at, window);
   });
 }
 
