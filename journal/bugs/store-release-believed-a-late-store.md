@@ -17,10 +17,13 @@ It asks the keepers where the log ends, and reads only from stores that have com
 quarantined in what they have, since that may be why no primary runs. Otherwise it says that it cannot tell yet. After taking the log it
 waits for the stores likewise, where it gave them half a second each.
 
+Under a load of 100 the same tests showed a second cause: a standby took the log from the command, which then failed as superseded. It now tries
+again for 30 s. If its record had become durable after all, it reports that release.
+
 ## Tests
 
 `Quarantine.ARelease*` in `src/storage/repair/quarantine_test.cc`.
 
 ## Cost
 
-If a primary died in the middle of its work and none has followed, the command takes 20 s longer.
+If a primary died in the middle of its work and none has followed, the command takes 20 s longer. Each further attempt is one more failover.

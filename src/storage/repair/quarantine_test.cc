@@ -204,6 +204,24 @@ TEST(Quarantine, AReleaseWaitsForTheStoresToApplyTheLastRecordOfADeadWriter) {
   });
 }
 
+// The rival comes at each moment around the end of the old lease, which is when the release writes.
+TEST(Quarantine, AReleaseTriesAgainIfAStandbyTakesTheLogFromIt) {
+  for (io::Duration delay = 360ms; delay < 372ms; delay += 1ms) {
+    with_keepers_alone([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+      spoil_the_victim(fleet);
+      io::TaskGroup rival(simulation.environment());
+      rival.spawn([&] {
+        EXPECT_CODE(fleet.writer().wait_until_fenced(io::after(60s)), Code::fenced);
+        pass(delay);
+        const log::WriterOptions options{.cluster = fleet.options(0).cluster, .nodes = fleet.keepers()};
+        log::Writer::take_over(simulation.environment(), options, io::after(10s)).status().ignore();
+      });
+      EXPECT_OK(release(simulation, fleet, victim));
+      rival.join();
+    });
+  }
+}
+
 TEST(Quarantine, AReleaseNeedsNoPrimaryIfTheStoresKnowOfTheQuarantine) {
   with_keepers_alone([](io::Simulation& simulation, SimulatedFleet& fleet) {
     spoil_the_victim(fleet);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr io::Duration release_patience = std::chrono::seconds(30);
 constexpr io::Duration patience_with_stores = std::chrono::seconds(20);
+constexpr io::Duration pause_after_a_rival = std::chrono::seconds(1);
 constexpr io::Duration pause_between_asking = std::chrono::milliseconds(100);
 
 // As of `position` or later.
@@ -126,6 +127,25 @@ Status append_formats(log::Tail& tail, std::vector<page::Page>& pages) {
   return {};
 }
 
+// If it is fenced after it has set `written`, that may yet be durable, which the next attempt finds out.
+Status take_log_and_write(io::Environment& environment, const log::WriterOptions& options, PageId id,
+                          Refitter refitter, std::optional<Refit>& written) {
+  ASSIGN_OR_RETURN(const auto writer,
+                   log::Writer::take_over(environment, options, io::after(release_patience)));
+  Peers own(environment, options.cluster, Peers::only_of(writer->lineage()));
+  StoredPages pages(own, writer->nodes());
+  RETURN_IF_ERROR(wait_for_stores(pages, writer->tail().start()));
+  // A primary that has the page in its cache may go on changing it until it is fenced, so read it again.
+  const auto page = std::make_unique<page::Page>();
+  const Status read = read_quarantined_page(pages, id, *page);
+  if (written && read.is(Code::invalid_argument)) return {};
+  RETURN_IF_ERROR(read);
+  ASSIGN_OR_RETURN(Refit refit, refitter.finish(*page, pages));
+  RETURN_IF_ERROR(append_formats(writer->tail(), refit.pages));
+  written = std::move(refit);
+  return writer->tail().wait_durable(written->pages.back().lsn(), io::after(release_patience));
+}
+
 }  // namespace
 
 Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
@@ -138,17 +158,15 @@ Result<Refit> release_quarantined_page(io::Environment& environment, const log::
   Refitter refitter(planted_by);
   RETURN_IF_ERROR(refitter.study(*page, before));
 
-  // A primary that has the page in its cache may go on changing it until it is fenced, so read it again.
-  ASSIGN_OR_RETURN(const auto writer,
-                   log::Writer::take_over(environment, options, io::after(release_patience)));
-  Peers own(environment, options.cluster, Peers::only_of(writer->lineage()));
-  StoredPages after(own, writer->nodes());
-  RETURN_IF_ERROR(wait_for_stores(after, writer->tail().start()));
-  RETURN_IF_ERROR(read_quarantined_page(after, id, *page));
-  ASSIGN_OR_RETURN(Refit refit, refitter.finish(*page, after));
-  RETURN_IF_ERROR(append_formats(writer->tail(), refit.pages));
-  RETURN_IF_ERROR(writer->tail().wait_durable(refit.pages.back().lsn(), io::after(release_patience)));
-  return refit;
+  // A standby may take the log from us in turn, above all if it was about to follow a primary that had died.
+  const io::Deadline deadline = io::after(release_patience);
+  std::optional<Refit> written;
+  while (true) {
+    const Status status = take_log_and_write(environment, options, id, refitter, written);
+    if (status.ok()) return *std::move(written);
+    if (!status.is(Code::fenced) || io::now() >= deadline) return status;
+    RETURN_IF_ERROR(io::sleep_for(pause_after_a_rival));
+  }
 }
 
 }  // namespace spillway::storage
