@@ -189,6 +189,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A replace() that was refused as too large ruined the loaded row](txn-refused-replace-ruined-a-row.md) |
 |  | [A change feed missed its own transaction's writes](txn-own-write-in-no-step.md) |
 |  | [After DROP COLUMN, JDBC wrote to another column](sql-column-number-named-another.md) |
+|  | [COPY with HEADER MATCH accepted empty input, and other small differences](sql-copy-without-its-header.md) |
 
 ## Security
 

@@ -92,3 +92,15 @@ def test_a_list_of_hosts_finds_the_leader_behind_a_standby(dsn, standby_port, at
     hosts = make_conninfo(dsn, host="127.0.0.1,127.0.0.1", port=f"{standby_port},{leader_port}")
     with psycopg.connect(hosts, target_session_attrs=attributes) as connection:
         assert connection.info.port == int(leader_port)
+
+
+def test_the_session_authorization_can_be_reset(connection):
+    user = connection.execute("SELECT session_user").fetchone()
+    connection.execute("SET SESSION AUTHORIZATION DEFAULT; RESET SESSION AUTHORIZATION")
+    assert connection.execute("SELECT session_user").fetchone() == user
+
+
+@pytest.mark.parametrize("kind, number", [("INNER", 1), ("LEFT", 1), ("RIGHT", 2)])
+def test_a_column_of_using_is_described_as_that_of_the_side_shown(connection, table, kind, number):
+    connection.execute("CREATE TABLE u (other int, id int)")
+    assert connection.execute(f"SELECT id FROM t {kind} JOIN u USING (id)").pgresult.ftablecol(0) == number

@@ -92,6 +92,24 @@ TEST(CopyCsv, RefusesAnOpenQuoteAndAWrongHeader) {
   EXPECT_EQ(state_of("(FORMAT csv, HEADER match)", "a,b\n"), "accepted");
 }
 
+TEST(CopyLines, AHeaderThatMustMatchMustBeThere) {
+  for (const Bytes data : {"", "\\.\n"}) {
+    EXPECT_EQ(state_of("(FORMAT csv, HEADER match)", data), "22P04") << data;
+    EXPECT_EQ(state_of("(HEADER match)", data), "22P04") << data;
+    EXPECT_EQ(state_of("(HEADER)", data), "accepted") << data;
+  }
+}
+
+TEST(CopyText, ABackslashAtTheVeryEndIsNoPartOfTheField) {
+  EXPECT_EQ(decode("", "1\t\\N\\"), (Rows{{"1", std::nullopt}}));
+  EXPECT_EQ(decode("", "1\t\\N\\\\"), (Rows{{"1", "N\\"}}));
+}
+
+TEST(CopyOptions, AStarOrAListStandsForItsText) {
+  EXPECT_EQ(decode("(NULL *)", "*\t\n"), (Rows{{std::nullopt, ""}}));
+  EXPECT_EQ(decode("(NULL (a, b))", "a.b\t\n"), (Rows{{std::nullopt, ""}}));
+}
+
 TEST(CopyBinary, RefusesAForeignOrTruncatedFile) {
   EXPECT_EQ(state_of("BINARY", "this is not binary data"), "22P04");
   EXPECT_EQ(state_of("BINARY", "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0\0\2\0\0\0\4ab"sv), "22P04");

@@ -31,7 +31,12 @@ bool CopyDecoder::next() {
     line_number_ = rows_ + 1;
     fields_.clear();
     const auto used = decode_row(Bytes(buffer_).substr(consumed_));
-    if (!used) return false;
+    if (!used) {
+      if ((finished_ || ended_) && rows_ == 0 && format_.header == CopyFormat::Header::must_match) {
+        fail(sqlstate::bad_copy_file_format, "the header line is missing");
+      }
+      return false;
+    }
     consumed_ += *used;
     if (++rows_ > 1 || format_.header == CopyFormat::Header::absent) {
       check_field_count();

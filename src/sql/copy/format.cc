@@ -33,6 +33,8 @@ class Options {
     const ast::Option* option = take(name);
     if (option == nullptr) return std::nullopt;
     if (!option->value) fail(sqlstate::syntax_error, "{} requires a parameter", name);
+    if (option->is_star) return "*";
+    if (!option->names.empty()) return fmt::format("{}", fmt::join(option->names, "."));
     return std::string(*option->value);
   }
 

@@ -126,17 +126,14 @@ void TextCopyDecoder::split(Bytes line) {
 }
 
 void TextCopyDecoder::split_with_escapes(Bytes line) {
+  if (ends_in_escape(line, false)) line.remove_suffix(1);  // At the end of the data, it escapes nothing.
   do {
     const char* const spelling = line.data();
     const size_t start = scratch_.size();
     while (!line.empty() && line.front() != format_.delimiter) {
       const char byte = take(line);
       if (byte == stray_) fail_stray(byte);
-      if (byte != '\\') {
-        scratch_ += byte;
-      } else if (!line.empty()) {
-        scratch_ += take_escaped(line);
-      }
+      scratch_ += byte == '\\' ? take_escaped(line) : byte;
     }
     fields_.push_back(Bytes(spelling, line.data()) == format_.null ? CopyField()
                                                                    : Bytes(scratch_).substr(start));

@@ -212,7 +212,9 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
     const bool shows_right = join.kind == ast::JoinRef::Kind::inner
                                  ? left_value->type != type && right_value->type == type
                                  : join.kind == ast::JoinRef::Kind::right;
-    columns.push_back({std::string(name), unified[shows_right ? 1 : 0]});
+    const NamedValue& shown = using_column(shows_right ? right : left, name);
+    const Expression* const value = unified[shows_right ? 1 : 0];
+    columns.push_back(value == shown.value ? shown : NamedValue{std::string(name), value});
   }
   for (const Names* side : {&left, &right}) {
     std::ranges::copy_if(side->columns(), std::back_inserter(columns), [&](const NamedValue& column) {

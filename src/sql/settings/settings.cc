@@ -46,6 +46,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
     fail(sqlstate::program_limit_exceeded, "too many settings were changed in one transaction");
   }
   const Parameter& parameter = parameter_named(name);
+  if (!value && parameter.name == "session_authorization") return;  // It never has another value.
   std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
   changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter), !value});
   refresh();
