@@ -128,6 +128,11 @@ bool Node::lacks_a_led_keeper() const {
          io::run_task(environment_, store_worker, [&] { return parts_->remote->lacks_a_led_keeper(); });
 }
 
+Result<Lsn> Node::find_end_of_log() {
+  if (!parts_->remote) return error(Code::invalid_argument, "this node keeps the log itself");
+  return io::run_task(environment_, store_worker, [&] { return parts_->remote->find_end(); });
+}
+
 void Node::try_keepers(const std::vector<io::Address>& candidates) {
   if (parts_->remote)
     io::run_task(environment_, store_worker, [&] { parts_->remote->try_keepers(candidates); });

@@ -81,6 +81,8 @@ class Node {
   void report(MetricsVisitor& visitor) const;
   // For a node without a log. None of the keepers that it knows has lately had a primary.
   bool lacks_a_led_keeper() const;
+  // Likewise. It suspends, and asks the keepers.
+  Result<Lsn> find_end_of_log();
   // Suspends. It takes up those that turn out to be keepers of its log, so nobody need vouch for them.
   void try_keepers(const std::vector<io::Address>& candidates);
   // For drills: what a stalled disk does to the flusher.

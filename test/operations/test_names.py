@@ -1,6 +1,7 @@
 """Names that are used again at another address, and names whose node is gone for good (O1, O3, S1, S2)."""
 import contextlib
 import json
+import shutil
 import types
 import urllib.request
 
@@ -178,3 +179,35 @@ def test_a_keeper_is_listed_again_after_an_unused_newcomer_had_its_name(machines
         machines.kill(4)
     machines.start("storage", 3)
     machines.wait_until_healthy_with(4)
+
+
+def test_neither_the_primary_nor_a_standby_is_handed_the_lead_under_a_former_name(machines):
+    create_cluster(machines)
+    machines.kill(DATABASE)
+    machines.start("database", DATABASE, "--clients", machines.address(DATABASE, 2), "--name", "primary")
+    machines.sql("SELECT 1")
+    wait_until_known(machines, "primary", DATABASE)
+    assert "no standby answers" in eventually(lambda: (said := machines.operate("switchover", check=False)).stdout or
+                                              ("no primary" not in said.stderr and said.stderr))
+
+    for name in "former", "present":
+        machines.start("database", STANDBY, "--clients", machines.address(STANDBY, 2), "--name", name)
+        wait_until_known(machines, name, STANDBY)
+        if name == "former":
+            machines.kill(STANDBY)
+    eventually(lambda: "present answers at its address" in machines.operate("switchover", "--to", "former", check=False).stderr)
+    assert eventually(lambda: machines.operate("switchover", check=False).stdout) == "present leads now.\n"
+
+
+def test_the_name_of_a_former_newcomer_does_not_drain_the_store_that_has_its_address(machines):
+    create_cluster(machines)
+    machines.start("storage", 4, "--name", "newcomer")
+    wait_until_known(machines, "newcomer", 4)
+    machines.kill(4)
+    shutil.rmtree(machines.disk(4))
+    start_store(machines, 4)
+    eventually(lambda: shards_of(machines, 4) > 0)
+    wait_until_known(machines, "storage-127.0.2.4", 4)
+    assert "no longer listed" in machines.operate("drain-storage", "newcomer").stdout
+    machines.wait_until_healthy_with(5)
+    assert shards_of(machines, 4) > 0

@@ -61,6 +61,26 @@ Result<NodeRecord> find_keeper(Target& target, const std::string& name) {
   return NodeRecord{.name = name, .kind = NodeKind::storage, .address = *address};
 }
 
+// The same for a drain. Of several names at that address, the one that answers is the present one.
+Result<NodeRecord> find_storage_node_at(const cluster::Survey& survey, const io::Address& address) {
+  for (const cluster::Finding& node : survey.nodes) {
+    if (node.record.kind == NodeKind::storage && node.record.address == address &&
+        node.status.state != cluster::NodeState::down) {
+      return node.record;
+    }
+  }
+  if (survey.primary() == nullptr)
+    return error(Code::unavailable, "there is no primary; see `spillway status`");
+  const cluster::NodeStatus& primary = survey.primary()->status;
+  if (std::ranges::count(primary.store_links, address, &cluster::StoreLink::address) == 0)
+    return error(Code::not_found, "no storage node at {} has a part in the pages", address);
+  return NodeRecord{
+      .name = address.to_string(),
+      .kind = NodeKind::storage,
+      .address = address,
+      .keeps_log = std::ranges::count(primary.log_links, address, &cluster::LogLink::address) > 0};
+}
+
 bool is_listed_as_down(const cluster::Survey& survey, const NodeRecord& node) {
   const cluster::Finding* const found = survey.find(node.name);
   return found != nullptr && found->status.state == cluster::NodeState::down;
@@ -76,12 +96,18 @@ const NodeRecord* find_other_name(const cluster::Survey& survey, const NodeRecor
   return found == survey.nodes.end() ? nullptr : &found->record;
 }
 
-// It was started to replace a keeper, and no order has made use of it.
-bool is_unused_keeper(const cluster::NodeStatus& primary, const NodeRecord& node) {
+// It was started to replace a keeper, and no order has made use of it. If a node without a log is listed at
+// its address, the shards there are that one's.
+bool is_unused_keeper(const cluster::Survey& survey, const NodeRecord& node) {
+  const cluster::NodeStatus& primary = survey.primary()->status;
+  const auto has_its_address = [&](const cluster::Finding& other) {
+    return other.record.is_page_store() && other.record.address == node.address;
+  };
   const auto brings_it = [&](const Order& order) { return order.successor.address == node.address; };
   return node.keeps_log &&
          std::ranges::count(primary.log_links, node.address, &cluster::LogLink::address) == 0 &&
-         std::ranges::count(primary.store_links, node.address, &cluster::StoreLink::address) == 0 &&
+         (std::ranges::count(primary.store_links, node.address, &cluster::StoreLink::address) == 0 ||
+          std::ranges::any_of(survey.nodes, has_its_address)) &&
          std::ranges::none_of(primary.orders, brings_it);
 }
 
@@ -100,8 +126,13 @@ Status add_storage_node(Target& target, const std::string& zone) {
 }
 
 Status drain_storage_node(Target& target, const std::string& name) {
-  ASSIGN_OR_RETURN(const NodeRecord node, target.find(name, NodeKind::storage));
+  Result<NodeRecord> found = target.find(name, NodeKind::storage);
+  const Result<io::Address> address = io::Address::parse(name);
+  const bool is_address = found.status().is(Code::not_found) && address.ok() && target.local() == nullptr;
+  if (!is_address) RETURN_IF_ERROR(found.status());
   ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+  if (is_address) found = find_storage_node_at(survey, *address);
+  ASSIGN_OR_RETURN(const NodeRecord node, found);
   const bool is_down = is_listed_as_down(survey, node);
   if (const NodeRecord* const other = is_down ? find_other_name(survey, node) : nullptr) {
     RETURN_IF_ERROR(target.strike_off(node));
@@ -111,10 +142,10 @@ Status drain_storage_node(Target& target, const std::string& name) {
                  "nothing was drained: {} is also listed as {}. Drain that to remove the node", node.address,
                  other->name);
   }
-  if (survey.primary() != nullptr && is_unused_keeper(survey.primary()->status, node)) {
+  if (survey.primary() != nullptr && is_unused_keeper(survey, node)) {
     // Its name is not barred then, which may be that of a keeper, or one that an old order has brought in.
     if (is_down && target.local() == nullptr) return target.strike_off(node);
-    RETURN_IF_ERROR(target.dismiss_node(name));
+    RETURN_IF_ERROR(target.dismiss_node(node.name));
     fmt::print("{} had no part in the log or the pages, and has left the cluster.\n", name);
     return {};
   }
@@ -124,7 +155,10 @@ Status drain_storage_node(Target& target, const std::string& name) {
   if (node.keeps_log) {
     fmt::print("{} holds no pages any more, and goes on keeping the log.\n", name);
   } else {
-    fmt::print("{} has left the cluster, and its directory may be deleted.\n", name);
+    // Two machines may have one name.
+    const std::string where =
+        is_address || target.local() != nullptr ? "" : " at " + node.address.to_string();
+    fmt::print("{}{} has left the cluster, and its directory may be deleted.\n", name, where);
   }
   return {};
 }

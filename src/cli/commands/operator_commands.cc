@@ -71,7 +71,9 @@ void add_storage_commands(Commands& commands) {
        "Move a storage node's pages to the others, and remove it unless it keeps the log",
        {"spillway drain-storage --dir /var/tmp/ledger storage-4"}},
       [name](Target& target) { return drain_storage_node(target, *name); });
-  drain.add_option("node", *name, "Its name")->required()->type_name("");
+  drain.add_option("node", *name, "Its name, or its address if another node has taken that")
+      ->required()
+      ->type_name("");
 }
 
 void add_replace_storage(Commands& commands) {

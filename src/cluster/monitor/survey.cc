@@ -206,9 +206,12 @@ bool Survey::is_serving() const {
   if (primary() == nullptr) return false;
   const std::vector<LogLink>& keepers = primary()->status.log_links;
   const auto is_at_work = [&](const LogLink& link) {
-    const auto node =
-        std::ranges::find(nodes, link.address, [](const Finding& each) { return each.record.address; });
-    return link.votes && (node == nodes.end() || node->status.state == NodeState::up);
+    // Its former names are listed there too, as down.
+    const auto is_there = [&](const Finding& node) { return node.record.address == link.address; };
+    const auto is_up_there = [&](const Finding& node) {
+      return is_there(node) && node.record.kind == NodeKind::storage && node.status.state == NodeState::up;
+    };
+    return link.votes && (std::ranges::none_of(nodes, is_there) || std::ranges::any_of(nodes, is_up_there));
   };
   return 2 * std::ranges::count_if(keepers, is_at_work) > std::ssize(keepers);
 }

@@ -27,6 +27,11 @@ class RepairInStatus : public testing::Test {
 
   NodeStatus& primary() { return answers_.back().status; }
   NodeStatus& keeper() { return answers_.front().status; }
+  void list_former_name_of(size_t index) {
+    NodeRecord record = answers_[index].record;
+    record.name = "former " + record.name;
+    answers_.insert(answers_.begin(), {.record = record});
+  }
   Survey survey() const { return survey_of(answers_); }
 
  private:
@@ -42,6 +47,12 @@ TEST_F(RepairInStatus, TheLagOfAnOrdinaryLoadIsNoTrouble) {
 TEST_F(RepairInStatus, AStorageNodeThatClaimsAnEpochIsNotTakenForThePrimary) {
   keeper().epoch = Epoch{2};
   EXPECT_EQ(survey().primary()->record.name, "database-0");
+}
+
+TEST_F(RepairInStatus, KeepersWhoseFormerNamesAreStillListedCountAsAtWork) {
+  list_former_name_of(0);
+  list_former_name_of(2);
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
 }
 
 TEST_F(RepairInStatus, AKeeperThatLagsIsNamed) {

@@ -38,7 +38,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
 
 struct ControlRequest {
   ControlKind kind = ControlKind::unknown;
-  std::string successor;  // If empty, any standby.
+  std::string successor;  // If empty, any standby. In a probe, the node that is meant.
   Order order;
   std::string removed;
 };

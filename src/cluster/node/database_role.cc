@@ -181,6 +181,8 @@ class DatabaseRole final : public Role {
       return fmt::format("{} leads now", node_.self.name);
     }
     if (request.kind == ControlKind::probe) {
+      if (!request.successor.empty() && request.successor != node_.self.name)
+        return error(Code::not_found, "{} answers at its address", node_.self.name);
       RETURN_IF_ERROR(election_.check_reaches_storage());
       return fmt::format("{} could lead", node_.self.name);
     }
@@ -204,7 +206,9 @@ class DatabaseRole final : public Role {
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
     std::string objections;
     for (const NodeRecord& node : roster.nodes(NodeKind::database)) {
-      if (node.name == node_.self.name || (!successor.empty() && node.name != successor)) continue;
+      // A former name of ours is listed at our address.
+      const bool is_self = node.name == node_.self.name || node.address == node_.self.address;
+      if (is_self || (!successor.empty() && node.name != successor)) continue;
       const Result<std::unique_ptr<io::Channel>> channel =
           open_control(environment_, node_.cluster, node.address);
       if (!channel.ok()) continue;
@@ -223,7 +227,9 @@ class DatabaseRole final : public Role {
 
   Status probe(const NodeRecord& standby) {
     ASSIGN_OR_RETURN(const auto channel, open_control(environment_, node_.cluster, standby.address));
-    return send_request(*channel, {.kind = ControlKind::probe}, io::after(probe_time_limit)).status();
+    return send_request(*channel, {.kind = ControlKind::probe, .successor = standby.name},
+                        io::after(probe_time_limit))
+        .status();
   }
 
   template <typename Predicate>

@@ -52,11 +52,15 @@ void Presence::stay_registered() {
   bool warned = false;
   io::Duration interval = min_registration_interval;
   do {
-    const Status status = registry_.announce(self_);
-    if (status.ok() && !registered_) warn_if_removed();
+    const std::optional<Lsn> born_at = role_.born_at();
+    const bool was_announced =
+        std::exchange(self_.born_at, born_at.value_or(Lsn{})) == born_at && registered_;
+    const Status status = announce();
+    // Whether a store was removed may depend on its record, so the primary must have seen that first.
+    if (status.ok() && (self_.is_page_store() ? was_announced : !registered_)) warn_if_removed();
     registered_ = status.ok();
-    interval =
-        registered_ ? max_registration_interval : std::min(interval * 5 / 4, max_registration_interval);
+    interval = registered_ && born_at ? max_registration_interval
+                                      : std::min(interval * 5 / 4, max_registration_interval);
     if (registered_ && std::exchange(warned, false)) spdlog::info("etcd answers again");
     if (!registered_ && interval > 1s && !io::is_cancelled() && !std::exchange(warned, true)) {
       spdlog::warn("{}. Transactions go on, but no node can join until etcd is back", status.message());
@@ -64,14 +68,30 @@ void Presence::stay_registered() {
   } while (io::sleep_for(interval).ok());
 }
 
+// Example: a store is drained, a new machine gets its settings, and then the old machine boots once more. If
+// that took its name back, the store that holds the shards would vanish from the list.
+Status Presence::announce() {
+  if (role_.is_in_use()) return registry_.announce(self_);
+  ASSIGN_OR_RETURN(const std::optional<NodeRecord> other, registry_.read_record(self_.name));
+  if (!other || other->address == self_.address || other->born_at <= self_.born_at)
+    return registry_.announce(self_);
+  if (role_.born_at() == self_.born_at && !std::exchange(has_warned_of_namesake_, true)) {
+    spdlog::warn("the name {} has gone to {}, and this node is not listed while it holds no shards",
+                 self_.name, other->address);
+  }
+  return {};
+}
+
 // The others ignore such a node, and its operator would look for the reason in vain.
 void Presence::warn_if_removed() {
   const Result<bool> is_removed = registry_.has_removal_notice(self_.name);
   if (!is_removed.ok() || !*is_removed) return;
-  const bool is_store = self_.kind == NodeKind::storage && !self_.keeps_log;
+  if (std::exchange(has_warned_of_removal_, true)) return;
   spdlog::warn("{} was removed from the cluster, and is not used{}. To join again, give it another --name{}",
-               self_.name, is_store ? " at the address that it had" : "",
-               self_.is_keeper() ? ", or name it in replace-storage" : "");
+               self_.name, self_.is_page_store() ? " at the address that it had" : "",
+               self_.is_keeper()       ? ", or name it in replace-storage"
+               : self_.is_page_store() ? " and an empty directory"
+                                       : "");
 }
 
 // A survey has a task for each node, and anybody may ask for one. So one runs at a time, and it answers all

@@ -24,6 +24,7 @@ class Presence {
  private:
   void offer_status();
   void stay_registered();
+  Status announce();
   void warn_if_removed();
   HttpResponse answer(std::string_view path);
   HttpResponse survey(const std::vector<NodeRecord>& nodes);
@@ -32,11 +33,13 @@ class Presence {
 
   io::Environment& environment_;
   const ClusterId cluster_;
-  const NodeRecord self_;
+  NodeRecord self_;
   const Role& role_;
   const io::Instant started_ = io::now();
   Registry registry_;
   bool registered_ = false;
+  bool has_warned_of_removal_ = false;
+  bool has_warned_of_namesake_ = false;
   io::Mutex surveying_;
   uint64_t surveys_begun_ = 0;
   HttpResponse last_survey_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,11 @@ class Role {
 
   // The port at which other nodes call it.
   virtual io::ChannelServer& server() const = 0;
+
+  // Of a storage node without a log. See Birth; none while that is pending.
+  virtual std::optional<Lsn> born_at() const { return Lsn{}; }
+  // False if it is such a node, and does not know that it holds shards.
+  virtual bool is_in_use() const { return true; }
 
   // The whole cluster, if this role knows it. Such a node serves the status page.
   virtual std::vector<NodeRecord> known_nodes() const { return {}; }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/readings.h"
+#include "cluster/node/birth.h"
 #include "cluster/registry/registry.h"
 #include "memory/node.h"
 
@@ -10,6 +11,7 @@ namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration time_between_searches = std::chrono::seconds(2);
+constexpr io::Duration time_between_questions_on_birth = std::chrono::milliseconds(100);
 
 class MemoryRole final : public Role {
  public:
@@ -34,8 +36,13 @@ std::string trouble_of(const storage::Node& node) {
 
 class StorageRole final : public Role {
  public:
-  StorageRole(io::Environment& environment, const NodeSettings& settings, std::unique_ptr<storage::Node> node)
-      : node_(std::move(node)), registry_(environment, settings.etcd, settings.cluster), tasks_(environment) {
+  StorageRole(io::Environment& environment, const NodeSettings& settings, std::unique_ptr<storage::Node> node,
+              std::optional<Birth> birth)
+      : node_(std::move(node)),
+        birth_(std::move(birth)),
+        registry_(environment, settings.etcd, settings.cluster),
+        tasks_(environment) {
+    if (birth_) tasks_.spawn([this] { learn_birth(*birth_); }, io::StackSize::large);
     if (!settings.etcd.empty() && !settings.self.keeps_log) tasks_.spawn([this] { search_for_keepers(); });
   }
 
@@ -46,12 +53,25 @@ class StorageRole final : public Role {
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   io::ChannelServer& server() const override { return node_->server(); }
+  std::optional<Lsn> born_at() const override {
+    if (!birth_) return Lsn{};
+    return birth_->is_pending() ? std::nullopt : std::optional(birth_->position());
+  }
+  bool is_in_use() const override {
+    const storage::StoreFigures store = node_->store_figures();
+    return !birth_ || (store.has_caught_up && store.shards > 0);
+  }
   void set_flusher_paused(bool paused) override {
     spdlog::warn("drill: the flusher {}", paused ? "is paused" : "goes on");
     node_->set_flusher_paused(paused);
   }
 
  private:
+  void learn_birth(Birth& birth) {
+    while (!birth.learn_from(*node_).ok() && io::sleep_for(time_between_questions_on_birth).ok()) {
+    }
+  }
+
   // Every keeper in the settings may have been replaced while this node was down, or before it lost its disk.
   void search_for_keepers() {
     while (io::sleep_for(time_between_searches).ok()) {
@@ -67,6 +87,7 @@ class StorageRole final : public Role {
   }
 
   const std::unique_ptr<storage::Node> node_;
+  std::optional<Birth> birth_;  // Unless it keeps the log.
   Registry registry_;
   io::TaskGroup tasks_;
 };
@@ -117,8 +138,13 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
 
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
+  std::optional<Birth> birth;
+  if (!options.keepers.empty()) {
+    ASSIGN_OR_RETURN(Birth found, Birth::open(environment, options));
+    birth.emplace(std::move(found));
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));
-  return std::make_unique<StorageRole>(environment, settings, std::move(node));
+  return std::make_unique<StorageRole>(environment, settings, std::move(node), std::move(birth));
 }
 
 }  // namespace spillway::cluster

@@ -36,6 +36,8 @@ struct OrderedNode {
   io::Address address;
   bool keeps_log = false;
 
+  // The operator has given its address, since it has lost its name.
+  bool is_nameless() const { return name == address.to_string(); }
   bool operator==(const OrderedNode&) const = default;
 };
 
@@ -50,6 +52,7 @@ struct Order {
   std::string progress;  // For people: how far it is, or what it waits for.
   // Only in an answer: the id of a later order about one of its nodes. Its outcome may then have been undone.
   uint64_t overtaken_by = 0;
+  Lsn ended_at{};  // Where the log stood (OB6). Older versions did not note it.
 
   bool is_outstanding() const { return state == OrderState::running || state == OrderState::aborting; }
   bool is_about_storage() const { return kind != OrderKind::add_memory && kind != OrderKind::drain_memory; }
@@ -63,6 +66,6 @@ struct Order {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor, state, progress,
-                                                overtaken_by)
+                                                overtaken_by, ended_at)
 
 }  // namespace spillway::cluster

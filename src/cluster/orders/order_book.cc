@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/readings.h"
 #include "io/log_throttle.h"
 
 namespace spillway::cluster {
@@ -34,6 +35,8 @@ Status begin(Transaction& transaction) {
   transaction.begin_statement({.timeout = row_time_limit});
   return {};
 }
+
+Lsn end_of_log(const Database& database) { return Lsn{Readings(database).level("log_end_bytes")}; }
 
 bool drains_memory_node(const Order& order, const std::string& name) {
   if (order.node.name != name) return false;
@@ -73,13 +76,15 @@ Result<Order> OrderBook::give(Order order) {
   const std::lock_guard guard(changing_);
   RETURN_IF_ERROR(load_if_in_doubt());
   for (const Order& earlier : orders_) {
-    if (earlier.asks_the_same_as(order) && answers_a_repetition(earlier)) return earlier;
+    if (!earlier.asks_the_same_as(order) || !answers_a_repetition(earlier)) continue;
+    return earlier.is_about_storage() && !earlier.is_outstanding() ? confirm_removal(earlier) : earlier;
   }
   RETURN_IF_ERROR(check(order));
   order.id = orders_.empty() ? 1 : orders_.back().id + 1;
   order.state = OrderState::running;
   order.progress = "about to begin";
   order.overtaken_by = 0;
+  order.ended_at = {};
   RETURN_IF_ERROR(save(order));
   return order;
 }
@@ -124,11 +129,52 @@ bool OrderBook::answers_a_repetition(const Order& order) const {
          !has_another_node_at(removed->address);
 }
 
-// A storage node that has not been removed.
+// A storage node with a directory that no order has removed.
 bool OrderBook::has_another_node_at(const io::Address& address) const {
   std::map<std::string, Intent> wanted = intents();
-  return std::ranges::any_of(known_storage_nodes_, [&](const NodeRecord& node) {
-    return node.address == address && wanted[node.name] != Intent::remove;
+  return has_page_store_at(address) || std::ranges::any_of(known_storage_nodes_, [&](const NodeRecord& node) {
+           if (node.address != address) return false;
+           return node.keeps_log ? wanted[node.name] != Intent::remove : !has_removed_directory(node);
+         });
+}
+
+// The operator is about to hear again that the directory may be deleted. It may be another by now, which has
+// not registered, so that one is removed as well (OB6).
+Result<Order> OrderBook::confirm_removal(Order order) {
+  RETURN_IF_ERROR(check_name_is_unambiguous(order.node));
+  if (order.node.keeps_log) return order;
+  order.ended_at = end_of_log(database_);
+  std::vector<Order> orders = orders_;
+  *std::ranges::find(orders, order.id, &Order::id) = order;
+  RETURN_IF_ERROR(write(std::move(orders)));
+  return order;
+}
+
+// Example: a removed node boots, and its record takes the place of its successor's, which has the same name.
+// The operator means the successor, and must not be told that its directory may be deleted.
+Status OrderBook::check_name_is_unambiguous(const OrderedNode& removed) const {
+  if (!database_.knows_page_stores()) return {Code::unavailable, learning_placement};
+  std::vector<io::Address> members = database_.storage_nodes();
+  for (const storage::StoreStatus& store : database_.page_stores()) members.push_back(store.identity.address);
+  for (const io::Address& member : members) {
+    std::vector<std::string> names;
+    for (const NodeRecord& node : known_storage_nodes_) {
+      if (node.address == member) names.push_back(node.name);
+    }
+    if (!names.empty() && std::ranges::count(names, removed.name) == 0) continue;
+    return error(
+        Code::not_permitted,
+        "{} at {} has left the cluster, but the storage node at {} may have the same name, and is in use. If "
+        "you mean that one, give its address",
+        removed.name, removed.address, member);
+  }
+  return {};
+}
+
+// One without a log, in the placement.
+bool OrderBook::has_page_store_at(const io::Address& address) const {
+  return std::ranges::any_of(database_.page_stores(), [&](const storage::StoreStatus& store) {
+    return store.identity.address == address && store.identity.role == storage::StoreRole::pages_only;
   });
 }
 
@@ -139,12 +185,14 @@ Status OrderBook::check(const Order& order) {
   std::vector<Order> outstanding;
   std::ranges::copy_if(orders_, std::back_inserter(outstanding), &Order::is_outstanding);
   for (const Order& other : outstanding) {
-    if (!other.shares_a_node_with(order)) continue;
+    const bool are_about_storage = order.is_about_storage() && other.is_about_storage();
+    if (!other.shares_a_node_with(order) && !(are_about_storage && other.shares_an_address_with(order)))
+      continue;
     return error(Code::not_permitted,
                  "order {0} ({1}) has not ended; wait for it, or run `spillway abort {0}`", other.id,
                  other.command());
   }
-  if (intents()[order.node.name] == Intent::remove) {
+  if (!order.node.is_nameless() && intents()[order.node.name] == Intent::remove) {
     return error(Code::not_found, "{} has been removed from the cluster", order.node.name);
   }
   if (order.is_about_storage() && !database_.knows_page_stores())
@@ -195,6 +243,7 @@ Status OrderBook::advance() {
     }
     changed.push_back(
         {order.id, order.kind, order.node, order.successor, outcome.state, std::move(outcome.progress)});
+    if (!changed.back().is_outstanding()) changed.back().ended_at = end_of_log(database_);
     order.progress = "waiting for the log to record its end";
   }
   for (const Order& order : changed) RETURN_IF_ERROR(save(order));
@@ -241,18 +290,46 @@ std::map<std::string, Intent> OrderBook::intents() const {
     if (const std::optional<OrderedNode> node = order.removed_node()) intents[node->name] = Intent::remove;
   }
   for (const NodeRecord& node : known_storage_nodes_) {
-    const auto intent = intents.find(node.name);
-    if (intent != intents.end() && !node.keeps_log && !has_removed(node)) intent->second = Intent::serve;
+    if (node.keeps_log) continue;
+    if (has_left(node)) {
+      intents[node.name] = Intent::remove;
+    } else if (intents.contains(node.name)) {
+      intents[node.name] = Intent::serve;
+    }
   }
   return intents;
 }
 
+// What holds shards is shown, so that it can be drained: a successor may have been given the removed name
+// later, and a directory of an older version does not tell that it came after the removal.
+bool OrderBook::has_left(const NodeRecord& store) const {
+  if (!has_removed_directory(store)) return has_removed_name(store) && !has_page_store_at(store.address);
+  if (has_removed_name(store) || has_successor_at(store.address)) return true;
+  return database_.knows_page_stores() && !has_page_store_at(store.address);
+}
+
 // A store joins by its address, perhaps before its name is known. So one with the name of a removed node and
 // another address is a new node, which must be shown, and can be drained.
-bool OrderBook::has_removed(const NodeRecord& store) const {
+bool OrderBook::has_removed_name(const NodeRecord& store) const {
   return std::ranges::any_of(orders_, [&](const Order& order) {
     const std::optional<OrderedNode> removed = order.removed_node();
     return removed && removed->name == store.name && removed->address == store.address;
+  });
+}
+
+// OB6.
+bool OrderBook::has_removed_directory(const NodeRecord& store) const {
+  return std::ranges::any_of(orders_, [&](const Order& order) {
+    const std::optional<OrderedNode> removed = order.removed_node();
+    return removed && order.is_about_storage() && !removed->keeps_log && removed->address == store.address &&
+           store.born_at <= order.ended_at;
+  });
+}
+
+bool OrderBook::has_successor_at(const io::Address& address) const {
+  return std::ranges::any_of(known_storage_nodes_, [&](const NodeRecord& node) {
+    return node.address == address && !node.keeps_log && !has_removed_name(node) &&
+           !has_removed_directory(node);
   });
 }
 
@@ -274,7 +351,7 @@ void OrderBook::bar_stores() {
   for (const Order& order : orders_) {
     if (drains_page_store(order)) barred.push_back(order.node.address);
     const std::optional<OrderedNode> removed = order.removed_node();
-    if (removed && !has_another_node_at(removed->address)) barred.push_back(removed->address);
+    if (removed && !has_successor_at(removed->address)) barred.push_back(removed->address);
   }
   database_.bar_page_stores(std::move(barred));
 }

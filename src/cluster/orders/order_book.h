@@ -5,9 +5,12 @@
 //        finds them, and nothing that is written to etcd can give, repeat or undo one (R12). The row is
 //        sealed, so a storage node cannot make one up, or bring back one that has ended.
 //   OB3. No two outstanding orders are about the same node.
-//   OB4. An order that has ended never changes again. One that removed a node is never forgotten.
+//   OB4. An order that has ended keeps its outcome. One that removed a node is never forgotten.
 //   OB5. An order that has ended is history, and its nodes may have come or gone since. Once a later order
 //        is about one of them, it answers no repetition, and whoever asks for it is told so.
+//   OB6. An order that removes a page store removes its name at its address, and every directory that was at
+//        that address when it ended or was last repeated, under any name. The address is barred until a store
+//        that is neither has registered there.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 
@@ -62,7 +65,13 @@ class OrderBook {
   uint64_t overtaker_of(const Order& order) const;
   bool answers_a_repetition(const Order& order) const;
   bool has_another_node_at(const io::Address& address) const;
-  bool has_removed(const NodeRecord& store) const;
+  Result<Order> confirm_removal(Order order);
+  Status check_name_is_unambiguous(const OrderedNode& removed) const;
+  bool has_page_store_at(const io::Address& address) const;
+  bool has_left(const NodeRecord& store) const;
+  bool has_removed_name(const NodeRecord& store) const;
+  bool has_removed_directory(const NodeRecord& store) const;
+  bool has_successor_at(const io::Address& address) const;
   Status check(const Order& order);
   void run();
   Status advance();

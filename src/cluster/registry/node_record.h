@@ -32,7 +32,9 @@ struct NodeRecord {
   uint64_t capacity_bytes = 0;  // Of a memory node.
   bool keeps_log = true;        // Of a storage node,
   std::string zone;             // as is this.
+  Lsn born_at{};                // Of a storage node without a log: see Birth.
 
+  bool is_page_store() const { return kind == NodeKind::storage && !keeps_log; }
   bool is_keeper() const { return kind == NodeKind::storage && keeps_log; }
   // A node that takes clients on every interface is reachable where the other nodes reach it.
   io::Address address_for_clients() const {
@@ -43,7 +45,7 @@ struct NodeRecord {
 
 // Missing fields get defaults and unknown ones are skipped, so that versions can be mixed.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
-                                                capacity_bytes, keeps_log, zone)
+                                                capacity_bytes, keeps_log, zone, born_at)
 
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);

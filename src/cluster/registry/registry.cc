@@ -81,6 +81,11 @@ Result<bool> Registry::has_removal_notice(const std::string& name) {
   return notice && notice->value == removal_notice;
 }
 
+Result<std::optional<NodeRecord>> Registry::read_record(const std::string& name) {
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key_of({.name = name})));
+  return entry ? record_in(*entry) : std::nullopt;
+}
+
 Result<Roster> Registry::read_roster() {
   ASSIGN_OR_RETURN(const std::vector<Etcd::Entry> entries, etcd_.list(roster_prefix_));
   Roster roster;

@@ -38,6 +38,8 @@ class Registry {
   Status withdraw(const NodeRecord& node);
   // The same, but only if etcd has a record of that name that does not count.
   Status withdraw_if_void(const std::string& name);
+  // None if etcd has none that counts.
+  Result<std::optional<NodeRecord>> read_record(const std::string& name);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 

@@ -1,0 +1,208 @@
+"""A directory of which `drain-storage` says that it may be deleted gets no shards again, under any name (O1, O3, D1)."""
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness import eventually
+from harness.machines import DATABASE, add_rows, create_cluster
+from harness.marks import known_bug
+
+from operations.test_names import machines, roster_of, shards_of, start_store  # noqa: F401
+
+DELETABLE = "its directory may be deleted"
+
+
+def join(machines, number, name):
+    start_store(machines, number, "--name", name)
+    wait_until_it_serves(machines, number, name)
+
+
+def wait_until_it_serves(machines, number, name):
+    def serves():
+        status = machines.status()
+        listed = [(node["name"], node["address"], node["state"], node["trouble"]) for node in status["nodes"]]
+        return shards_of(machines, number) > 0 and (name, machines.address(number), "up", "") in listed and not status["outstanding"]
+    eventually(serves)
+
+
+def assert_stays_out(machines, number):
+    """Nothing marks the refusal of a store, so it is watched for as long as an idle primary takes to let several in."""
+    eventually(lambda: machines.metrics(number), tolerate=OSError)
+    for _ in range(20):
+        assert shards_of(machines, number) == 0
+        time.sleep(0.1)
+
+
+def wait_until_born(machines, number):
+    """Until it has heard from the keepers, a directory counts as empty."""
+    birth = machines.disk(number) / "birth.json"
+    eventually(lambda: not birth.exists() or not json.loads(birth.read_text())["is_pending"])
+
+
+def rename(machines, number, name):
+    machines.kill(number)
+    join(machines, number, name)
+
+
+def test_a_renamed_store_that_is_drained_stays_out_and_takes_its_former_name_along(machines):
+    create_cluster(machines)
+    join(machines, 4, "former")
+    rename(machines, 4, "present")
+    assert DELETABLE in machines.operate("drain-storage", "present").stdout
+    assert_stays_out(machines, 4)
+    machines.wait_until_healthy_with(4)
+
+
+def test_a_store_that_is_drained_by_its_former_name_while_it_is_frozen_stays_out(machines):
+    create_cluster(machines)
+    join(machines, 4, "former")
+    rename(machines, 4, "present")
+    machines.processes[4].send_signal(signal.SIGSTOP)
+    assert "also listed as former" in machines.operate("drain-storage", "present", check=False).stderr
+    assert DELETABLE in machines.operate("drain-storage", "former").stdout
+    machines.processes[4].send_signal(signal.SIGCONT)
+    eventually(lambda: "present" in roster_of(machines))
+    assert_stays_out(machines, 4)
+
+
+def test_a_removed_directory_stays_out_under_a_new_name_and_a_new_primary_until_it_is_emptied(machines):
+    create_cluster(machines)
+    join(machines, 4, "first")
+    machines.operate("drain-storage", "first")
+    machines.kill(4, DATABASE)
+    machines.start_database_node(DATABASE)
+    start_store(machines, 4, "--name", "second")
+    machines.sql("SELECT 1")
+    assert_stays_out(machines, 4)
+    machines.kill(4)
+    shutil.rmtree(machines.disk(4))
+    join(machines, 4, "second")
+    machines.wait_until_healthy_with(5)
+    assert DELETABLE not in machines.operate("drain-storage", "first", check=False).stdout
+    assert shards_of(machines, 4) > 0
+
+
+@pytest.mark.parametrize("is_of_an_older_version", [False, True])
+def test_a_removed_store_that_boots_is_not_taken_for_its_dead_successor_of_the_same_name(machines, is_of_an_older_version):
+    create_cluster(machines)
+    join(machines, 4, "store-d")
+    machines.operate("drain-storage", "store-d")
+    machines.kill(4)
+    join(machines, 5, "store-d")
+    if is_of_an_older_version:  # Then nothing tells which of the two is the younger.
+        machines.kill(5)
+        for number in 4, 5:
+            (machines.disk(number) / "birth.json").unlink(missing_ok=True)
+        join(machines, 5, "store-d")
+    machines.kill(5)
+    start_store(machines, 4, "--name", "store-d")
+    assert_stays_out(machines, 4)
+
+    if is_of_an_older_version:
+        eventually(lambda: roster_of(machines)["store-d"]["address"] == machines.address(4))
+        refused = machines.operate("drain-storage", "store-d", check=False)
+        assert refused.returncode != 0 and f"the storage node at {machines.address(5)} may have the same name" in refused.stderr
+    drain = machines.operate("drain-storage", machines.address(5) if is_of_an_older_version else "store-d")
+    assert shards_of(machines, 5) == 0
+    assert f"{machines.address(5)} has left the cluster" in drain.stdout
+
+
+def test_a_repeated_drain_also_removes_a_directory_that_it_has_not_heard_of(machines):
+    create_cluster(machines)
+    join(machines, 4, "first")
+    machines.operate("drain-storage", "first")
+    machines.kill(4)
+    shutil.rmtree(machines.disk(4))
+    start_store(machines, 4, "--name", "first", "--etcd", machines.address(9))  # Nobody is there.
+    assert_stays_out(machines, 4)
+    wait_until_born(machines, 4)
+    assert DELETABLE in machines.operate("drain-storage", "first").stdout
+    machines.kill(4)
+    start_store(machines, 4, "--name", "second")
+    assert_stays_out(machines, 4)
+
+
+@known_bug("removed directory in a successor's place")
+def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_is_not_used(machines):
+    create_cluster(machines)
+    join(machines, 4, "first")
+    machines.operate("drain-storage", "first")
+    machines.kill(4)
+    removed = machines.disk(4).rename(machines.directory / "removed")
+    join(machines, 4, "second")
+    machines.kill(4)
+    shutil.rmtree(machines.disk(4))
+    removed.rename(machines.disk(4))
+    start_store(machines, 4, "--name", "first")
+    eventually(lambda: machines.processes[4].poll() is not None or machines.metrics(4)["spillway_store_shards"] > 0, tolerate=OSError)
+    assert machines.processes[4].poll() is not None
+
+
+class Operator:
+    """Does things to two machines at random, and knows only what the commands have said."""
+
+    def __init__(self, machines, seed):
+        self.machines, self.random = machines, random.Random(seed)
+        self.names, self.used_names = {}, set()
+        self.deletable, self.removed_names = set(), set()
+
+    def step(self):
+        number = self.random.choice((4, 5))
+        action = self.random.choice(("restart", "restart", "wipe", "drain", "drain while down")) if number in self.names else "restart"
+        print(time.strftime("%X"), number, action)
+        if action == "drain":
+            self.drain(number)
+        if number in self.names:
+            self.machines.kill(number)
+        if action == "drain while down":
+            self.drain(number)
+        if action == "wipe":
+            shutil.rmtree(self.machines.disk(number))
+            self.deletable.discard(number)
+        self.start(number, self.random.choice("abc"))
+        assert [number for number in self.deletable if shards_of(self.machines, number) > 0] == []
+
+    def drain(self, number):
+        """By its present name, or by its address if that did not do it. Another may have the same name."""
+        for word in self.names[number], self.machines.address(number):
+            done = self.machines.operate("drain-storage", word, check=False)
+            print(word, done.stdout, done.stderr)
+            if said := re.search(rf"127\.0\.2\.(\d+):\d+ has left the cluster, and {DELETABLE}", done.stdout):
+                self.deletable.add(int(said[1]))
+                self.removed_names |= {(int(said[1]), word), (int(said[1]), self.names[int(said[1])])}
+                assert shards_of(self.machines, int(said[1])) == 0
+            if shards_of(self.machines, number) == 0:
+                return
+        raise AssertionError(f"{number} could not be drained")
+
+    def start(self, number, name):
+        print(number, "starts as", name)
+        is_empty = not self.machines.disk(number).exists()
+        has_a_namesake = any(other != number and used == name for other, used in self.used_names)
+        start_store(self.machines, number, "--name", name)
+        eventually(lambda: self.machines.metrics(number), tolerate=OSError)
+        wait_until_born(self.machines, number)
+        self.names[number] = name
+        self.used_names.add((number, name))
+        if number in self.deletable:
+            assert_stays_out(self.machines, number)
+        elif (number, name) not in self.removed_names and (is_empty or not has_a_namesake):
+            eventually(lambda: shards_of(self.machines, number) > 0)
+        eventually(lambda: not self.machines.status()["outstanding"])
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SPILLWAY_NAME_SEEDS", 2))))
+def test_whatever_is_renamed_drained_or_wiped_a_deletable_directory_gets_nothing_and_a_new_one_joins(machines, seed):
+    create_cluster(machines)
+    add_rows(machines, 0, 1000)
+    operator = Operator(machines, seed)
+    for _ in range(12):
+        operator.step()
+    machines.kill(*operator.deletable)
+    machines.operate("verify")
