@@ -18,8 +18,10 @@ std::optional<io::WallTime> time_if_set(const std::atomic<io::WallTime>& time) {
   return value == io::WallTime() ? std::nullopt : std::optional(value);
 }
 
-// The wall clock may have been set back.
-io::Duration elapsed(io::WallTime start, io::WallTime now) { return std::max(now - start, io::Duration(0)); }
+// Another thread may have read `now` before the start.
+io::Duration elapsed(const std::atomic<io::Instant>& start, io::Instant now) {
+  return std::max(now - start.load(std::memory_order_relaxed), io::Duration(0));
+}
 
 }  // namespace
 
@@ -79,8 +81,18 @@ void Activity::show_settings() {
   application_name_.swap(name);
 }
 
+void Activity::read_clocks() {
+  pipeline_time_ = io::wall_time();
+  pipeline_instant_ = io::now();
+}
+
+void Activity::begin_transaction() {
+  transaction_start_.store(statement_start_.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  transaction_began_.store(pipeline_instant_, std::memory_order_relaxed);
+}
+
 io::WallTime Activity::begin_statement() {
-  if (pipeline_time_ == io::WallTime()) pipeline_time_ = io::wall_time();
+  if (pipeline_time_ == io::WallTime()) read_clocks();
   const io::WallTime now = pipeline_time_;
   is_in_statement_ = true;
   reads_before_statement_ = PageReads::current();
@@ -89,15 +101,16 @@ io::WallTime Activity::begin_statement() {
   show_wait(WaitEvent::none);
   statement_start_.store(now, std::memory_order_relaxed);
   state_change_.store(now, std::memory_order_relaxed);
+  state_began_.store(pipeline_instant_, std::memory_order_relaxed);
   state_.store(ActivityState::active, std::memory_order_release);
   return now;
 }
 
 void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part) {
   is_in_statement_ = false;
-  pipeline_time_ = io::wall_time();
+  read_clocks();
   if (fingerprint.id == QueryId{}) return;
-  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), pipeline_time_);
+  const io::Duration time = elapsed(state_began_, pipeline_instant_);
   auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
   counts.calls = is_first_part ? 1 : 0;
   registry_.statements().record(user_id_, user_.name, fingerprint, counts);
@@ -109,7 +122,7 @@ void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool
 void Activity::fail_statement(SqlState state) {
   note_pause();
   if (!std::exchange(is_in_statement_, false)) return;
-  const io::Duration time = elapsed(statement_start_.load(std::memory_order_relaxed), io::wall_time());
+  const io::Duration time = elapsed(state_began_, io::now());
   // Only the code of the error, since its message may quote a value.
   if (time >= slow_statement_time_) log_as_slow(time, fmt::format("error {}", state.code), {});
 }
@@ -131,8 +144,11 @@ void Activity::become_idle(ActivityState state) {
   note_pause();
   if (state_.load(std::memory_order_relaxed) == state) return;
   // A block that has failed after a savepoint still holds its earlier locks.
-  if (state == ActivityState::idle || !transaction_.is_open())
+  if (state == ActivityState::idle || !transaction_.is_open()) {
     transaction_start_.store({}, std::memory_order_relaxed);
+    transaction_began_.store(io::no_deadline, std::memory_order_relaxed);
+  }
+  state_began_.store(io::now(), std::memory_order_relaxed);
   state_change_.store(io::wall_time(), std::memory_order_relaxed);
   state_.store(state, std::memory_order_release);
 }
@@ -144,9 +160,10 @@ ActivityReport Activity::report() const {
                         .database = database_,
                         .client = socket_ == nullptr ? std::nullopt : std::optional(socket_->peer()),
                         .session_start = session_start_,
-                        .transaction_start = transaction_start(),
+                        .transaction_start = time_if_set(transaction_start_),
                         .statement_start = time_if_set(statement_start_),
                         .state_change = state_change_.load(std::memory_order_relaxed),
+                        .time_in_state = elapsed(state_began_, io::now()),
                         .state = state,
                         .wait = wait_.load(std::memory_order_relaxed),
                         .query_id = query_id_.load(std::memory_order_relaxed),
@@ -162,12 +179,15 @@ ActivityReport Activity::report() const {
   return report;
 }
 
-io::Duration Activity::active_for(io::WallTime now) const {
+io::Duration Activity::active_for(io::Instant now) const {
   if (state_.load(std::memory_order_acquire) != ActivityState::active) return {};
-  return elapsed(statement_start_.load(std::memory_order_relaxed), now);
+  return elapsed(state_began_, now);
 }
 
-std::optional<io::WallTime> Activity::transaction_start() const { return time_if_set(transaction_start_); }
+std::optional<io::Instant> Activity::transaction_began() const {
+  const io::Instant began = transaction_began_.load(std::memory_order_relaxed);
+  return began == io::no_deadline ? std::nullopt : std::optional(began);
+}
 
 std::vector<int32_t> Activity::blockers() const {
   std::vector<int32_t> ids;

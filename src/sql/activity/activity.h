@@ -4,7 +4,9 @@
 //   it
 //        refers to is destroyed.
 //   AC3. A session is shown as idle before its client has the answer, so whoever has heard from it sees that.
-// Times come from the wall clock, since they are for people, and must agree with now() in SQL.
+//   AC4. The times that are shown come from the wall clock, since they must agree with now() in SQL. No
+//   duration
+//        does, since that clock may be set.
 #pragma once
 
 #include <atomic>
@@ -44,6 +46,7 @@ struct ActivityReport {
   std::optional<io::WallTime> transaction_start;
   std::optional<io::WallTime> statement_start;
   io::WallTime state_change;
+  io::Duration time_in_state{};
   ActivityState state = ActivityState::idle;
   WaitEvent wait = WaitEvent::none;
   std::string query;  // The running one, or else the last.
@@ -72,7 +75,8 @@ class Activity {
   void show_settings();
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
-  void begin_transaction(io::WallTime now) { transaction_start_.store(now, std::memory_order_relaxed); }
+  // With the statement that has just begun.
+  void begin_transaction();
   // Gives the time. Within a pipeline, a statement begins when the one before it ended, which halves the
   // readings of the clock. Whatever else may take time between two statements calls note_pause().
   io::WallTime begin_statement();
@@ -88,8 +92,8 @@ class Activity {
   const User& user() const { return user_; }
   ActivityReport report() const;
   // Zero unless a statement is running.
-  io::Duration active_for(io::WallTime now) const;
-  std::optional<io::WallTime> transaction_start() const;
+  io::Duration active_for(io::Instant now) const;
+  std::optional<io::Instant> transaction_began() const;
   LockReport locks() const { return transaction_.locks(); }
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;
@@ -109,9 +113,10 @@ class Activity {
   void end_if_abandoned();
 
  private:
+  void read_clocks();
   void log_as_slow(io::Duration time, std::string_view outcome, std::string_view text);
 
-  // A payment touches only these two cache lines, and after a wait only the first.
+  // What a payment touches comes first, and is kept close together.
   alignas(cache_line_bytes) std::atomic<ActivityState> state_ = ActivityState::idle;
   std::atomic<WaitEvent> wait_ = WaitEvent::client_read;
   std::atomic<bool> is_terminated_ = false;
@@ -123,6 +128,9 @@ class Activity {
   std::atomic<io::WallTime> statement_start_{};
   std::atomic<io::WallTime> state_change_;
   io::WallTime pipeline_time_;  // Zero if the clock must be read.
+  io::Instant pipeline_instant_;
+  std::atomic<io::Instant> transaction_began_ = io::no_deadline;
+  std::atomic<io::Instant> state_began_ = io::now();  // While it is active, that is the statement's start.
   ActivityRegistry& registry_;
   const Settings& settings_;
 

@@ -57,9 +57,9 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
   };
   std::map<std::pair<TreeId, LockKind>, Answer> answers;
   WaitGraph graph;
-  const io::WallTime now = io::wall_time();
+  const io::Instant now = io::now();
   const auto look_at = [&](Activity& session) {
-    const double transaction_s = io::to_seconds(now - session.transaction_start().value_or(now));
+    const double transaction_s = io::to_seconds(now - session.transaction_began().value_or(now));
     findings.oldest_transaction_s = std::max(findings.oldest_transaction_s, transaction_s);
     const io::Duration active_for = session.active_for(now);
     if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
@@ -110,26 +110,26 @@ void ActivityMonitor::follow_episodes(const WaitGraph& graph) {
   });
 
   // Asked once for each, since the order must not change during the sort.
-  std::map<int32_t, std::optional<io::WallTime>> starts;
+  std::map<int32_t, std::optional<io::Instant>> starts;
   const auto start_of = [&](int32_t id) {
     return starts.contains(id) ? starts[id] : starts[id] = transaction_start_of(id);
   };
   const auto is_older = [&](int32_t left, int32_t right) { return start_of(left) < start_of(right); };
   for (const WaitGraph::Root& root : graph.roots(is_older)) {
-    const std::optional<io::WallTime> start = start_of(root.backend_id);
+    const std::optional<io::Instant> start = start_of(root.backend_id);
     if (!start && root.backend_id != 0) continue;  // It has just ended.
     // The longest waiter may have been waiting for another at first.
     const io::Duration lasted =
-        std::min(root.longest.waited, start ? io::wall_time() - *start : io::Duration::max());
+        std::min(root.longest.waited, start ? io::now() - *start : io::Duration::max());
     Episode& episode = episodes_.try_emplace(root.backend_id, Episode{start, now - lasted}).first->second;
     episode.last_seen = now;
     episode.root = root;
   }
 }
 
-std::optional<io::WallTime> ActivityMonitor::transaction_start_of(int32_t backend_id) {
-  std::optional<io::WallTime> start;
-  sessions_.visit(backend_id, [&](const Activity& session) { start = session.transaction_start(); });
+std::optional<io::Instant> ActivityMonitor::transaction_start_of(int32_t backend_id) {
+  std::optional<io::Instant> start;
+  sessions_.visit(backend_id, [&](const Activity& session) { start = session.transaction_began(); });
   return start;
 }
 
@@ -145,7 +145,7 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
   if (holder) {
     blocker.application_name = holder->application_name;
     blocker.state = sql::name_of(holder->state);
-    blocker.state_s = std::max(0.0, io::to_seconds(io::wall_time() - holder->state_change));
+    blocker.state_s = io::to_seconds(holder->time_in_state);
   }
   if (lasted >= episode.log_after) {
     episode.log_after = lasted + std::min(lasted, longest_log_interval);

@@ -37,7 +37,7 @@ class ActivityMonitor {
  private:
   // One transaction's time at the head of a queue.
   struct Episode {
-    std::optional<io::WallTime> transaction_start;
+    std::optional<io::Instant> transaction_start;
     io::Instant began;
     io::Instant last_seen;
     WaitGraph::Root root;
@@ -48,7 +48,7 @@ class ActivityMonitor {
   WaitGraph sweep(LockFindings& findings);
   void add_abandoned_waits(WaitGraph& graph);
   void follow_episodes(const WaitGraph& graph);
-  std::optional<io::WallTime> transaction_start_of(int32_t backend_id);
+  std::optional<io::Instant> transaction_start_of(int32_t backend_id);
   Blocker describe_episode(Episode& episode);
   std::string name_of(const LockTarget& target) const;
 

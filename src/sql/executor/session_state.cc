@@ -60,7 +60,7 @@ void SessionState::begin_statement(Message message) {
   const bool begins_transaction = !block.is_open();
   if (begins_transaction) {
     follow_server_defaults();
-    activity.begin_transaction(now);
+    activity.begin_transaction();
   }
   start_timer();
   if (activity.is_terminated()) [[unlikely]] {
@@ -74,7 +74,8 @@ void SessionState::begin_statement(Message message) {
 
 void SessionState::begin_chained_transaction() {
   follow_server_defaults();
-  activity.begin_transaction(activity.begin_statement());
+  activity.begin_statement();
+  activity.begin_transaction();
   block.begin(statement_start_);
 }
 
