@@ -120,3 +120,6 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |
+| A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
+| A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |
+| A statement begins or ends | The monotonic clock is read beside the wall clock |

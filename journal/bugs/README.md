@@ -263,6 +263,9 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A statement that spilled to a hung disk could not be ended, and kept its locks](waits-hung-spill.md) |
 |  | [A build never ended beside writers whose timeout cut every wait short](waits-impatient-writers.md) |
 |  | [A new machine with an old name was a hidden store, or kept a dead keeper from being replaced](roster-name-at-another-address.md) |
+|  | [A drained store joined again if its address had a second name, and deleting its directory lost data](roster-removed-store-joined-again.md) |
+|  | [A primary whose former name was still listed handed over to itself](roster-primary-handed-over-to-itself.md) |
+|  | [After the wall clock was set back, `status` hid a blocker, and a dead client kept its locks](sql-durations-from-the-wall-clock.md) |
 |  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |
 |  | [An old record in etcd brought a forgotten node back for good](roster-forgotten-node-came-back.md) |
 |  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |

@@ -6,16 +6,18 @@ import re
 import shutil
 import signal
 import time
+import urllib.request
 
 import pytest
 
 from harness import eventually
-from harness.machines import DATABASE, add_rows, create_cluster
+from harness.machines import DATABASE, ETCD, add_rows, create_cluster
 from harness.marks import known_bug
 
-from operations.test_names import machines, roster_of, shards_of, start_store  # noqa: F401
+from operations.test_names import machines, roster_of, shards_of, start_store, wait_until_known  # noqa: F401
 
 DELETABLE = "its directory may be deleted"
+NOBODY = 9
 
 
 def join(machines, number, name):
@@ -31,11 +33,16 @@ def wait_until_it_serves(machines, number, name):
     eventually(serves)
 
 
+def placed_stores(machines):
+    with urllib.request.urlopen(f"http://{machines.address(DATABASE, 1)}/status", timeout=30) as answer:
+        return [link["address"] for link in json.load(answer)["store_links"]]
+
+
 def assert_stays_out(machines, number):
     """Nothing marks the refusal of a store, so it is watched for as long as an idle primary takes to let several in."""
     eventually(lambda: machines.metrics(number), tolerate=OSError)
     for _ in range(20):
-        assert shards_of(machines, number) == 0
+        assert machines.address(number) not in placed_stores(machines)
         time.sleep(0.1)
 
 
@@ -66,6 +73,7 @@ def test_a_store_that_is_drained_by_its_former_name_while_it_is_frozen_stays_out
     machines.processes[4].send_signal(signal.SIGSTOP)
     assert "also listed as former" in machines.operate("drain-storage", "present", check=False).stderr
     assert DELETABLE in machines.operate("drain-storage", "former").stdout
+    eventually(lambda: "present" not in roster_of(machines))
     machines.processes[4].send_signal(signal.SIGCONT)
     eventually(lambda: "present" in roster_of(machines))
     assert_stays_out(machines, 4)
@@ -79,6 +87,7 @@ def test_a_removed_directory_stays_out_under_a_new_name_and_a_new_primary_until_
     machines.start_database_node(DATABASE)
     start_store(machines, 4, "--name", "second")
     machines.sql("SELECT 1")
+    wait_until_known(machines, "second", 4)
     assert_stays_out(machines, 4)
     machines.kill(4)
     shutil.rmtree(machines.disk(4))
@@ -119,7 +128,7 @@ def test_a_repeated_drain_also_removes_a_directory_that_it_has_not_heard_of(mach
     machines.operate("drain-storage", "first")
     machines.kill(4)
     shutil.rmtree(machines.disk(4))
-    start_store(machines, 4, "--name", "first", "--etcd", machines.address(9))  # Nobody is there.
+    start_store(machines, 4, "--name", "first", "--etcd", machines.address(NOBODY))
     assert_stays_out(machines, 4)
     wait_until_born(machines, 4)
     assert DELETABLE in machines.operate("drain-storage", "first").stdout
@@ -128,19 +137,21 @@ def test_a_repeated_drain_also_removes_a_directory_that_it_has_not_heard_of(mach
     assert_stays_out(machines, 4)
 
 
-@known_bug("removed directory in a successor's place")
-def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_is_not_used(machines):
+@known_bug("removed directory in a successor's place", case="without-etcd")
+@pytest.mark.parametrize("etcd", [ETCD, NOBODY], ids=["with-etcd", "without-etcd"])
+def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_does_not_start(machines, etcd):
     create_cluster(machines)
     join(machines, 4, "first")
     machines.operate("drain-storage", "first")
     machines.kill(4)
     removed = machines.disk(4).rename(machines.directory / "removed")
     join(machines, 4, "second")
+    rename(machines, 4, "second")  # The successor itself may start again.
     machines.kill(4)
     shutil.rmtree(machines.disk(4))
     removed.rename(machines.disk(4))
-    start_store(machines, 4, "--name", "first")
-    eventually(lambda: machines.processes[4].poll() is not None or machines.metrics(4)["spillway_store_shards"] > 0, tolerate=OSError)
+    start_store(machines, 4, "--name", "second", "--etcd", machines.address(etcd))
+    eventually(lambda: machines.processes[4].poll() is not None or machines.metrics(4), tolerate=OSError)
     assert machines.processes[4].poll() is not None
 
 
@@ -197,7 +208,7 @@ class Operator:
         eventually(lambda: not self.machines.status()["outstanding"])
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SPILLWAY_NAME_SEEDS", 2))))
+@pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("SPILLWAY_NAME_SEEDS", 2))))
 def test_whatever_is_renamed_drained_or_wiped_a_deletable_directory_gets_nothing_and_a_new_one_joins(machines, seed):
     create_cluster(machines)
     add_rows(machines, 0, 1000)

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/readings.h"
 #include "cluster/node/birth.h"
 #include "cluster/registry/registry.h"
@@ -92,6 +94,23 @@ class StorageRole final : public Role {
   io::TaskGroup tasks_;
 };
 
+// OB7. The placement goes by addresses, so it would be given its successor's shards. No store's start may
+// depend on etcd, and a directory that does not know its birth may be the successor.
+Status check_not_removed(io::Environment& environment, const NodeSettings& settings, Lsn born_at) {
+  if (born_at == Lsn{} || settings.etcd.empty()) return {};
+  const Result<std::vector<RemovedDirectories>> removed =
+      Registry(environment, settings.etcd, settings.cluster).read_removed_directories();
+  const auto is_ours = [&](const RemovedDirectories& directories) {
+    return directories.address == settings.self.address && born_at <= directories.born_by;
+  };
+  if (!removed.ok() || std::ranges::none_of(*removed, is_ours)) return {};
+  return error(
+      Code::invalid_argument,
+      "this directory was removed from the cluster, and another has taken its place at {}. Start that "
+      "one, or an empty one",
+      settings.self.address);
+}
+
 }  // namespace
 
 std::string trouble_of_store(const storage::StoreFigures& store) {
@@ -141,6 +160,7 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   std::optional<Birth> birth;
   if (!options.keepers.empty()) {
     ASSIGN_OR_RETURN(Birth found, Birth::open(environment, options));
+    RETURN_IF_ERROR(check_not_removed(environment, settings, found.position()));
     birth.emplace(std::move(found));
   }
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));

@@ -326,6 +326,17 @@ bool OrderBook::has_removed_directory(const NodeRecord& store) const {
   });
 }
 
+std::vector<RemovedDirectories> OrderBook::unbarred_directories() const {
+  std::vector<RemovedDirectories> directories;
+  for (const Order& order : orders_) {
+    const std::optional<OrderedNode> removed = order.removed_node();
+    if (!removed || !order.is_about_storage() || removed->keeps_log) continue;
+    if (has_successor_at(removed->address) || has_page_store_at(removed->address))
+      directories.push_back({removed->address, order.ended_at});
+  }
+  return directories;
+}
+
 bool OrderBook::has_successor_at(const io::Address& address) const {
   return std::ranges::any_of(known_storage_nodes_, [&](const NodeRecord& node) {
     return node.address == address && !node.keeps_log && !has_removed_name(node) &&

@@ -11,6 +11,8 @@
 //   OB6. An order that removes a page store removes its name at its address, and every directory that was at
 //        that address when it ended or was last repeated, under any name. The address is barred until a store
 //        that is neither has registered there.
+//   OB7. From then on the bar cannot keep those directories out, so they are listed in etcd, and refuse to
+//   start.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 
@@ -51,6 +53,8 @@ class OrderBook {
   bool are_hidden() const { return are_hidden_; }
   // The last word of the orders on whether each node that they name belongs to the cluster.
   std::map<std::string, Intent> intents() const;
+  // OB7.
+  std::vector<RemovedDirectories> unbarred_directories() const;
 
   // Passes them on to the database, less those that were removed, and with those marked that are draining.
   void set_memory_nodes(std::vector<memory::Member> known);

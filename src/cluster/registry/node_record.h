@@ -47,6 +47,16 @@ struct NodeRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
                                                 capacity_bytes, keeps_log, zone, born_at)
 
+// Every directory of a page store at that address that was born by then has been removed.
+struct RemovedDirectories {
+  io::Address address;
+  Lsn born_by{};
+
+  bool operator==(const RemovedDirectories&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RemovedDirectories, address, born_by)
+
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);
 

@@ -1,6 +1,7 @@
 // One cluster's keys in etcd: who is there, and who should lead. Under /spillway/<cluster id>/:
 //   roster/nodes/<name>     a NodeRecord, which that node keeps putting back
 //   removed/<name>          a notice to a node that was removed, which only logs a warning
+//   removed-directories     those that must not start, since their address has a successor (OB7)
 //   leader                  a Claim
 //   seals, keepers          a SealMemory and a KeeperMemory, which the database nodes keep putting back
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
@@ -46,6 +47,11 @@ class Registry {
   Status post_notice(const std::string& name, Intent intent);
   Result<bool> has_removal_notice(const std::string& name);
 
+  // Empty if the value is forged.
+  Result<std::vector<RemovedDirectories>> read_removed_directories();
+  // Writes only if etcd says something else.
+  Status post_removed_directories(const std::vector<RemovedDirectories>& removed);
+
   Result<Claim> read_claim();
   // False if somebody else has made a claim since `previous` was read.
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
@@ -66,6 +72,7 @@ class Registry {
   const std::string roster_prefix_;
   const std::string leader_key_;
   const std::string notices_prefix_;
+  const std::string removed_directories_key_;
   const std::string seals_key_;
   const std::string keepers_key_;
   std::string seals_text_;  // The last that was read, so that it is parsed only once.

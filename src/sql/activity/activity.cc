@@ -146,7 +146,7 @@ void Activity::become_idle(ActivityState state) {
   // A block that has failed after a savepoint still holds its earlier locks.
   if (state == ActivityState::idle || !transaction_.is_open()) {
     transaction_start_.store({}, std::memory_order_relaxed);
-    transaction_began_.store(io::no_deadline, std::memory_order_relaxed);
+    transaction_began_.store(io::Instant::max(), std::memory_order_relaxed);
   }
   state_began_.store(io::now(), std::memory_order_relaxed);
   state_change_.store(io::wall_time(), std::memory_order_relaxed);
@@ -186,7 +186,7 @@ io::Duration Activity::active_for(io::Instant now) const {
 
 std::optional<io::Instant> Activity::transaction_began() const {
   const io::Instant began = transaction_began_.load(std::memory_order_relaxed);
-  return began == io::no_deadline ? std::nullopt : std::optional(began);
+  return began == io::Instant::max() ? std::nullopt : std::optional(began);
 }
 
 std::vector<int32_t> Activity::blockers() const {

@@ -129,7 +129,7 @@ class Activity {
   std::atomic<io::WallTime> state_change_;
   io::WallTime pipeline_time_;  // Zero if the clock must be read.
   io::Instant pipeline_instant_;
-  std::atomic<io::Instant> transaction_began_ = io::no_deadline;
+  std::atomic<io::Instant> transaction_began_ = io::Instant::max();  // That, outside of one.
   std::atomic<io::Instant> state_began_ = io::now();  // While it is active, that is the statement's start.
   ActivityRegistry& registry_;
   const Settings& settings_;
