@@ -29,6 +29,7 @@ constexpr io::Duration longest_wait_for_local_disk = 10s;
 constexpr io::Duration longest_wait_at_start = 3s;
 // A node has 15 s to stop.
 constexpr io::Duration longest_stop = 10s;
+constexpr io::Duration least_time_for_last_note = 1s;
 
 }  // namespace
 
@@ -85,9 +86,10 @@ Status Archiver::make_directory() {
 Archiver::~Archiver() {
   if (tasks_.size() == 0) return;
   is_stopping_ = true;
-  tasks_.join_until(io::after(longest_stop)).ignore();
+  const io::Deadline deadline = io::after(longest_stop);
+  tasks_.join_until(deadline).ignore();
   tasks_.cancel_and_join();
-  notes_.stop();
+  notes_.stop(deadline + least_time_for_last_note);
   if (io::is_cancelled()) return;
   const Lsn durable = feed_.durable();
   if (const std::optional<log::Silence> silence = silence_at(durable);

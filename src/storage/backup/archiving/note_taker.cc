@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration time_between_notes = 1s;
 constexpr io::Duration time_between_looks_at_clock = 100ms;
-constexpr io::Duration longest_wait_for_last_note = 2s;
+constexpr io::Duration longest_wait_for_last_note = 5s;
 constexpr size_t servers_with_notes = 3;
 // A restore reads the newest files whole.
 constexpr size_t notes_per_file = 1800;
@@ -36,9 +36,9 @@ void NoteTaker::start(size_t worker) {
     writing_.spawn_on(worker, [this, &repository] { run(*repository); });
 }
 
-void NoteTaker::stop() {
+void NoteTaker::stop(io::Deadline deadline) {
   is_stopping_ = true;
-  writing_.join_until(io::after(longest_wait_for_last_note)).ignore();  // NT3.
+  writing_.join_until(std::min(deadline, io::after(longest_wait_for_last_note))).ignore();  // NT3.
   writing_.cancel_and_join();
   watching_.cancel_and_join();
 }

@@ -16,7 +16,7 @@ class NoteTaker {
 
   // Any task may call these two. The second writes a last note, unless the caller has been cancelled.
   void start(size_t worker);
-  void stop();
+  void stop(io::Deadline deadline);
 
   // The node's files have the log up to `end`, whose last byte is of that timeline.
   void note_archived(Lsn end, const ArchivedTimeline& timeline) { archived_ = {end, 0, timeline}; }
