@@ -5,13 +5,14 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import time
 import urllib.request
 
 import pytest
 
-from harness import eventually
-from harness.machines import DATABASE, ETCD, add_rows, create_cluster
+from harness import SPILLWAY, eventually
+from harness.machines import DATABASE, ETCD, KEEPERS, add_rows, create_cluster
 from harness.marks import known_bug
 
 from operations.test_names import machines, roster_of, shards_of, start_store, wait_until_known  # noqa: F401
@@ -135,6 +136,27 @@ def test_a_repeated_drain_also_removes_a_directory_that_it_has_not_heard_of(mach
     machines.kill(4)
     start_store(machines, 4, "--name", "second")
     assert_stays_out(machines, 4)
+
+
+def test_a_store_that_is_renamed_while_it_is_drained_gets_no_second_order(machines):
+    def start_drain(name):
+        return subprocess.Popen([SPILLWAY, "drain-storage", "--config", machines.config, name], stderr=subprocess.PIPE, text=True)
+    create_cluster(machines)
+    join(machines, 4, "former")
+    for number in KEEPERS:  # Their flushers pause, so no move of a shard ends.
+        machines.processes[number].send_signal(signal.SIGUSR1)
+    with start_drain("former") as first:
+        try:
+            eventually(lambda: machines.status()["orders"])
+        finally:
+            first.kill()
+    machines.kill(4)
+    start_store(machines, 4, "--name", "present")
+    eventually(lambda: any(node["name"] == "present" and node["state"] != "down" for node in machines.status()["nodes"]))
+    with start_drain("present") as second:
+        said = second.stderr.readline()
+        second.kill()
+    assert "order 1 (drain-storage former) has not ended" in said
 
 
 @known_bug("removed directory in a successor's place", case="without-etcd")
