@@ -113,6 +113,9 @@ class Transaction {
   // Fails with outcome_unknown if a commit was among the things that it could not confirm, however
   // often it is called.
   Status confirm();
+  // Rolls back. The caller promises never to show what it has learned since confirm() last succeeded, so the
+  // next one does not wait for that. It still waits for this object's own commits.
+  void disown_unconfirmed();
 
   // For a statement that has read and written one row, and whose only answer is that it succeeded.
   // If the version that it read is not durable yet, `would_succeed` is given the durable one. If

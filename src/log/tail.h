@@ -9,6 +9,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <atomic>
 #include <span>
 #include <utility>
 
@@ -53,6 +55,8 @@ class Tail {
   Lsn oldest() const { return ring_.oldest(); }
   Lsn durable() const { return Lsn{durable_.value()}; }
   io::Instant lease_expiry() const { return io::Instant(io::Duration(lease_expiry_ns_.value())); }
+  // When the lease ends, or when the log stopped becoming durable, if that was some seconds ago.
+  io::Instant away_since() const { return std::min(lease_expiry(), standstill_.load()); }
   // Whether the lease ran out longer ago than a stall would explain.
   bool is_cut_off() const;
   // Whether the lease has run out, or nothing has become durable for some seconds although it holds.
@@ -85,6 +89,10 @@ class Tail {
   // For the Writer.
   void advance_durable(Lsn position);
   void extend_lease(io::Instant expiry);
+  // Since when nothing has become durable, or io::no_deadline.
+  void set_standstill(io::Instant since) {
+    if (standstill_.load() != since) standstill_.store(since);  // Every confirmation reads that line.
+  }
   void set_space_limit(SpaceLimit limit) { admission_.set_space_limit(std::move(limit)); }
   Lsn wanted_end() const { return admission_.wanted_end(); }
   void fail(const Status& reason);
@@ -104,6 +112,7 @@ class Tail {
   Watermark end_;
   Watermark durable_;
   Watermark lease_expiry_ns_{0};
+  std::atomic<io::Instant> standstill_ = io::no_deadline;
   alignas(cache_line_bytes) BulkPace bulk_pace_;
 
   std::atomic<bool> failed_ = false;

@@ -192,13 +192,16 @@ void Replicator::watch_lease(io::Instant now) {
 }
 
 void Replicator::update_space_limit(io::Instant now) {
+  const io::Instant waiting_since = tracker_.waiting_since().value_or(now);
+  const bool stands_still = is_settled_ && now - waiting_since > longest_standstill;
+  tail_.set_standstill(stands_still ? waiting_since : io::no_deadline);
   if (now >= tracker_.lease_end()) {
     // Refusing a commit is kinder than taking it and not knowing its fate.
     const std::string obstacle = tracker_.obstacle();
     if (space_ && is_settled_) spdlog::error("commits must wait: {}", obstacle);
     space_.reset();
     tail_.set_space_limit({no_lsn, Code::unavailable, obstacle});
-  } else if (is_settled_ && now - tracker_.waiting_since().value_or(now) > longest_standstill) {
+  } else if (stands_still) {
     // The keepers answer, and their disks may hang. Each further commit would pin its pages in the cache,
     // until no read found room there (P4).
     const char* obstacle = "a majority of the storage nodes is not taking the log";

@@ -243,6 +243,10 @@ void Session::end_preparation() {
 void Session::disown_unconfirmed() {
   state_->block.abort();
   state_->settings.revert_to_confirmed();
+  // Whether a number was drawn may have depended on a row that is not durable (R5).
+  state_->sequence_values.clear();
+  state_->last_sequence.reset();
+  state_->transaction.disown_unconfirmed();
 }
 
 void Session::preload() const {

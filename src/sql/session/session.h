@@ -94,7 +94,9 @@ class Session {
   // For an error that arose outside the session, such as a malformed message.
   void fail();
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()
-  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, and settings go back.
+  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, settings go back, and
+  // currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
+  // more.
   void disown_unconfirmed();
 
   // Call it when a request has arrived (base/preload.h).

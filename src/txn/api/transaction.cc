@@ -60,6 +60,11 @@ Status Transaction::confirm() {
   return session_->context().gate().confirm();
 }
 
+void Transaction::disown_unconfirmed() {
+  rollback();
+  session_->context().gate().disown_unconfirmed();
+}
+
 void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes)>& would_succeed) {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Gate& gate = session_->context().gate();

@@ -45,10 +45,10 @@ void Context::close() {
   reads_.clear();
   leaf_hints_.clear();
   feeds_.clear();
-  if (trees_.size() > trees_kept_between_transactions) {
-    trees_.clear();
-    recent_trees_ = {};
-  }
+  gate_.end_transaction();
+  ++transaction_number_;
+  recent_trees_ = {};
+  if (trees_.size() > trees_kept_between_transactions) trees_.clear();
   is_open_ = false;
 }
 
@@ -63,12 +63,18 @@ void Context::cancel() {
   locker_->wakeup.wake();
 }
 
+Tree* Context::use_known_tree(KnownTree& known) {
+  if (std::exchange(known.last_used_in, transaction_number_) != transaction_number_)
+    gate_.use_tree(*known.handle);
+  return known.handle.get();
+}
+
 Tree* Context::look_up_tree(TreeId id) {
   if (const auto known = trees_.find(id); known != trees_.end()) [[likely]] {
-    return known->second.get();
+    return use_known_tree(known->second);
   }
   TreeHandle tree = engine_.catalog().find(id);
-  return tree == nullptr ? nullptr : trees_.emplace(id, std::move(tree)).first->second.get();
+  return tree == nullptr ? nullptr : use_known_tree(trees_[id] = {std::move(tree)});
 }
 
 Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const Interlude* interlude) {
@@ -86,7 +92,7 @@ Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const I
 
 Result<Tree*> Context::use_new_tree() {
   const TreeHandle tree = engine_.catalog().new_tree();
-  trees_.emplace(tree->id(), tree);
+  use_known_tree(trees_[tree->id()] = {tree});
   RETURN_IF_ERROR(
       engine_.locks().lock_tree(*locker_, tree->lock(), TreeMode::exclusive, LockWait::wait, interrupt_));
   return tree.get();

@@ -61,7 +61,7 @@ class Context {
                          const Interlude* interlude = nullptr);
   Result<Tree*> use_new_tree();
   Status use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait);
-  // Without a lock. Null if it is unknown.
+  // Without a lock. Null if it is unknown. It is the only way to a tree, so the Gate learns of each (G5).
   Tree* find_tree(TreeId id) {
     Tree*& recent = recent_trees_[raw(id) % recent_trees_.size()];
     if (recent == nullptr || recent->id() != id) [[unlikely]] {
@@ -69,7 +69,7 @@ class Context {
     }
     return recent;
   }
-  const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()); }
+  const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()).handle; }
 
   // ---- Change feeds. They read the log, and so would miss a change to the transaction's own writes (CF3).
 
@@ -100,6 +100,12 @@ class Context {
     TreeId tree;
   };
 
+  struct KnownTree {
+    TreeHandle handle;
+    uint64_t last_used_in = 0;  // The number of a transaction.
+  };
+
+  Tree* use_known_tree(KnownTree& known);
   Tree* look_up_tree(TreeId id);
 
   Engine& engine_;
@@ -108,8 +114,9 @@ class Context {
   bool has_locked_ = false;
   Gate gate_;
   Interrupt interrupt_;
-  absl::flat_hash_map<TreeId, TreeHandle> trees_;          // Spares the hot path the catalog's latch.
-  std::array<Tree*, 8> recent_trees_{};                    // In front of that, by the low bits of their ids.
+  uint64_t transaction_number_ = 1;
+  absl::flat_hash_map<TreeId, KnownTree> trees_;  // Spares the hot path the catalog's latch.
+  std::array<Tree*, 8> recent_trees_{};           // Of this transaction, by the low bits of their ids.
   std::vector<std::shared_ptr<TreeLock>> external_locks_;  // They must outlive the holds on them.
   const LockerLoan locker_;
   WriteSet writes_;

@@ -6,6 +6,12 @@ namespace {
 // The table of row locks has a bucket for each row of one full write set.
 constexpr size_t least_bytes_of_a_write = 96;
 
+void raise_to(std::atomic<Lsn>& mark, Lsn position) {
+  Lsn known = mark.load();
+  while (known < position && !mark.compare_exchange_weak(known, position)) {
+  }
+}
+
 }  // namespace
 
 Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,
@@ -37,10 +43,11 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::
   return engine;
 }
 
-void Engine::publish(Lsn position) {
-  Lsn known = published();
-  while (known < position && !published_.compare_exchange_weak(known, position)) {
-  }
+void Engine::publish(Lsn position) { raise_to(published_, position); }
+
+void Engine::publish(Lsn position, Tree& tree) {
+  tree.publish(position);
+  raise_to(last_tree_change_, position);
 }
 
 void Engine::report(MetricsVisitor& visitor) const {

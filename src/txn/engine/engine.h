@@ -62,6 +62,10 @@ class Engine {
   // tree. Every transaction depends on it.
   Lsn published() const { return published_.load(std::memory_order_acquire); }
   void publish(Lsn position);
+  // For a commit that can be seen only in one tree, which it neither makes nor drops. Only those who use the
+  // tree depend on it. last_tree_change() is the latest of these, so that others need not ask each tree.
+  void publish(Lsn position, Tree& tree);
+  Lsn last_tree_change() const { return last_tree_change_.load(); }
 
   void report(MetricsVisitor& visitor) const;
 
@@ -72,6 +76,7 @@ class Engine {
   log::Tail& tail_;
   pool::BufferPool& pool_;
   std::atomic<Lsn> published_ = no_lsn;
+  std::atomic<Lsn> last_tree_change_ = no_lsn;
   Counters counters_;
   MemoryBudget memory_;
   LockManager locks_;

@@ -18,10 +18,30 @@ Status commit_in_doubt(const Status& reason) {
 
 }  // namespace
 
+Lsn Gate::dependency_or(Lsn least) const {
+  Lsn dependency = std::max({least, dependency_, engine_.published()});
+  if (engine_.last_tree_change() <= dependency) [[likely]] {
+    return dependency;
+  }
+  for (const Tree* tree : trees_) dependency = std::max(dependency, tree->published());  // G5.
+  return dependency;
+}
+
+void Gate::end_transaction() {
+  const Lsn durable = engine_.tail().durable();
+  if (const Lsn seen = dependency_or(durable); seen > durable) dependency_ = seen;
+  trees_.clear();
+}
+
+void Gate::disown_unconfirmed() {
+  if (unconfirmed_commit_begun_at_ || has_commit_in_doubt_) return;  // G2.
+  dependency_ = before_statement_ = excused_ = no_lsn;               // All that was confirmed is durable.
+}
+
 io::Deadline Gate::take_deadline() {
   const io::Instant now = io::now();
   const io::Instant asked_at = std::exchange(unanswered_since_, std::nullopt).value_or(now);
-  const io::Instant waiting_since = std::clamp(engine_.tail().lease_expiry(), asked_at, now);  // G4.
+  const io::Instant waiting_since = std::clamp(engine_.tail().away_since(), asked_at, now);  // G4.
   return std::min(waiting_since + patience,
                   now + (std::exchange(is_impatient_, false) ? patience_after_refusal : patience));
 }
@@ -33,7 +53,7 @@ Status Gate::confirm() {
 
 Status Gate::confirm_once() {
   const io::Deadline deadline = take_deadline();
-  const Lsn seen = dependency();
+  const Lsn seen = dependency_or(engine_.tail().durable());
   const auto wait = [&](io::Deadline until) { return engine_.tail().confirm(seen, until); };
   // An automatic one may be a part of somebody's statement, as when nextval stores its counter.
   Status status = is_automatic_ ? io::wait_interruptibly(deadline, wait) : wait(deadline);

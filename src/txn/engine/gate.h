@@ -4,12 +4,17 @@
 //       after it was read (R6).
 //   G2. A commit that has its place in the log is never reported as refused.
 //   G3. What an excused statement saw does not count as seen until the session does anything else.
-//   G4. While storage is away, the time that a statement spent behind a lock counts toward its patience.
+//   G4. While storage is away, the time that a statement has waited already, as for a lock, counts toward
+//       its patience.
+//   G5. A commit that gives a tree another base or an overlay can be seen in leaves that are older than it.
+//       So it counts as seen by every transaction that uses the tree, whether it came before or after that
+//       use.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "spillway/transaction.h"
 #include "txn/engine/engine.h"
@@ -23,7 +28,13 @@ class Gate {
 
   // Takes a position or a record's LSN.
   void depend_on(Lsn lsn) { dependency_ = std::max({dependency_, excused_, lsn}); }
-  Lsn dependency() const { return std::max(dependency_, engine_.published()); }
+  // Before the transaction first looks at the tree, which must last until end_transaction() (G5).
+  void use_tree(const Tree& tree) { trees_.push_back(&tree); }
+  void end_transaction();
+  // The end of all that has been seen, or `least` if that is later.
+  Lsn dependency_or(Lsn least) const;
+  // Between transactions. Nothing that was seen since the last confirmation will ever be shown.
+  void disown_unconfirmed();
 
   void begin_statement() {
     if (!unanswered_since_) unanswered_since_ = io::now();
@@ -72,6 +83,7 @@ class Gate {
   Lsn dependency_ = no_lsn;
   Lsn before_statement_ = no_lsn;
   Lsn excused_ = no_lsn;
+  std::vector<const Tree*> trees_;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   std::optional<io::Instant> unanswered_since_;
   bool is_impatient_ = false;

@@ -1,3 +1,5 @@
+#include <functional>
+
 #include "txn/testing/story.h"
 
 namespace spillway::txn {
@@ -127,6 +129,182 @@ TEST_F(EarlyRelease, NoCallTellsOfADropThatCouldStillVanish) {
     EXPECT_CODE(view.was_erased_since(tree, "a"), Code::unavailable);
     EXPECT_CODE(client().start().tree_bytes(tree), Code::unavailable);
     database().storage().resume();
+  });
+}
+
+// Commits that change rows by changing the catalog: they replace a tree's base, or give it an overlay.
+enum class Change : uint8_t { truncation, load_of_empty_tree, large_commit };
+
+class UndurableTreeChange : public EarlyRelease, public testing::WithParamInterface<Change> {
+ protected:
+  // Whatever `watch` is told, the change is then lost in a crash.
+  void lose_after(absl::FunctionRef<void()> watch) {
+    tell({.limits = tiny_limits}, [&] {
+      changed_ = commit_new_tree();
+      other_ = commit_new_tree();
+      const Rows before = GetParam() == Change::load_of_empty_tree ? Rows() : Rows{{key_of(0), "old"}};
+      commit_rows(before, changed_);
+      commit_rows({{"a", "1"}}, other_);
+      changer_.emplace(client(Confirmation::deferred));
+      changer_->start();
+      watch();
+      ASSERT_TRUE(is_placed_);
+      changer_.reset();
+      database().crash();
+      database().recover();
+      EXPECT_EQ(committed_rows(changed_), before);
+      EXPECT_EQ(committed_rows(other_), (Rows{{"a", "1"}}));
+    });
+  }
+  void make_change() {
+    CHECK_OK(GetParam() == Change::truncation ? changer_->truncate_tree(changed_)
+                                              : changer_->put_all(numbered_rows(0, 500), changed_));
+    let_others_run();
+  }
+  void place_change() {
+    database().storage().pause();
+    CHECK_OK(changer_->commit());
+    is_placed_ = true;
+  }
+
+  TreeId changed_{};
+  TreeId other_{};
+
+ private:
+  std::optional<Client> changer_;
+  bool is_placed_ = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(, UndurableTreeChange,
+                         testing::Values(Change::truncation, Change::load_of_empty_tree,
+                                         Change::large_commit));
+
+TEST_P(UndurableTreeChange, KeepsNobodyFromReadingOtherTrees) {
+  lose_after([&] {
+    Client former_user = client();
+    former_user.start().rows(changed_);
+    former_user.rollback();
+    make_change();
+    place_change();
+    std::string value;
+    EXPECT_OK(former_user.start().get(other_, "a", value));
+    EXPECT_EQ(value, "1");
+    EXPECT_OK(read_all(client().start().scan(other_)));
+  });
+}
+
+TEST_P(UndurableTreeChange, IsToldByNoCallOnItsTree) {
+  lose_after([&] {
+    Client user = client(), early = client();
+    user.start().rows(changed_);  // So that it knows the tree from an earlier transaction.
+    user.rollback();
+    early.start(Isolation::snapshot).rows(other_);
+    make_change();
+    place_change();
+    std::string value;
+    const std::function<Status(Client&)> calls[] = {
+        [&](Client& c) { return c.get(changed_, key_of(0), value).status(); },
+        [&](Client& c) { return c.scan(changed_).status(); },
+        [&](Client& c) { return must(c.view()).get(changed_, key_of(0), value).status(); },
+        [&](Client& c) { return read_all(must(c.view()).scan(changed_)).status(); },
+        [&](Client& c) { return c.get_for_update(changed_, key_of(0), value).status(); },
+        [&](Client& c) { return c.insert(changed_, key_of(0), "").status(); },
+        [&](Client& c) { return c.erase(changed_, key_of(0)); },
+        [&](Client& c) { return c.tree_bytes(changed_).status(); },
+    };
+    for (const auto& call : calls) EXPECT_CODE(call(client().start()), Code::unavailable) << &call - calls;
+    EXPECT_CODE(calls[0](user.start()), Code::unavailable);
+    early.was_truncated_since_snapshot(changed_);
+    EXPECT_CODE(early.confirm(), Code::unavailable);
+
+    Client deferred = client(Confirmation::deferred);
+    ASSERT_OK(deferred.start().tree_bytes(changed_));  // It depends on no leaf.
+    deferred.rollback();
+    EXPECT_CODE(deferred.confirm(), Code::unavailable);
+  });
+}
+
+TEST_P(UndurableTreeChange, IsSeenByWhoeverWaitedForItsLocksAndHoldsThemBackBeyondTheirTransaction) {
+  lose_after([&] {
+    make_change();
+    Client waiter = client(Confirmation::deferred);
+    meanwhile([&] {
+      ASSERT_OK(waiter.start().lock_tree(changed_, LockMode::shared));
+      if (GetParam() == Change::truncation) return;
+      ASSERT_OK(
+          io::sleep_for(std::chrono::seconds(10)));  // The change comes after its first use of the tree.
+    });
+    place_change();
+    join_others();
+    EXPECT_EQ(waiter.rows(changed_).size(), GetParam() == Change::truncation ? 0 : 500);
+    waiter.rollback();
+    EXPECT_EQ(waiter.start().value("a", other_), "1");
+    EXPECT_CODE(waiter.confirm(), Code::unavailable);
+  });
+}
+
+TEST_F(EarlyRelease, WhoeverDisownsWhatItSawReadsOnAndSeesOnlyWhatSurvives) {
+  tell([&] {
+    const TreeId truncated = commit_new_tree();
+    commit_rows({{"a", "durable"}});
+    place_undurable({{"a", "not yet"}});
+    place_undurable([&](Client& writer) { return writer.truncate_tree(truncated); });
+    {
+      Client session = client(Confirmation::deferred);
+      std::string value;
+      for (int round = 0; round < 2; ++round) {
+        ASSERT_OK(session.start().get_for_update(first_tree, "a", value));
+        session.rows(truncated);
+        EXPECT_CODE(session.confirm(), Code::unavailable);
+        session.disown_unconfirmed();
+        EXPECT_FALSE(session.is_open());
+        EXPECT_EQ(session.start().value("a"), "durable");
+        EXPECT_OK(session.confirm());
+        session.rollback();
+      }
+    }
+    database().crash();
+    database().recover();
+    EXPECT_EQ(committed_rows(), (Rows{{"a", "durable"}}));
+  });
+}
+
+TEST_F(EarlyRelease, NeitherOnesOwnCommitNorAPublishedOneCanBeDisowned) {
+  tell([&] {
+    database().storage().pause();
+    Client writer = client(Confirmation::deferred);
+    ASSERT_OK(writer.start().put(first_tree, "a", "mine"));
+    ASSERT_OK(writer.commit());
+    for (int round = 0; round < 2; ++round) {
+      writer.disown_unconfirmed();
+      EXPECT_CODE(writer.confirm(), Code::outcome_unknown);
+    }
+    ASSERT_OK(writer.start().put(first_tree, "b", "published"));
+    ASSERT_OK(writer.commit([] {}));
+    Client visitor = client(Confirmation::deferred);
+    visitor.disown_unconfirmed();
+    EXPECT_CODE(visitor.confirm(), Code::unavailable);
+  });
+}
+
+TEST_F(EarlyRelease, AStatementThatHasWaitedForALogThatStandsStillDoesNotWaitAgain) {
+  using namespace std::chrono_literals;
+  tell([&] {
+    place_undurable({{"a", "not yet"}});
+    const io::Instant start = io::now();
+    Client session = client(Confirmation::deferred);
+    session.start().begin_statement();
+    std::string value;
+    ASSERT_OK(session.get_for_update(first_tree, "a", value));
+    ASSERT_OK(io::sleep_for(3900ms));  // As when nextval cannot store its counter.
+    database().storage().tail().set_standstill(start);
+    EXPECT_CODE(session.confirm(), Code::unavailable);
+    EXPECT_LT(io::now() - start, 5s);
+
+    const io::Instant next_start = io::now();
+    session.begin_statement();
+    EXPECT_CODE(session.confirm(), Code::unavailable);
+    EXPECT_GT(io::now() - next_start, 3s) << "the next statement has all its patience";
   });
 }
 

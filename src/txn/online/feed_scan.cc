@@ -11,7 +11,10 @@ constexpr int32_t steps_for_a_batch = 32;
 }  // namespace
 
 FeedScan::FeedScan(LogFollower& follower, const KeyRange& range)
-    : follower_(follower), is_finished_(make_row_span(range, lower_, upper_).is_empty()) {}
+    : follower_(follower),
+      is_finished_(make_row_span(range, lower_, upper_).is_empty()),
+      past_chunks_(follower.context().forest(), follower.context().engine().memory(),
+                   follower.context().engine().cache_space(), PastRows::Lookups::ascending) {}
 
 FeedScan::~FeedScan() {
   if (position_) follower_.unpin(*position_);
@@ -55,7 +58,7 @@ Status FeedScan::take_rows() {
       rows_.push_back({key, payload_of(stored_value)});
     } else if (tag_of(stored_value) == Tag::chunked) {
       long_value_ = stored_value;
-      RETURN_IF_ERROR(stack_->unpack(key, long_value_, follower_.context().deadline()));
+      RETURN_IF_ERROR(stack_->unpack(key, long_value_, follower_.context().deadline(), &past_chunks_));
       rows_.push_back({key, long_value_});
       break;
     }

@@ -33,6 +33,7 @@ class FeedScan {
   std::optional<Lsn> position_;
   std::optional<Stack> stack_;
   Merger merger_;
+  PastRows past_chunks_;
   std::span<const page::Entry> entries_;  // From the merger, and not yet taken.
   std::vector<Cursor::Row> rows_;
   std::string long_value_;

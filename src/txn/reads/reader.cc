@@ -25,7 +25,8 @@ Reader::Reader(Context& context)
 Reader::~Reader() = default;
 
 Lsn Reader::new_snapshot(Lsn durable) const {
-  return context_.has_locked() || context_.gate().dependency() > durable ? context_.tail().end() : durable;
+  return context_.has_locked() || context_.gate().dependency_or(durable) > durable ? context_.tail().end()
+                                                                                   : durable;
 }
 
 Lsn Reader::transaction_snapshot() {
@@ -159,7 +160,7 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   if (ReadSet* reads = found.is_own ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
   }
-  if (found.exists) RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline()));
+  if (found.exists) RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline(), &past_));
   return found.exists;
 }
 

@@ -5,6 +5,7 @@
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
 #include "log/testing/in_process_storage.h"
+#include "spillway/online.h"
 #include "txn/session.h"
 #include "txn/testing/story.h"
 
@@ -151,6 +152,70 @@ TEST_F(OldSnapshot, RewindsEachLeafOnceHoweverManyScansComeToIt) {
     }
     EXPECT_EQ(auditor.rows(), before);
     EXPECT_LT(io::now() - start, 20 * time_of_a_whole_scan);
+  });
+}
+
+// The chunks of a long value lie apart from its row, and each is looked up by its key. Once the table has
+// been emptied, they all come to one leaf, whose history is every erasure. Each read of that takes a
+// millisecond.
+class OldSnapshotOfLongValues : public Story {
+ protected:
+  static constexpr uint64_t row_count = 600;
+
+  // `prepare` takes the snapshot, and `read` gives all rows.
+  void expect_no_walk_for_each_chunk(absl::FunctionRef<void(Client&)> prepare,
+                                     absl::FunctionRef<Rows(Client&)> read) {
+    using namespace std::chrono_literals;
+    tell({.tail_bytes = 1 * MiB}, [&] {
+      const TreeId other_tree = commit_new_tree();
+      for (uint64_t first = 0; first < row_count; first += 10) commit_rows(numbered_rows(first, 10, 4200));
+      const Rows before = committed_rows();
+      Client auditor = client();
+      prepare(auditor.start(Isolation::snapshot));
+      for (uint64_t i = 0; i < row_count; ++i) {
+        Client consumer = client();
+        ASSERT_OK(consumer.start().erase(first_tree, key_of(i)));
+        ASSERT_OK(consumer.commit());
+      }
+      for (uint64_t i = 0; i < 20; ++i) commit_rows(numbered_rows(100 * i, 100, 1000), other_tree);
+      machine().disk().set_delay({1ms, 1ms});
+
+      const io::Instant start = io::now();
+      EXPECT_TRUE(read(auditor) == before);
+      EXPECT_LT((io::now() - start) / 1ms, 50 * row_count);
+    });
+  }
+  static void take_snapshot(Client& auditor) { auditor.value("takes the snapshot"); }
+};
+
+TEST_F(OldSnapshotOfLongValues, IsScannedWithoutAWalkForEachChunk) {
+  expect_no_walk_for_each_chunk(take_snapshot, [](Client& auditor) { return auditor.rows(); });
+}
+
+TEST_F(OldSnapshotOfLongValues, IsLookedUpWithoutAWalkForEachChunk) {
+  expect_no_walk_for_each_chunk(take_snapshot, [](Client& auditor) {
+    Rows rows;
+    for (uint64_t i = 0; i < row_count; ++i) {
+      const std::string key = key_of(i * 7919 % row_count);
+      rows[key] = auditor.value(key).value_or("missing");
+    }
+    return rows;
+  });
+}
+
+TEST_F(OldSnapshotOfLongValues, IsScannedByAFeedWithoutAWalkForEachChunk) {
+  std::optional<ChangeFeed> feed;
+  const auto follow = [&](Client& auditor) { feed.emplace(must(auditor.follow_tree(first_tree))); };
+  expect_no_walk_for_each_chunk(follow, [&](Client&) {
+    Rows rows;
+    {
+      ChangeFeed::Scan scan = feed->scan({});
+      for (auto batch = must(scan.next_batch()); !batch.empty(); batch = must(scan.next_batch())) {
+        for (const Cursor::Row& row : batch) rows.emplace(row.key, row.value);
+      }
+    }
+    feed.reset();
+    return rows;
   });
 }
 

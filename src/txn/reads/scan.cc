@@ -79,7 +79,8 @@ Result<size_t> Scan::take_rows(const Stack& stack, io::Deadline deadline) {
     } else if (tag == Tag::chunked) {
       prefetch_long_values(stack, taken);
       long_value_ = entry.value;
-      RETURN_IF_ERROR(stack.unpack(key_of_row(entry.key), long_value_, deadline));
+      RETURN_IF_ERROR(
+          stack.unpack(key_of_row(entry.key), long_value_, deadline, &view_->reader().past_rows()));
       *row++ = {key_of_row(entry.key), long_value_};
       break;
     }

@@ -46,6 +46,13 @@ class Tree {
   Lsn truncation() const { return truncation_.load(); }
   void set_truncation(Lsn position) { truncation_ = position; }
 
+  // The end of the last commit that gave it another base or an overlay. See Engine::publish().
+  Lsn published() const { return published_.load(); }
+  void publish(Lsn position) {
+    const std::lock_guard guard(latch_);
+    published_ = std::max(published(), position);
+  }
+
   // The base, if it is certain that at `position` it was the whole tree.
   std::optional<RootId> sole_root_at(Lsn position) const {
     const Lsn settled_from = settled_from_.load();
@@ -95,6 +102,7 @@ class Tree {
   std::atomic<size_t> folds_ = 0;
   std::atomic<Lsn> creation_ = no_lsn;
   std::atomic<Lsn> truncation_ = no_lsn;
+  std::atomic<Lsn> published_ = no_lsn;
   BackPressure back_pressure_;
   TreeLock lock_;
   SpilledLocks spilled_locks_;

@@ -53,7 +53,7 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   if (placed.ok()) note_erasures(*placed);
   if (!placed.ok()) written_.clear();
   for (const Written& written : written_) written.tree->back_pressure().note(written.commit);
-  if (placed.ok() && !changes_.empty()) context_.engine().publish(*placed);
+  if (placed.ok()) publish_changes(*placed);
   for (const TreeChange& change : changes_) {
     if (placed.ok()) {
       install(change, *placed);
@@ -210,6 +210,18 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
     validated = validated_before;
   }
   return context_.conflict("concurrent transactions wrote faster than this one could be checked");
+}
+
+// Before any of them is installed, so that nobody sees one without depending on the commit.
+void Committer::publish_changes(Lsn position) {
+  for (const TreeChange& change : changes_) {
+    Tree& tree = *change.draft->tree;
+    if (tree.exists() && change.new_base != no_root) {
+      context_.engine().publish(position, tree);
+    } else {
+      context_.engine().publish(position);  // A tree's absence is seen without using it.
+    }
+  }
 }
 
 void Committer::install(const TreeChange& change, Lsn position) {

@@ -62,6 +62,7 @@ class Committer {
   void note_erasures(Lsn position);
   void announce_changes();
   Result<Lsn> validate_and_write(std::optional<Lsn> validate_since);
+  void publish_changes(Lsn position);
   void install(const TreeChange& change, Lsn position);
   void abandon(const TreeChange& change);
 
