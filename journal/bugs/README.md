@@ -140,6 +140,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [READ ONLY that was set inside a savepoint survived RELEASE](txn-read-only-after-release.md) |
 |  | [A setval outlived the rolled-back ALTER that it needed, and an identity could be narrowed below its counter](txn-setval-behind-an-alter.md) |
 |  | [A setval behind an ALTER handed out numbers a second time](txn-setval-repeated-numbers.md) |
+|  | [Numbers still came twice behind an ALTER of a sequence](txn-setval-behind-a-stale-snapshot.md) |
 
 ## SQL
 

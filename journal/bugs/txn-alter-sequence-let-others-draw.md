@@ -13,7 +13,7 @@ not in the table yet. A change of an identity column's type did lock the table, 
 ## Fix
 
 ALTER SEQUENCE takes the table and its sequences as TRUNCATE RESTART IDENTITY does (V6 in `sql/catalog/catalog_view.h`), and ALTER TABLE
-takes each sequence whose limits it changes. A `setval` behind them has nothing left to wait for, so its `40001` is gone.
+takes each sequence whose limits it changes. A `setval` behind them has nothing left to wait for, so its `40001` went too, which [was a mistake](txn-setval-behind-a-stale-snapshot.md).
 
 PostgreSQL locks the sequence alone. That would need a further lock in every INSERT. And an INSERT that held the table and waited for the sequence
 would deadlock with the ALTER TABLE that usually comes next.

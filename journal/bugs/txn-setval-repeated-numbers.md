@@ -18,7 +18,7 @@ limits cannot be overtaken. One that goes back fails with `40001` if the old cou
 savepoint that began after the ALTER.
 
 As with any `setval`, a number that others have overtaken before the call does move the sequence back. ALTER SEQUENCE
-[keeps them out now](txn-alter-sequence-let-others-draw.md), which has also ended the `40001`.
+[keeps them out now](txn-alter-sequence-let-others-draw.md).
 
 ## Tests
 

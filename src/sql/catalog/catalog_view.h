@@ -7,11 +7,10 @@
 //   V4. A rewrite copies the latest rows. If those are not the snapshot's, the transaction cannot use the
 //       table afterwards: it would see others' changes, and overwrite them without a conflict.
 //   V5. Taking in a change cannot fail. If that overdraws the connection's memory, its next check notices.
-//   V6. A sequence is not dropped, restarted or altered while a transaction uses it. Otherwise a number of
-//   the
-//       old counter could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the new one.
-//       So could one that is drawn between an ALTER SEQUENCE and its setval to max(id). A user holds the lock
-//       of its table or that of its counter, and whoever makes such a change needs both.
+//   V6. A sequence is not dropped, restarted or altered while a transaction uses it. Otherwise a number
+//       of the old counter could be inserted after TRUNCATE RESTART IDENTITY, and then come again from the
+//       new one. So could one that is drawn between an ALTER SEQUENCE and its setval to max(id). A user holds
+//       the lock of its table or that of its counter, and whoever makes such a change needs both.
 //   V7. A transaction cannot use a table that another has truncated since its snapshot.
 #pragma once
 

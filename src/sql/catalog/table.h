@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "spillway/keys.h"
+#include "sql/types/numeric.h"
 #include "sql/types/type.h"
 
 namespace spillway::sql {
@@ -34,10 +35,14 @@ struct Sequence {
   int64_t minimum = 1;
   int64_t maximum = INT64_MAX;
   std::shared_ptr<Counter> counter;
-
-  bool has_limits_of(const Sequence& other) const {
-    return minimum == other.minimum && maximum == other.maximum;
-  }
+  // Not stored. It tells a transaction's version from the committed one, also if the limits are the same.
+  uint64_t alterations = 0;
+  // Nor is this: the numbers that others drew while an ALTER SEQUENCE was waiting for its locks.
+  struct Overtaking {
+    uint64_t alteration = 0;
+    Int128 first = 0;
+    Int128 end = 0;
+  } overtaking;
 };
 
 enum class Identity : uint8_t { none, always, by_default };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/counter.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/statements.h"
@@ -100,6 +101,10 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
 void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   const std::string_view name = statement.sequence.name;
+  const Table* const known = session.catalog.schema()->owner_of(name);
+  const Sequence* const unlocked = known == nullptr ? nullptr : known->find_sequence(name);
+  const std::shared_ptr<Counter> counter = unlocked == nullptr ? nullptr : unlocked->counter;
+  const Int128 first = counter ? counter->peek() : 0;
   // Also if nothing changes, since a setval may follow (V6 in catalog_view.h).
   const std::shared_ptr<const Table> owner =
       lock_owner(session, statement.sequence.schema, name, LockMode::exclusive, Sequences::lock);
@@ -116,10 +121,14 @@ void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& executio
   const Type to = resolve_type(statement.type);
   if (!is_integer(to))
     fail(sqlstate::invalid_parameter_value, "sequence type must be smallint, integer, or bigint");
-  if (to == from) return;
-  reject(column->identity != Identity::none, "giving an identity's sequence another type than its column");
+  reject(to != from && column->identity != Identity::none,
+         "giving an identity's sequence another type than its column");
   reject(declared_size(to) < declared_size(from), "narrowing a sequence");
-  fit_sequence(*column->sequence, from, to);
+  Sequence& sequence = *column->sequence;
+  fit_sequence(sequence, from, to);
+  if (sequence.counter == counter && counter->peek() != first) {
+    sequence.overtaking = {sequence.alterations, first, counter->peek()};
+  }
   session.catalog.store(std::move(table));
 }
 

@@ -106,6 +106,7 @@ Column read_column(const ast::ColumnDef& definition) {
 }
 
 void fit_sequence(Sequence& sequence, Type from, Type to) {
+  ++sequence.alterations;
   if (sequence.maximum == largest_of(from)) sequence.maximum = largest_of(to);
   if (sequence.minimum == -largest_of(from) - 1) sequence.minimum = -largest_of(to) - 1;
   if (sequence.maximum > largest_of(to) || sequence.minimum < -largest_of(to) - 1 ||

@@ -156,13 +156,14 @@ class Migration {
     std::erase_if(unused_trees_, [&](TreeId tree) { return std::ranges::count(kept, tree) > 0; });
   }
 
-  // Those that are dropped, or get other limits.
+  // Those that are dropped or altered.
   void find_changed_sequences() {
     for (const Column& column : old().columns) {
       if (!column.sequence) continue;
       const Sequence& before = *column.sequence;
       const auto keeps_it = [&](const Column& now) {
-        return now.sequence && now.sequence->counter == before.counter && now.sequence->has_limits_of(before);
+        return now.sequence && now.sequence->counter == before.counter &&
+               now.sequence->alterations == before.alterations;
       };
       if (std::ranges::none_of(table_.columns, keeps_it))
         changed_sequences_.push_back(before.counter->lock());

@@ -182,6 +182,31 @@ TEST(SequenceUsers, ASetvalBehindAChangeOfLimitsTakesBackNoNumberThatIsDrawnMean
   struct Case {
     std::string_view value, answer, next;
   };
+  for (const auto& [value, answer, next] :
+       {Case{"3", "3", "9"}, Case{"1", "40001", "8"}, Case{"5000000000", "5000000000", "5000000001"}}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession ddl(engine);
+      TestSession drawer(engine);
+      TestSession report(engine);
+      ddl.must("CREATE TABLE sale (id serial); INSERT INTO sale VALUES (DEFAULT), (DEFAULT)");
+      report.must("BEGIN; SELECT * FROM sale");
+      io::TaskGroup migration(engine.environment());
+      migration.spawn(
+          [&] { EXPECT_EQ(ddl(fmt::format("{}; SELECT setval('sale_id_seq', {})", widen, value)), answer); },
+          io::StackSize::large);
+      CHECK_OK(io::sleep_for(std::chrono::seconds(1)));
+      drawer.must("INSERT INTO sale SELECT nextval('sale_id_seq') FROM generate_series(1, 5)");
+      report.must("COMMIT");
+      migration.join();
+      EXPECT_EQ(drawer("SELECT nextval('sale_id_seq')"), next) << value;
+    });
+  }
+}
+
+TEST(SequenceUsers, NorDoesOneThatGoesByTheTable) {
+  struct Case {
+    std::string_view value, answer, next;
+  };
   for (const auto& [value, answer, next] : {Case{"max(id) + 1", "8", "9"}, Case{"max(id)", "7", "8"},
                                             Case{"max(id) + 5000000000", "5000000007", "5000000008"}}) {
     with_engine([&](TestEngine& engine) {

@@ -86,8 +86,8 @@ const Sequence* sequence_with(const Counter& counter, const Table& table) {
   return nullptr;
 }
 
-// The committed version of the counter's sequence, if `changes` give it other limits.
-std::optional<Sequence> before_new_limits(const Counter& counter, const TableChanges& changes,
+// The committed version of the counter's sequence, if `changes` alter it.
+std::optional<Sequence> before_alteration(const Counter& counter, const TableChanges& changes,
                                           Catalog& catalog) {
   for (const auto& [id, table] : changes) {
     const Sequence* changed = table ? sequence_with(counter, *table) : nullptr;
@@ -95,9 +95,25 @@ std::optional<Sequence> before_new_limits(const Counter& counter, const TableCha
     const std::shared_ptr<const Schema> committed = catalog.current();
     if (!committed->tables().contains(id)) break;
     const Sequence* old = sequence_with(counter, *committed->tables().at(id));
-    if (old != nullptr && !old->has_limits_of(*changed)) return *old;
+    if (old != nullptr && old->alterations != changed->alterations) return *old;
   }
   return std::nullopt;
+}
+
+// Others drew while the transaction's ALTER SEQUENCE was waiting, where PostgreSQL would have made them wait.
+// A setval that would take their numbers back counts as having come before them, if it would have gone
+// forward then.
+Int128 beyond_overtakers(const Sequence& sequence, Int128 next, SessionState& session) {
+  const auto& [alteration, first, end] = sequence.overtaking;
+  const std::optional<Sequence> old =
+      before_alteration(*sequence.counter, session.catalog.changes(), session.catalog.catalog());
+  const auto precedes = [&](Int128 one, Int128 other) {
+    return sequence.increment > 0 ? one < other : one > other;
+  };
+  if (!old || alteration <= old->alterations || !precedes(next, end)) return next;
+  if (precedes(next, first))
+    fail(Status(Code::conflict, "others drew numbers while the sequence was being altered"));
+  return next + (end - first);
 }
 
 // A number that was set for new limits is rolled back with them, unless it would leave no more than a gap.
@@ -107,7 +123,7 @@ std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& se
   SessionState& session = execution.session();
   Catalog& catalog = session.catalog.catalog();
   const std::optional<Sequence> old =
-      before_new_limits(*sequence.counter, session.catalog.changes(), catalog);
+      before_alteration(*sequence.counter, session.catalog.changes(), catalog);
   if (!old) return sequence.counter;
   const Int128 position = sequence.counter->peek();
   const bool goes_back = sequence.increment > 0 ? next < position : next > position;
@@ -122,10 +138,14 @@ std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& se
     refuse("in a statement that changes rows");
   // ROLLBACK TO would take back the numbers that we are about to hand out, and leave the limits.
   if (session.block.has_savepoints() &&
-      before_new_limits(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
+      before_alteration(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
     refuse("in a later savepoint");
   }
   Table table = *session.catalog.schema()->owner_of(sequence.name);  // The change has locked it (V6).
+  // The number may come from max(id), which lacks what others inserted while the change was waiting.
+  if (goes_back && or_fail(execution.transaction().has_changed_since_snapshot(table.tree))) {
+    fail(Status(Code::conflict, "setval would go back, and the table has changed since the snapshot"));
+  }
   std::shared_ptr<Counter> counter = catalog.new_counter(sequence.start);
   for (Column& column : table.columns) {
     if (column.sequence && column.sequence->counter == sequence.counter) column.sequence->counter = counter;
@@ -149,7 +169,8 @@ Value set_value(Execution& execution, const Sequence& sequence, int64_t value, b
          sequence.minimum, sequence.maximum);
   }
   keep_past_savepoints(execution, sequence);
-  const Int128 next = Int128{value} + (is_spent ? sequence.increment : 0);
+  const Int128 next =
+      beyond_overtakers(sequence, Int128{value} + (is_spent ? sequence.increment : 0), session);
   const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence, value, next);
   counter->restart_at(next);
   if (is_spent) session.sequence_values[counter->id()] = value;

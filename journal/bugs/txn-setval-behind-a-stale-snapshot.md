@@ -1,0 +1,28 @@
+# Numbers still came twice behind an ALTER of a sequence
+
+## How it showed
+
+Found by the tester of [the fix before](txn-alter-sequence-let-others-draw.md), which had caused the first of these.
+
+1. Under REPEATABLE READ, ALTER SEQUENCE waited for a report while others inserted. The `setval` to `max(id)` behind it then went back to the snapshot's number.
+   So did one to a literal number, at any level. The test of that had been changed with the fix; its second reader refused the change, and it is back as it was.
+2. ALTER TYPE of an identity column did not keep out `nextval` if the limits stayed the same.
+3. A `setval` behind an ALTER SEQUENCE that changed nothing survived ROLLBACK.
+
+## Cause
+
+The first fix took for granted that `max(id)` is current once the table is locked. And "altered" was told by comparing the limits.
+
+## Fix
+
+ALTER SEQUENCE notes which numbers were drawn while it waited. A `setval` into them counts as having come before them, and one to an earlier number gets `40001`.
+One that goes back behind any ALTER also gets `40001` if others have changed the table since the transaction's snapshot. A sequence counts its alterations in
+memory, and that count says whether the transaction has altered it.
+
+## Tests
+
+`test/sql/test_setval_behind_an_alter.py`, and `SequenceUsers.ASetvalBehindAChangeOfLimitsTakesBackNoNumberThatIsDrawnMeanwhile`.
+
+## Cost
+
+That `40001`, also for a number that does not come from the table. An ALTER SEQUENCE that changes nothing now writes the table's record.
