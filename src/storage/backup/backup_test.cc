@@ -330,6 +330,21 @@ TEST(Backup, OneThatOnlySomeServersEndedIsIncompleteAndIsEndedAnew) {
   });
 }
 
+TEST(Backup, APartWhoseLogWasFreedIsNotEndedBeforeItHasStartedAgain) {
+  for (size_t unlabelled = 0; unlabelled < BackupStory::server_count; ++unlabelled) {
+    BackupStory::tell([&](BackupStory& story) {
+      const std::string location = BackupStory::on_servers("/monday");
+      must(story.back_up_under_load({.location = location}));
+      ASSERT_OK(story.server(unlabelled).disk().remove("/srv/monday/label"));
+      story.write_until_log_is_freed([&] { story.change(PageId{2}); });
+      const io::Instant began = io::now();
+      must(story.back_up_at_rest({.location = location}));
+      EXPECT_LT(io::to_seconds(io::now() - began), 5);  // A seal that fails is repeated for so long.
+      EXPECT_OK(story.rebuild({location}));
+    });
+  }
+}
+
 // Each of these fails if one of the syncs is taken out. A power cut keeps a random part of what was not
 // synced, so each is tried many times.
 constexpr int power_cuts = 12;

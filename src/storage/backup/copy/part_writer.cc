@@ -104,7 +104,10 @@ void PartWriter::fail(Status reason) {
 Result<PartState> PartWriter::state() const {
   RETURN_IF_ERROR(failure_);
   const PageCopier::Progress& progress = copier_->progress();
-  return PartState{.copy = copied_for_ == recorder_->start() ? copy_ : 0,
+  // Example: a part is taken up again after its log was freed. Were it to count as ready, its seal would
+  // fail, and the parts that had ended would record nothing meanwhile, and be in that same state next time.
+  const bool is_ready = has_all_pages() && !recorder_->may_start_again();
+  return PartState{.copy = is_ready ? copy_ : 0,
                    .recorded = recorder_->recorded(),
                    .extents = progress.extents,
                    .copied_extents = progress.copied_extents,
@@ -121,9 +124,9 @@ Status PartWriter::seal(const PartEnd& end) {
     if (!recorder_->is_saving()) waited += rest_before_end;
   }
   task_.cancel_and_join();
-  ASSIGN_OR_RETURN(const PartState reached, state());
+  RETURN_IF_ERROR(failure_);
   RETURN_IF_ERROR(recorder_->save());
-  if (reached.copy == 0 || reached.copy != end.copy || reached.recorded < end.position) {
+  if (!has_all_pages() || copy_ != end.copy || recorder_->recorded() < end.position) {
     return error(Code::unavailable, "the part in {} cannot end at position {}", directory_, end.position);
   }
   RETURN_IF_ERROR(read_base().status());

@@ -33,6 +33,7 @@ class PartWriter {
   Status check_has_not_expired() const;
   void run();
   void fail(Status reason);
+  bool has_all_pages() const { return copy_ != 0 && copied_for_ == recorder_->start(); }
   Result<uint64_t> tidy_and_measure() const;
 
   io::Environment& environment_;

@@ -118,6 +118,7 @@ Status RedoRecorder::record_more() {
                  "{} holds an unfinished backup of another history of this cluster, so it is left alone",
                  directory_);
   }
+  has_asked_ = true;
   times_found_freed_ = read.is(Code::not_found) ? times_found_freed_ + 1 : 0;
   if (times_found_freed_ >= tries_before_giving_log_up) RETURN_IF_ERROR(skip_freed_log());
   if (read.ok()) RETURN_IF_ERROR(take(batch));

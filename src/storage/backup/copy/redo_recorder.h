@@ -27,6 +27,8 @@ class RedoRecorder {
   // Makes all that is recorded durable.
   Status save();
   bool is_saving() const { return is_saving_; }
+  // It has yet to ask for the log that comes next, or has been told that that is freed (RR2).
+  bool may_start_again() const { return !has_asked_ || times_found_freed_ > 0; }
 
   Lsn start() const { return segments_.front().start; }
   Lsn recorded() const { return recorded_; }
@@ -64,6 +66,7 @@ class RedoRecorder {
   uint64_t unsaved_bytes_ = 0;
   io::Instant saved_at_ = io::now();
   bool is_saving_ = false;
+  bool has_asked_ = false;
   size_t times_found_freed_ = 0;
 };
 
