@@ -164,6 +164,7 @@ void add_what_the_primary_sees(Survey& survey) {
 }
 
 // The list of nodes comes from etcd, which may have lost or hidden the very node that is missing.
+// The primary's word for one is some moments old, so it will not do for a node that ought to be in etcd.
 std::set<std::string> unlisted_absentees(const Survey& survey, const NodeStatus& primary) {
   std::set<std::string> absent;
   const auto note_if_unlisted = [&](const io::Address& address) {
@@ -171,10 +172,11 @@ std::set<std::string> unlisted_absentees(const Survey& survey, const NodeStatus&
     if (std::ranges::none_of(survey.nodes, is_there)) absent.insert(fmt::format("Storage node {}", address));
   };
   for (const LogLink& link : primary.log_links) {
-    if (!link.votes || link.is_overdue) note_if_unlisted(link.address);
+    if (survey.is_listed_by_etcd || !link.votes || link.is_overdue) note_if_unlisted(link.address);
   }
   for (const StoreLink& link : primary.store_links) {
-    if (link.shards > 0 && !trouble_of(link).empty()) note_if_unlisted(link.address);
+    if (link.shards > 0 && (survey.is_listed_by_etcd || !trouble_of(link).empty()))
+      note_if_unlisted(link.address);
   }
   for (const MemoryLink& link : primary.memory_links) {
     if (!link.answers && survey.find(link.name) == nullptr) absent.insert("Memory node " + link.name);
@@ -235,7 +237,7 @@ std::vector<std::string> Survey::outstanding_work() const {
                                order.progress));
   }
   for (const std::string& node : unlisted_absentees(*this, status)) {
-    work.push_back(node + " is not listed, and the primary waits for it");
+    work.push_back(node + " is not listed, although the primary counts on it");
   }
   if (is_listed_by_etcd && nodes.size() < status.roster_size) {
     work.push_back(

@@ -55,6 +55,17 @@ TEST_F(RepairInStatus, KeepersWhoseFormerNamesAreStillListedCountAsAtWork) {
   EXPECT_EQ(survey().health(), ClusterHealth::degraded);
 }
 
+// After etcd and the primary have both lost their data, only the log and the placement name such a node.
+TEST_F(RepairInStatus, AStorageNodeThatEtcdDoesNotListIsNotTakenForWellOnThePrimarysWord) {
+  for (const std::string name : {"storage-1", "storage-3"}) {
+    Survey partial = survey();
+    partial.is_listed_by_etcd = true;
+    EXPECT_EQ(partial.health(), ClusterHealth::healthy);
+    std::erase_if(partial.nodes, [&](const Finding& node) { return node.record.name == name; });
+    EXPECT_EQ(partial.health(), ClusterHealth::degraded) << name;
+  }
+}
+
 TEST_F(RepairInStatus, AKeeperThatLagsIsNamed) {
   primary().log_links[1].lag_bytes = 812 * MiB;
   EXPECT_EQ(survey().health(), ClusterHealth::degraded);
