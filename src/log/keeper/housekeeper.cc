@@ -51,6 +51,11 @@ Lsn Housekeeper::freeable() const {
   return std::max(unneeded, replica_.start());
 }
 
+bool Housekeeper::can_hold(Lsn from, Lsn until) const {
+  const Segments& segments = replica_.segments();
+  return until <= segments.start_of(segments.index_of(from) + segment_limit_);
+}
+
 Lsn Housekeeper::wanted_from() const {
   // The page store may not have heard yet that the start has moved, and would then name the next in line.
   const Lsn wanted = std::clamp(feed_.progress().wanted_from, replica_.start(), freeable());

@@ -22,6 +22,8 @@ class Housekeeper {
 
   // The log before it is of no use to this node, and no majority depends on it.
   Lsn freeable() const;
+  // Whether the limit allows for the log between these two, once all before it has been freed.
+  bool can_hold(Lsn from, Lsn until) const;
   // Fills in `room`, `prepared`, `refuse_from` and `shortage`.
   void describe_room(Report& report) const;
 

@@ -53,6 +53,34 @@ TEST_F(Lag, LogThatIsOnlyKeptTakesNoRoomFromCommits) {
   });
 }
 
+TEST_F(Lag, AKeeperSkipsAGroupThatIsLargerThanItsLimitOnceTheCheckpointHasPassedIt) {
+  for (const bool has_writer_got_it : {true, false}) {
+    run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+      keepers.node(2).limit_bytes = 384 * KiB;
+      keepers.restart(2);
+      keepers.node(2).checkpoints = true;
+      SimulatedPrimary* primary = &keepers.elect();
+      ASSERT_OK(primary->commit("before"));
+      pass(1s);
+      const Lsn before = primary->writer().tail().end();
+      ASSERT_OK(primary->commit(std::string(500 * KiB, 'x')));
+      if (!has_writer_got_it) {
+        primary->crash();
+        primary = &keepers.elect();
+      }
+      pass(5s);
+      EXPECT_EQ(keepers.survey(2).report.synced, before);
+
+      keepers.set_checkpointing(true);
+      ASSERT_OK(primary->commit("after"));
+      pass(5s);
+      EXPECT_EQ(keepers.survey(2).report.synced, primary->writer().tail().end());
+      keepers.crash(0);
+      EXPECT_OK(primary->commit("on the other two"));
+    });
+  }
+}
+
 TEST_F(Lag, AKeeperOnALongLinkFetchesSeveralPiecesAtOnce) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -100,6 +100,7 @@ Status Mender::catch_up() {
       bytes += piece.answer.bytes;
       ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(bytes));
       if (whole == 0) continue;
+      if (!housekeeper_.can_hold(appended, appended + whole)) return skip_large_group(epoch, appended);
       fetched_bytes_.add(whole);
       RETURN_IF_ERROR(
           replica_.append(epoch, appended, Bytes(bytes).substr(0, whole), io::after(timing_.silence)));
@@ -111,6 +112,23 @@ Status Mender::catch_up() {
     return error(Code::invalid_argument, "no group ends at {}", until);
   }
   return {};
+}
+
+// M5. Example: the limit is being raised on one node after another, and this one's turn has not come.
+Status Mender::skip_large_group(Epoch epoch, Lsn position) {
+  const Lsn checkpoint = replica_.guidance().checkpoint;
+  if (position < checkpoint) {
+    const PeerClient::Answer answer = fetch(0, back_from(checkpoint, 1), checkpoint);
+    const bool is_reached = !answer.bytes.empty() || answer.furthest >= checkpoint;  // M4.
+    if (is_reached && replica_.acceptor().follows(epoch)) {
+      spdlog::warn(
+          "the commit at {} is too large for this node's log-limit: going on from {}, with the peers' pages",
+          position, checkpoint);
+      return replica_.free_before(checkpoint);
+    }
+  }
+  RETURN_IF_ERROR(io::sleep_for(timing_.silence / 2));  // The next try fetches all of it again.
+  return error(Code::too_large, "the commit at {} is too large for this node's log-limit", position);
 }
 
 Status Mender::repair(Lsn suspect) {

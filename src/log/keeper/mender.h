@@ -5,6 +5,7 @@
 //       show that it was never committed. The keeper then loses its vote until it has caught up.
 //   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
 //   M4. It skips nothing unless some keeper's log has reached the checkpoint that the writer tells of.
+//   M5. It skips a group that is larger than its own limit, once that checkpoint has passed it.
 #pragma once
 
 #include <deque>
@@ -38,6 +39,7 @@ class Mender {
   PeerClient::Answer fetch(size_t lane, Lsn from, Lsn until);
   std::vector<Piece> fetch_pieces(Lsn from, Lsn until);
   Status catch_up();
+  Status skip_large_group(Epoch epoch, Lsn position);
   Status repair(Lsn suspect);
   bool shows_it_was_never_committed(const PeerClient::Answer& answer) const;
   Status do_without(Lsn position, const PeerClient::Answer& answer);

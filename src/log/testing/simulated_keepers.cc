@@ -116,6 +116,7 @@ void SimulatedKeepers::start(size_t index) {
 void SimulatedKeepers::run_node(Node& node) {
   KeeperOptions options = keeper_options();
   options.trust_disk = node.trust_disk;
+  options.limit_bytes = node.limit_bytes.value_or(options.limit_bytes);
   const Result<std::unique_ptr<Keeper>> keeper = Keeper::open(node.machine, options);
   node.failure_to_open = keeper.status();
   if (!keeper.ok()) return;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -66,6 +67,7 @@ class SimulatedKeepers {
     Keeper* keeper = nullptr;
     Status failure_to_open;
     bool trust_disk = false;
+    std::optional<uint64_t> limit_bytes;  // If it is not that of the others.
     bool reads_feed = true;
     bool checkpoints = false;  // Whether the checkpoint follows what is fed.
     Lsn checkpoint{};

@@ -225,10 +225,19 @@ void Link::send_skip(Lsn checkpoint) {
   if (send_heartbeat()) try_send(*connection_.channel, Skip{context_.mandate.epoch(), checkpoint});
 }
 
+// It has nothing left to checkpoint, and the others have gone on. Only the keeper knows its limit, so it is
+// left to fetch the next group, or to skip it (M5 in mender.h).
+bool Link::may_never_have_room() const {
+  const Lsn next = connection_.next;
+  if (next != connection_.lacks_room_at || next >= context_.tracker.checkpoint()) return false;
+  const Report& report = context_.tracker.report_of(keeper_);
+  return report.shortage == Shortage::log_limit && report.checkpoint >= next;
+}
+
 Lsn Link::fetch_until() const {
   const Lsn next = connection_.next;
   const Lsn inherited_end = context_.mandate.inherited_end();
-  if (next == inherited_end || next >= context_.tail.oldest()) return {};
+  if (next == inherited_end || (next >= context_.tail.oldest() && !may_never_have_room())) return {};
   return std::max(inherited_end, context_.tracker.durable());
 }
 
@@ -255,6 +264,7 @@ Bytes Link::next_groups(size_t most_bytes) {
   if (from + bytes.size() == released) return bytes;
   if (const size_t whole = whole_groups_size(bytes); whole > 0) return bytes.substr(0, whole);
   const size_t large_group = first_group_size(bytes);
+  if (large_group > allowed) connection_.lacks_room_at = from;
   return large_group > 0 && large_group <= allowed ? read(large_group) : Bytes();
 }
 

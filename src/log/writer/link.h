@@ -57,6 +57,7 @@ class Link {
     Round round{};
     Lsn durable{};
     Lsn wanted_end{};
+    Lsn lacks_room_at = max_lsn;  // The start of the last group that the keeper had no room for.
     FlightWindow window;
     std::string large_group;  // While it is being sent. `next` is beyond it already.
     Lsn large_group_start{};
@@ -77,6 +78,7 @@ class Link {
   bool relay(PeerClient& peers);
   void send_skip(Lsn checkpoint);
   Bytes next_groups(size_t most_bytes);
+  bool may_never_have_room() const;
   Lsn fetch_until() const;
 
   const Context& context_;
