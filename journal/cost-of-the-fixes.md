@@ -127,3 +127,5 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A snapshot is taken for another table while a TRUNCATE or a large commit is not yet durable | It no longer includes that commit, so above READ COMMITTED its table may give `40001` |
 | A session's replies could not be confirmed | `currval` and `lastval` are undefined afterwards |
 | The log has stood still for 3 s although the lease holds | A statement that was running gives up 3.9 s after the log stopped, not 3.9 s after its own end |
+| A storage node is not listed in etcd, as just after etcd was wiped, or if it runs without `--etcd` | `status` says Degraded, and names it |
+| A commit is larger than one keeper's `log-limit` | That keeper skips it, and copies the pages from its peers |

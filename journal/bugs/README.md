@@ -284,3 +284,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [While the keepers' disks hung, one TRUNCATE stopped every read](txn-one-truncate-stopped-every-read.md) |
 |  | [A session that had met an undurable row could read nothing any more](txn-refused-session-read-no-more.md) |
 |  | [An INSERT was silent for 7.8 s while the keepers' disks hung](txn-waited-twice-for-hung-disks.md) |
+|  | [A resumed backup on several servers never ended](backup-resumed-for-ever.md) |
+|  | [`status` said Healthy without having asked a keeper that had just died](status-unlisted-storage-node.md) |
+|  | [A keeper whose log-limit was smaller than one commit never caught up](log-commit-larger-than-a-keepers-limit.md) |
+|  | [The simulation demanded more of a cluster with a damaged disk than of a sound one](simulation-damage-raised-what-was-owed.md) |

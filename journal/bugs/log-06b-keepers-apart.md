@@ -21,6 +21,10 @@ Still open: after a skip, the keeper's store needs its peer's pages, and the wri
 store's buffer is full, and are then refused, since to free log with one copy of the pages would break R9. What is missing is a tunnel between
 two storage nodes through a database node. `KeepersApart.CommitsGoOnAlthoughOneLacksPages` shows it, as an expected failure.
 
+The simulation found a second way there. With spread pages, each keeper works out the checkpoint from the reports that reach it. If the third
+keeper gets no log, the other two each see only one current holder of the shards that all three hold. The same tunnel would carry those reports.
+`KeepersApart.CommitsGoOnAlthoughThePagesAreSpread` shows it, likewise.
+
 ## Tests
 
 `test/log/test_keepers_apart.py`, `Rejoin.AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter` and `Rejoin.AlsoIfItsPeerHasFreedWhatItLacks`.

@@ -6,28 +6,45 @@
 namespace spillway::storage {
 namespace {
 
+bool outlast_the_log(SimulatedFleet& fleet) {
+  const Lsn far_enough = fleet.model().end() + 2 * fleet.options(0).log_limit_bytes;
+  return fleet.write_until([&] { return fleet.model().end() > far_enough; });
+}
+
 TEST(KeepersApart, CommitsGoOnAlthoughOneLacksPages) {
   with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
-    const auto outlast_the_log = [&] {
-      const Lsn far_enough = fleet.model().end() + 2 * fleet.options(0).log_limit_bytes;
-      return fleet.write_until([&] { return fleet.model().end() > far_enough; });
-    };
     pass(1s);
     simulation.network().cut(fleet.address(1).host, fmt::format("primary-{}", fleet.options(0).cluster));
-    ASSERT_TRUE(outlast_the_log());
+    ASSERT_TRUE(outlast_the_log(fleet));
     fleet.crash(2);
     simulation.network().heal();
     simulation.network().cut(fleet.address(0).host, fleet.address(1).host);
     pass(10s);
     EXPECT_OK(fleet.write(100));
     EXPECT_OK(fleet.check_all_pages());
-    const bool goes_on = outlast_the_log();
+    const bool goes_on = outlast_the_log(fleet);
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on) << "known bug: log 6b", "known bug");
 
     simulation.network().heal();
     pass(30s);
-    EXPECT_TRUE(outlast_the_log());
+    EXPECT_TRUE(outlast_the_log(fleet));
     EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(KeepersApart, CommitsGoOnAlthoughThePagesAreSpread) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(4));
+    simulation.network().cut(fleet.address(2).host, fmt::format("primary-{}", fleet.options(0).cluster));
+    simulation.network().cut(fleet.address(0).host, fleet.address(1).host);
+    const bool goes_on = outlast_the_log(fleet);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on) << "known bug: log 6b", "known bug");
+    EXPECT_OK(fleet.check_all_pages());
+
+    simulation.network().heal();
+    pass(30s);
+    EXPECT_TRUE(outlast_the_log(fleet));
   });
 }
 

@@ -38,8 +38,12 @@ bool Truth::works_for(NodeMachine& client, NodeMachine& storage_node) const {
   return is_at_work(storage_node) && are_linked(client, storage_node);
 }
 
+bool Truth::is_damaged(const NodeMachine& storage_node) const {
+  return !is_damage_harmless_ && disks_.is_damaged(storage_node);
+}
+
 bool Truth::is_sound(NodeMachine& storage_node) const {
-  return is_up(storage_node) && !disks_.is_damaged(storage_node) &&
+  return is_up(storage_node) && !is_damaged(storage_node) &&
          metric_of(*storage_node.role(), "store_unsound_shards") == 0;
 }
 
@@ -52,8 +56,7 @@ bool Truth::meets_a5(NodeMachine& database_node, const Predicate& is_of_use) con
   const auto works = [&](NodeMachine* keeper) { return works_for(database_node, *keeper); };
   const bool reaches_all = std::ranges::all_of(cluster_.keepers(), works);
   return is_majority_of_keepers([&](NodeMachine& keeper) {
-    return works(&keeper) && is_of_use(keeper) &&
-           (reaches_all || (is_up(keeper) && !disks_.is_damaged(keeper)));
+    return works(&keeper) && is_of_use(keeper) && (reaches_all || (is_up(keeper) && !is_damaged(keeper)));
   });
 }
 
@@ -93,7 +96,15 @@ Service Truth::service_through(NodeMachine& database_node) const {
   return do_all_reach_the_same_keepers() ? Service::reads : Service::none;
 }
 
+// A flipped bit may have hit nothing, or have been mended long ago. A primary that needs that keeper then
+// goes on leading, so the damage is no reason to expect what only a standby could give.
 Service Truth::owed_service() const {
+  Truth mended = *this;
+  mended.is_damage_harmless_ = true;
+  return std::min(least_service(), mended.least_service());
+}
+
+Service Truth::least_service() const {
   std::optional<Service> least;
   for (NodeMachine* node : cluster_.nodes(NodeKind::database)) {
     if (!runs(*node) || !meets_a5(*node, [](NodeMachine&) { return true; })) continue;

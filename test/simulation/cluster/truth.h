@@ -34,16 +34,19 @@ class Truth {
   bool is_majority_of_keepers(const Predicate& counts) const;
   size_t count_stores(const Predicate& counts) const;
   bool works_for(NodeMachine& client, NodeMachine& storage_node) const;
+  bool is_damaged(const NodeMachine& storage_node) const;
   bool is_sound(NodeMachine& storage_node) const;
   bool gets_redo(NodeMachine& storage_node, const NodeMachine& writer) const;
   bool meets_a5(NodeMachine& database_node, const Predicate& is_of_use) const;
   bool do_all_reach_the_same_keepers() const;
   Service service_through(NodeMachine& database_node) const;
+  Service least_service() const;
 
   io::SimulatedNetwork& network_;
   const Setup& setup_;
   Cluster& cluster_;
   const DiskFaults& disks_;
+  bool is_damage_harmless_ = false;
 };
 
 }  // namespace spillway::simulation
