@@ -12,11 +12,15 @@ The days were counted back from the command's own clock. A backup's date was the
 ## Fix
 
 The days are counted back from the newest kept backup, unless the command's clock is earlier (BE6). A backup's date is the latest time that two clocks have
-reached, of the keepers' and the command's.
+reached. The command's own counts only if fewer than three keepers answer.
+
+The tester of the fix broke its first form twice: a machine that also hosted a keeper counted as two clocks, and a lone keeper that was behind dated the backup by itself.
+With a lone keeper there are only two clocks, and one date cannot tell which was wrong. The later is taken, as before, so a command's clock that is ahead still decides there
+(the known issue "two clocks"). A label with both times would close that; it is a change of format, and was not tried.
 
 ## Tests
 
-`test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept` in `test/backup/test_one_slow_clock.py`, and `ExpiryPolicy.AClockThatIsAhead*`.
+`test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept` and the next in `test/backup/test_one_slow_clock.py`, and `ExpiryPolicy.AClockThatIsAhead*`.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness import SPILLWAY, eventually, run_spillway
+from harness.marks import known_bug
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
@@ -23,6 +24,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 """
+MONTH = 30 * 86400
 KEEPERS = ["storage-0", "storage-1", "storage-2"]
 BEHIND = pytest.mark.parametrize("seconds_behind", [pytest.param(0, id="control"), 3600])
 
@@ -69,15 +71,36 @@ def test_expiry_keeps_the_backup_that_is_furthest_on_in_the_log(start_cluster, t
     run_spillway("check-backup", "--from", tmp_path / "daily/second")
 
 
-@pytest.mark.parametrize("seconds_behind", [-30 * 86400])
-def test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept(start_cluster, tmp_path, run_with_slow_clock):
-    """The same machine takes the last backup, and runs the expiry."""
-    cluster = start_cluster(memory_nodes=0, standbys=0)
-    cluster.run("backup", "--to", tmp_path / "daily/first")
-    for name in "second", "third":
-        cluster.sql(f"CREATE TABLE {name} (id int)")
-        run = run_with_slow_clock if name == "third" else run_spillway
-        run("backup", "--dir", cluster.directory, "--to", tmp_path / "daily" / name)
+def back_up(cluster, daily, name, run=run_spillway):
+    cluster.sql(f"CREATE TABLE {name} (id int)")
+    run("backup", "--dir", cluster.directory, "--to", daily / name)
 
-    run_with_slow_clock("expire-backups", "--in", tmp_path / "daily", "--keep", "1", "--keep-days", "7")
-    run_spillway("check-backup", "--from", tmp_path / "daily/first")
+
+@known_bug("two clocks", case="lone_keeper")
+@pytest.mark.parametrize("seconds_behind, keepers, hosts_a_keeper", [
+    pytest.param(-MONTH, 3, False, id="own_machine"), pytest.param(-MONTH, 3, True, id="a_keepers_machine"), pytest.param(-MONTH, 1, False, id="lone_keeper")])
+def test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept(start_cluster, tmp_path, run_with_slow_clock, keepers, hosts_a_keeper):
+    """The same machine takes the last backup, and runs the expiry."""
+    cluster, daily = start_cluster(memory_nodes=0, standbys=0, storage_nodes=keepers), tmp_path / "daily"
+    back_up(cluster, daily, "first")
+    back_up(cluster, daily, "second")
+    if hosts_a_keeper:
+        cluster.kill("storage-2")
+        run_with_slow_clock("up", "--dir", cluster.directory)
+        eventually(lambda: cluster.status()["health"] == "healthy")
+    back_up(cluster, daily, "third", run_with_slow_clock)
+
+    run_with_slow_clock("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
+    run_spillway("check-backup", "--from", daily / "first")
+
+
+@pytest.mark.parametrize("seconds_behind", [MONTH])
+def test_nor_does_a_lone_keeper_that_was_behind(start_cluster, tmp_path, run_with_slow_clock):
+    cluster, daily = start_cluster(memory_nodes=0, standbys=0, storage_nodes=1), tmp_path / "daily"
+    for name, run in ("first", run_with_slow_clock), ("second", run_with_slow_clock), ("third", run_spillway):
+        cluster.kill("storage-0")
+        run("up", "--dir", cluster.directory)
+        back_up(cluster, daily, name)
+
+    run_spillway("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
+    run_spillway("check-backup", "--from", daily / "first")

@@ -62,7 +62,8 @@ Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId
   }
   const size_t needed = keepers.size() > 1 ? 2 : 1;
   if (times.size() < needed) return error(Code::unavailable, "too few of the keepers tell the time");
-  if (needed > 1) times.push_back(io::wall_time());
+  // Only as a tie-breaker, since we may share a machine with one of them.
+  if (times.size() < 3) times.push_back(io::wall_time());
   std::ranges::sort(times, std::greater());
   return times[needed - 1];
 }

@@ -22,8 +22,8 @@ struct LogEnd {
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers);
 
-// The latest time that two clocks have reached, of the keepers' and our own, so that no one wrong clock
-// decides it. It fails as unavailable unless two keepers answer. If there is only one, it is that one's time.
+// A time that two clocks have reached, so that no one wrong clock decides it. It fails as unavailable unless
+// two keepers answer. If there is only one, it is the later of its time and ours.
 Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
                                          const std::vector<io::Address>& keepers);
 
