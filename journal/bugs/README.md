@@ -63,6 +63,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A store began to fold only after its runs had passed their bound](store-folding-began-past-the-bound.md) |
 |  | [An inner node that had lost its format together with its parent could not be mended](store-inner-node-without-a-place.md) |
 |  | [`release-page` guessed which table a leaf belongs to](store-release-guessed-whose-leaf.md) |
+|  | [`release-page` refused to mend a table that was older than the catalog's last change](store-release-refused-without-a-proof.md) |
+|  | [`release-page` threw away an inner node whose parent had missed its split](store-release-set-a-needed-node-aside.md) |
 
 ## Backups and the commands
 

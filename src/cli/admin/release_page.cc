@@ -13,16 +13,21 @@ Result<Lsn> planted_by(RootId root, storage::SavedPages& pages) {
 
 }  // namespace
 
-Status release_page(Target& target, PageId id) {
+Status release_page(Target& target, const ReleaseRequest& request) {
+  const PageId id{request.page};
   ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
   const Result<storage::LogEnd> end =
       storage::find_end_of_log(target.environment(), target.cluster_id(), keepers);
   const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
   const log::WriterOptions options{
       .cluster = target.cluster_id(), .nodes = keepers, .known_keepers = target.known_keepers()};
-  ASSIGN_OR_RETURN(
-      const storage::Refit refit,
-      storage::release_quarantined_page(target.environment(), options, id, end_of_log, planted_by));
+  storage::Evidence evidence{.planted_by = planted_by, .is_proof_waived = request.is_proof_waived};
+  if (end.ok()) {
+    evidence.releases = storage::find_past_releases(target.environment(), target.cluster_id(), end->keepers,
+                                                    end->epochs, end->lineage);
+  }
+  ASSIGN_OR_RETURN(const storage::Refit refit, storage::release_quarantined_page(
+                                                   target.environment(), options, id, end_of_log, evidence));
   const page::Page& page = refit.pages.front();
   if (refit.fits && page.kind() == page::Kind::node && page.root() == no_root) {
     fmt::print(

@@ -5,6 +5,11 @@
 
 namespace spillway::cli {
 
-Status release_page(Target& target, PageId id);
+struct ReleaseRequest {
+  uint64_t page = 0;
+  bool is_proof_waived = false;  // See storage::Evidence.
+};
+
+Status release_page(Target& target, const ReleaseRequest& request);
 
 }  // namespace spillway::cli

@@ -124,16 +124,20 @@ void add_backup_server(Commands& commands) {
 }
 
 void add_release_page(Commands& commands) {
-  const auto page = std::make_shared<uint64_t>();
+  const auto request = std::make_shared<ReleaseRequest>();
   CLI::App& command = commands.add_for_target(
       {backup_group,
        "release-page",
        "Put a quarantined page back in use, without the redo that did not apply to it",
        {"spillway release-page --dir /var/tmp/ledger --page 4711"}},
-      [page](Target& target) { return release_page(target, PageId{*page}); });
-  command.add_option("--page", *page, "As `spillway status` names it. Clients feel this as one failover")
+      [request](Target& target) { return release_page(target, *request); });
+  command
+      .add_option("--page", request->page, "As `spillway status` names it. Clients feel this as one failover")
       ->required()
       ->type_name("N");
+  command.add_flag(
+      "--without-proof", request->is_proof_waived,
+      "After a refusal: take the pages that claim its keys, though they may hold rows of a dropped table");
 }
 
 void add_restore(Commands& commands) {

@@ -119,7 +119,7 @@ Result<Refit> release(io::Simulation& simulation, SimulatedFleet& fleet, PageId 
   const Result<LogEnd> end = find_end_of_log(simulation.environment(), options.cluster, options.nodes);
   return release_quarantined_page(simulation.environment(), options, id,
                                   end.ok() ? Result<Lsn>(end->synced) : end.status(),
-                                  [](RootId, SavedPages&) { return max_lsn; });
+                                  {[](RootId, SavedPages&) { return max_lsn; }});
 }
 
 // Page 0 is hot, so it is an image in the buffer when the record arrives.

@@ -171,9 +171,11 @@ Result<Refit> Refitter::finish(const Page& saved, SavedPages& pages) {
 // comes first, since the page may once have been the root of a tree that has left nodes behind.
 Status Refitter::find_lost_place(PageId id, SavedPages& pages) {
   std::optional<PageId> quarantined_parent;
+  std::optional<PageId> may_have_missed_it;
   std::optional<Place> as_root;
   RETURN_IF_ERROR(pages.for_each([&](const Page& page) {
     if (page.kind() != page::Kind::node || page.id() == id || has_lost_its_shape(page)) return;
+    if (page.is_quarantined() && page.level() > 1) may_have_missed_it = page.id();
     if (raw(page.root()) == raw(id) && (!as_root || as_root->level <= page.level())) {
       as_root = {.root = page.root(), .level = static_cast<uint8_t>(page.level() + 1)};
     }
@@ -190,11 +192,13 @@ Status Refitter::find_lost_place(PageId id, SavedPages& pages) {
   if (quarantined_parent) return release_first(*quarantined_parent, id);
   lost_place_ = as_root;
   if (lost_place_) return {};
-  // A parent that has lost its shape too names no children, and will need this page (RF7).
+  // Its parent may have missed the split that made it, or have lost its shape too, and will need this page
+  // (RF7).
   ASSIGN_OR_RETURN(const Shapeless shapeless, find_shapeless_pages(pages));
-  if (shapeless.placed.empty()) return {};
+  if (!shapeless.placed.empty()) may_have_missed_it = *shapeless.placed.begin();
+  if (!may_have_missed_it) return {};
   return error(Code::conflict, "release page {} first, which may be above page {} in its tree",
-               *shapeless.placed.begin(), id);
+               *may_have_missed_it, id);
 }
 
 Status Refitter::survey(const Page& saved, SavedPages& pages) {
@@ -329,10 +333,11 @@ void Refitter::settle(std::vector<Claim> claims) {
 Status Refitter::prove_children(const Page& saved, SavedPages& pages) {
   const auto oldest =
       std::ranges::min_element(strangers_, {}, [](const auto& stranger) { return stranger.second; });
-  if (oldest == strangers_.end()) return {};
-  const auto [id, version] = *oldest;
+  if (oldest == strangers_.end() || evidence_.is_proof_waived) return {};
+  const auto [id, written] = *oldest;
+  const Lsn version = written == no_lsn ? no_lsn : evidence_.releases.keeps_its_root_until(written);
   if (version >= witness_) return {};
-  ASSIGN_OR_RETURN(const Lsn planted_by, planted_by_(place_.root, pages));
+  ASSIGN_OR_RETURN(const Lsn planted_by, evidence_.planted_by(place_.root, pages));
   if (planted_by == no_lsn) return {};
   witness_ = std::min(witness_, planted_by);
   if (version >= witness_) return {};
@@ -345,7 +350,8 @@ Status Refitter::prove_children(const Page& saved, SavedPages& pages) {
   return error(
       Code::conflict,
       "page {} claims keys below page {}, but may be left over from a dropped table. Nothing was changed. "
-      "Restore the table, or drop it and release the page then",
+      "Restore the table, or drop it and release the page then. Or take such pages with --without-proof, and "
+      "audit their rows",
       id, saved.id());
 }
 
@@ -416,7 +422,8 @@ Status Refitter::fill_gaps(PageId parent, SavedPages& pages) {
     if (gaps.empty()) break;
     RETURN_IF_ERROR(read_or_blank(pages, id, *page));
     // No node names a root that is all of its tree.
-    ASSIGN_OR_RETURN(const Lsn planted_by, planted_by_(RootId{static_cast<uint32_t>(raw(id))}, pages));
+    ASSIGN_OR_RETURN(const Lsn planted_by,
+                     evidence_.planted_by(RootId{static_cast<uint32_t>(raw(id))}, pages));
     if (id == parent || !is_shapeless(*page) || planted_by != no_lsn) continue;
     children_[gaps.back()] = {id, std::nullopt};
     gaps.pop_back();

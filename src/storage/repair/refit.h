@@ -8,7 +8,8 @@
 //   RF4. A tree is mended from the top: a node below a quarantined one is refused as conflict.
 //   RF5. A node that nothing leads to outlives its tree, and the next tree may get its root. So rows get into
 //        a tree only with a proof: the parent still names their node, or it is sound and no older than a page
-//        that was written after the tree was planted. Without one the release is refused as conflict.
+//        that was written after the tree was planted, or older with no release in between (RL1). Without one
+//        the release is refused as conflict.
 //   RF6. A release leaves nothing behind that could pass that proof falsely. It sets aside a node whose keys
 //        it gives to another, and one that it would otherwise rewrite although nothing leads to it.
 //   RF7. An inner node that has lost its shape holds nothing of its own. So where a parent lacks one, any
@@ -25,6 +26,7 @@
 #include <vector>
 
 #include "page/page.h"
+#include "storage/repair/past_releases.h"
 
 namespace spillway::storage {
 
@@ -42,6 +44,17 @@ class SavedPages {
 // if no proof is needed: no tree has had that root before, or nobody will read this one again.
 using PlantedBy = std::function<Result<Lsn>(RootId root, SavedPages& pages)>;
 
+// What a release has to go by for RF5.
+struct Evidence {
+  PlantedBy planted_by;
+  PastReleases releases;
+  // The operator's word in place of a proof. It brings back the rows below a node whose proof is lost with
+  // the keepers' old epochs, or spoiled by an earlier release. It is off because the rows may instead be
+  // those of a dropped table. Turn it on after a refusal, if no page had been released before the table was
+  // made, or if the rows will be audited.
+  bool is_proof_waived = false;
+};
+
 struct Refit {
   // The node itself, then the leaves that take on keys, and then the nodes that are set aside as leaves of no
   // tree.
@@ -51,7 +64,7 @@ struct Refit {
 
 class Refitter {
  public:
-  explicit Refitter(PlantedBy planted_by) : planted_by_(std::move(planted_by)) {}
+  explicit Refitter(Evidence evidence) : evidence_(std::move(evidence)) {}
 
   // While the primary still runs. If the node lacks a child or its shape, this reads all pages.
   Status study(const page::Page& saved, SavedPages& pages);
@@ -97,7 +110,7 @@ class Refitter {
   Status fill_gaps(PageId parent, SavedPages& pages);
   Result<Refit> rebuild_inner_node(const page::Page& saved, SavedPages& pages) const;
 
-  const PlantedBy planted_by_;
+  const Evidence evidence_;
   Lsn witness_ = max_lsn;            // The oldest version that is known to be of this tree's time.
   std::optional<Place> lost_place_;  // Of a node whose format did not apply.
   std::set<PageId> found_children_;  // By reading all pages.

@@ -52,10 +52,13 @@ class RefitTest : public testing::Test, public SavedPages {
   }
 
   Refitter new_refitter() {
-    return Refitter([this](RootId root, SavedPages&) {
+    const auto look_up = [this](RootId root, SavedPages&) {
       return root == RootId{2} ? planted_by : root == RootId{20} ? max_lsn : no_lsn;
-    });
+    };
+    return Refitter({look_up, releases, is_proof_waived});
   }
+
+  void end_a_release() { releases.ends.push_back(end_ + 2048); }
 
   // A leaf of an earlier tree with the same root. The present one is written anew.
   void leak(uint64_t id, page::KeySpan fences, Bytes keys) {
@@ -98,6 +101,8 @@ class RefitTest : public testing::Test, public SavedPages {
 
   int searches = 0;
   Lsn planted_by = no_lsn;
+  PastReleases releases;
+  bool is_proof_waived = false;
 
  private:
   void apply_redo() {
@@ -198,6 +203,15 @@ TEST_F(RefitTest, AlsoIfItsParentsFormatDidNotApplyEither) {
   EXPECT_EQ(release(4), "[m..: m>7 t>8]");
 }
 
+TEST_F(RefitTest, OrIfItsParentMissedTheSplitThatMadeIt) {
+  inner(2, 2, {}, {{"", 3}});
+  quarantine(2);
+  spoil_format(4);
+  EXPECT_CODE(new_refitter().study(at(4), *this), Code::conflict);
+  EXPECT_EQ(release(2), "[..: >3 m>4]");
+  EXPECT_EQ(release(4), "[m..: m>7 t>8]");
+}
+
 TEST_F(RefitTest, NoPageThatHasAPlaceElsewhereStandsInForAnInnerNodeThatIsNowhere) {
   leaf(4, {}, "", RootId{4});
   inner(20, 1, {}, {});
@@ -233,6 +247,28 @@ TEST_F(RefitTest, AnyOlderPageOfTheTreeIsAProofForAChild) {
   planted_by = max_lsn;
   spoil_format(4);
   EXPECT_EQ(release(4), "[m..: m>7 t>8]");
+}
+
+TEST_F(RefitTest, SoIsAYoungerOneIfNoPageWasReleasedInBetween) {
+  planted_by = max_lsn;
+  spoil_format(2);
+  releases.known_since = at(3).lsn() + 1;
+  EXPECT_CODE(new_refitter().study(at(2), *this), Code::conflict);
+  releases.known_since = no_lsn;
+  end_a_release();  // Too late to have left anything of an earlier tree.
+  EXPECT_EQ(release(2), "[..: >3 m>4]");
+}
+
+TEST_F(RefitTest, AReleaseInBetweenSpoilsThatProofAndOnlyTheOperatorCanWaiveIt) {
+  releases.known_since = no_lsn;
+  leaf(9, {"h", "m"}, "i");
+  end_a_release();
+  plant();
+  leaf(6, {"f", "h"}, "g");
+  spoil_format(3);
+  EXPECT_THAT(new_refitter().study(at(3), *this).message(), testing::HasSubstr("--without-proof"));
+  is_proof_waived = true;
+  EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
 }
 
 TEST_F(RefitTest, ALeafWhoseKeysAnotherHasIsSetAside) {

@@ -149,13 +149,12 @@ Status take_log_and_write(io::Environment& environment, const log::WriterOptions
 }  // namespace
 
 Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
-                                       PageId id, const Result<Lsn>& end_of_log,
-                                       const PlantedBy& planted_by) {
+                                       PageId id, const Result<Lsn>& end_of_log, const Evidence& evidence) {
   Peers peers(environment, options.cluster);
   StoredPages before(peers, options.nodes);
   const auto page = std::make_unique<page::Page>();
   RETURN_IF_ERROR(find_quarantined_page(before, id, end_of_log, *page));
-  Refitter refitter(planted_by);
+  Refitter refitter(evidence);
   RETURN_IF_ERROR(refitter.study(*page, before));
 
   // A standby may take the log from us in turn, above all if it was about to follow a primary that had died.

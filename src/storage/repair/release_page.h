@@ -11,6 +11,6 @@ namespace spillway::storage {
 // change. If the page is not quarantined, it fails as invalid_argument and disturbs nobody. It says so only
 // on the word of a store that has reached `end_of_log`, which lies after every acknowledged record.
 Result<Refit> release_quarantined_page(io::Environment& environment, const log::WriterOptions& options,
-                                       PageId id, const Result<Lsn>& end_of_log, const PlantedBy& planted_by);
+                                       PageId id, const Result<Lsn>& end_of_log, const Evidence& evidence);
 
 }  // namespace spillway::storage
