@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by the simulation (seeds 3005305, 3015875 and 3025469 at `978031bf`): "L4: nothing commits". In each, the primary was cut off from one keeper, the other two could
+Found by the simulation (seeds 3005305, 3015875, 3025469 and 3028819 at `978031bf`): "L4: nothing commits". In each, the primary was cut off from one keeper, the other two could
 not free their log, and a disk of one of those had had bits flipped long before.
 
 ## Cause
@@ -15,11 +15,11 @@ the damage were never owed writes: they are refused with an error, as promise 4 
 
 What is owed is the lesser of two verdicts: with the damage, and as if it were mended.
 
-A primary still does not hand over to a standby that reaches more keepers, as long as it has a majority itself. The second seed is also a case of [log 6b](log-06b-keepers-apart.md).
+A primary still does not hand over to a standby that reaches more keepers, as long as it has a majority itself. The second and the fourth seed are also cases of [log 6b](log-06b-keepers-apart.md).
 
 ## Tests
 
-`OwedService.DamageToADiskAddsNothingToIt`. All three seeds take the same course up to the verdict, and pass.
+`OwedService.DamageToADiskAddsNothingToIt`. All four seeds take the same course up to the verdict, and pass.
 
 ## Cost
 
