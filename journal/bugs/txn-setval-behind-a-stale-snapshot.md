@@ -9,14 +9,16 @@ Found by the tester of [the fix before](txn-alter-sequence-let-others-draw.md), 
 2. ALTER TYPE of an identity column did not keep out `nextval` if the limits stayed the same.
 3. A `setval` behind an ALTER SEQUENCE that changed nothing survived ROLLBACK.
 
+The tester of the first form of this fix found that the wait of ALTER TABLE had been missed, and that the third case was now refused in a savepoint.
+
 ## Cause
 
 The first fix took for granted that `max(id)` is current once the table is locked. And "altered" was told by comparing the limits.
 
 ## Fix
 
-ALTER SEQUENCE notes which numbers were drawn while it waited. A `setval` into them counts as having come before them, and one to an earlier number gets `40001`.
-One that goes back behind any ALTER also gets `40001` if others have changed the table since the transaction's snapshot. A sequence counts its alterations in
+ALTER SEQUENCE, ALTER TABLE and CREATE INDEX note in their transaction which numbers others drew meanwhile. A `setval` into them counts as having come before them, and one
+to an earlier number gets `40001` (OV1). A sequence counts its alterations in
 memory, and that count says whether the transaction has altered it.
 
 ## Tests
@@ -25,4 +27,4 @@ memory, and that count says whether the transaction has altered it.
 
 ## Cost
 
-That `40001`, also for a number that does not come from the table. An ALTER SEQUENCE that changes nothing now writes the table's record.
+That `40001`. An ALTER SEQUENCE that changes nothing now writes the table's record.

@@ -21,6 +21,7 @@
 
 #include "spillway/transaction.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/overtakers.h"
 
 namespace spillway::sql {
 
@@ -55,6 +56,7 @@ class CatalogView {
   std::shared_ptr<const Table> lock_sequence(std::string_view name);
   // A user's numbers outlast ROLLBACK TO, so one of its two locks must as well.
   void keep_past_savepoints(const Counter& counter);
+  Overtakers& overtakers() { return overtakers_; }
 
   // The caller has locked the table and any new names.
   void store(Table table);
@@ -70,6 +72,7 @@ class CatalogView {
   Status commit();
   // Once the transaction has ended, either way.
   void forget_snapshot() {
+    overtakers_.forget();
     if (!rewritten_from_.empty()) [[unlikely]] {
       rewritten_from_.clear();
     }
@@ -90,6 +93,7 @@ class CatalogView {
   SchemaVersion version_{};
   bool hides_indexes_ = false;
   TableChanges changes_;
+  Overtakers overtakers_;
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
 };

@@ -14,7 +14,6 @@
 #include <vector>
 
 #include "spillway/keys.h"
-#include "sql/types/numeric.h"
 #include "sql/types/type.h"
 
 namespace spillway::sql {
@@ -37,12 +36,10 @@ struct Sequence {
   std::shared_ptr<Counter> counter;
   // Not stored. It tells a transaction's version from the committed one, also if the limits are the same.
   uint64_t alterations = 0;
-  // Nor is this: the numbers that others drew while an ALTER SEQUENCE was waiting for its locks.
-  struct Overtaking {
-    uint64_t alteration = 0;
-    Int128 first = 0;
-    Int128 end = 0;
-  } overtaking;
+
+  bool has_limits_of(const Sequence& other) const {
+    return minimum == other.minimum && maximum == other.maximum;
+  }
 };
 
 enum class Identity : uint8_t { none, always, by_default };

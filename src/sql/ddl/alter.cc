@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "sql/catalog/counter.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/sequence_watch.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 
@@ -82,6 +82,7 @@ class Alterer {
 
 void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
+  SequenceWatch watch(session, statement.table.name);
   std::shared_ptr<const Table> table =
       lock_table(session, statement.table, LockMode::alter, statement.if_exists);
   if (!table) {
@@ -96,15 +97,13 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
     }
   }
   draft.alter("ALTER TABLE", LockMode::exclusive);
+  watch.note_overtakers();
 }
 
 void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   const std::string_view name = statement.sequence.name;
-  const Table* const known = session.catalog.schema()->owner_of(name);
-  const Sequence* const unlocked = known == nullptr ? nullptr : known->find_sequence(name);
-  const std::shared_ptr<Counter> counter = unlocked == nullptr ? nullptr : unlocked->counter;
-  const Int128 first = counter ? counter->peek() : 0;
+  SequenceWatch watch(session, name);
   // Also if nothing changes, since a setval may follow (V6 in catalog_view.h).
   const std::shared_ptr<const Table> owner =
       lock_owner(session, statement.sequence.schema, name, LockMode::exclusive, Sequences::lock);
@@ -124,11 +123,8 @@ void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& executio
   reject(to != from && column->identity != Identity::none,
          "giving an identity's sequence another type than its column");
   reject(declared_size(to) < declared_size(from), "narrowing a sequence");
-  Sequence& sequence = *column->sequence;
-  fit_sequence(sequence, from, to);
-  if (sequence.counter == counter && counter->peek() != first) {
-    sequence.overtaking = {sequence.alterations, first, counter->peek()};
-  }
+  fit_sequence(*column->sequence, from, to);
+  watch.note_overtakers();
   session.catalog.store(std::move(table));
 }
 

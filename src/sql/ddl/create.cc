@@ -1,6 +1,7 @@
 // CREATE TABLE and CREATE INDEX.
 
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/sequence_watch.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/planner/table_rules.h"
@@ -46,6 +47,7 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   if (statement.concurrently) execution.session().block.forbid_block("CREATE INDEX CONCURRENTLY");
   check_storage_options(statement.storage_options);
 
+  SequenceWatch watch(execution.session(), statement.table.name);
   TableDraft draft(execution, lock_table(execution.session(), statement.table, LockMode::alter));
   require_no_open_query(execution.session(), draft.table());
   std::vector<IndexColumn> columns;
@@ -58,6 +60,7 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
                   std::move(columns));
   // Readers need not leave, since their plans stay right.
   draft.alter(statement.concurrently ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX", LockMode::sole_writer);
+  watch.note_overtakers();
 }
 
 }  // namespace spillway::sql

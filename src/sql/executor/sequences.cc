@@ -100,22 +100,6 @@ std::optional<Sequence> before_alteration(const Counter& counter, const TableCha
   return std::nullopt;
 }
 
-// Others drew while the transaction's ALTER SEQUENCE was waiting, where PostgreSQL would have made them wait.
-// A setval that would take their numbers back counts as having come before them, if it would have gone
-// forward then.
-Int128 beyond_overtakers(const Sequence& sequence, Int128 next, SessionState& session) {
-  const auto& [alteration, first, end] = sequence.overtaking;
-  const std::optional<Sequence> old =
-      before_alteration(*sequence.counter, session.catalog.changes(), session.catalog.catalog());
-  const auto precedes = [&](Int128 one, Int128 other) {
-    return sequence.increment > 0 ? one < other : one > other;
-  };
-  if (!old || alteration <= old->alterations || !precedes(next, end)) return next;
-  if (precedes(next, first))
-    fail(Status(Code::conflict, "others drew numbers while the sequence was being altered"));
-  return next + (end - first);
-}
-
 // A number that was set for new limits is rolled back with them, unless it would leave no more than a gap.
 // For that the sequence gets a new counter, as at TRUNCATE RESTART IDENTITY.
 std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& sequence, int64_t value,
@@ -129,27 +113,26 @@ std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& se
   const bool goes_back = sequence.increment > 0 ? next < position : next > position;
   if (!goes_back && value >= old->minimum && value <= old->maximum) return sequence.counter;
 
-  const auto refuse = [](std::string_view where) {
+  std::string_view obstacle;
+  if (execution.has_helpers() || !execution.plan().written_tables.empty()) {
+    obstacle = "in a statement that changes rows";  // Its plan may go on drawing from the old counter.
+  } else if (session.block.has_savepoints() &&
+             before_alteration(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
+    // ROLLBACK TO would take back the numbers that we are about to hand out, and leave the limits.
+    obstacle = "in a later savepoint";
+  }
+  if (!obstacle.empty()) {
+    if (old->has_limits_of(sequence))
+      return sequence.counter;  // As without the change, which has changed nothing.
     fail(sqlstate::feature_not_supported,
-         "after its sequence has been altered, setval cannot go back or beyond the old limits {}", where);
-  };
-  // Its plan may go on drawing from the old counter.
-  if (execution.has_helpers() || !execution.plan().written_tables.empty())
-    refuse("in a statement that changes rows");
-  // ROLLBACK TO would take back the numbers that we are about to hand out, and leave the limits.
-  if (session.block.has_savepoints() &&
-      before_alteration(*sequence.counter, session.block.changes_before_savepoint(), catalog)) {
-    refuse("in a later savepoint");
+         "after its sequence has been altered, setval cannot go back or beyond the old limits {}", obstacle);
   }
   Table table = *session.catalog.schema()->owner_of(sequence.name);  // The change has locked it (V6).
-  // The number may come from max(id), which lacks what others inserted while the change was waiting.
-  if (goes_back && or_fail(execution.transaction().has_changed_since_snapshot(table.tree))) {
-    fail(Status(Code::conflict, "setval would go back, and the table has changed since the snapshot"));
-  }
   std::shared_ptr<Counter> counter = catalog.new_counter(sequence.start);
   for (Column& column : table.columns) {
     if (column.sequence && column.sequence->counter == sequence.counter) column.sequence->counter = counter;
   }
+  session.catalog.overtakers().hand_on(sequence.counter->id(), counter->id());
   session.catalog.store(std::move(table));
   if (const auto drawn = session.sequence_values.find(sequence.counter->id());
       drawn != session.sequence_values.end()) {
@@ -170,7 +153,7 @@ Value set_value(Execution& execution, const Sequence& sequence, int64_t value, b
   }
   keep_past_savepoints(execution, sequence);
   const Int128 next =
-      beyond_overtakers(sequence, Int128{value} + (is_spent ? sequence.increment : 0), session);
+      session.catalog.overtakers().beyond(sequence, Int128{value} + (is_spent ? sequence.increment : 0));
   const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence, value, next);
   counter->restart_at(next);
   if (is_spent) session.sequence_values[counter->id()] = value;

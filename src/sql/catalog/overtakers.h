@@ -1,0 +1,37 @@
+// The numbers that others drew while the schema changes of one transaction were at work or waiting.
+// PostgreSQL would have made those others wait, so a migration may well end with a setval that does not
+// reckon with them.
+//   OV1. Such a setval takes none of these numbers back. It counts as having come before them, or gets 40001
+//   if it would have
+//        gone back then too.
+#pragma once
+
+#include <vector>
+
+#include "sql/catalog/table.h"
+#include "sql/types/numeric.h"
+
+namespace spillway::sql {
+
+class Overtakers {
+ public:
+  // The counter went from `first` to `end`.
+  void note(ObjectId counter, Int128 first, Int128 end);
+  // For a sequence that gets a new counter, and goes on with its numbers.
+  void hand_on(ObjectId from, ObjectId to);
+  void forget() { spans_.clear(); }
+
+  // What a setval should make the next number, if it asks for `next` (OV1).
+  Int128 beyond(const Sequence& sequence, Int128 next) const;
+
+ private:
+  struct Span {
+    ObjectId counter;
+    Int128 first;
+    Int128 end;
+  };
+
+  std::vector<Span> spans_;  // Oldest first.
+};
+
+}  // namespace spillway::sql
