@@ -1,4 +1,6 @@
 // A keeper that falls behind: what is kept for it, how it catches up, and who waits for it.
+#include <gtest/gtest-spi.h>
+
 #include "log/testing/keeper_story.h"
 
 namespace spillway::log {
@@ -79,6 +81,21 @@ TEST_F(Lag, AKeeperSkipsAGroupThatIsLargerThanItsLimitOnceTheCheckpointHasPassed
       EXPECT_OK(primary->commit("on the other two"));
     });
   }
+}
+
+TEST_F(Lag, SuchAKeeperStandsInForAnotherThatDiesBeforeThatCheckpoint) {
+  run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    keepers.node(2).limit_bytes = 384 * KiB;
+    keepers.restart(2);
+    keepers.node(2).checkpoints = true;
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit(std::string(500 * KiB, 'x')));
+    keepers.crash(0);
+    keepers.set_checkpointing(true);
+    pass(10s);
+    const bool has_caught_up = keepers.survey(2).report.synced == primary.writer().tail().end();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_caught_up) << "known bug: small keeper", "known bug");
+  });
 }
 
 TEST_F(Lag, AKeeperOnALongLinkFetchesSeveralPiecesAtOnce) {
