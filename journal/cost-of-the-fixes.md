@@ -123,6 +123,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
 | A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |
 | A statement begins or ends | The monotonic clock is read beside the wall clock |
+| An old transaction writes many rows | Its cache of changed keys takes 8 bytes more for each, within the same 16 MiB |
 | Long values are read at an old snapshot | Their chunks take room in the transaction's cache of past leaves, and in its temporary file |
 | A snapshot is taken for another table while a TRUNCATE or a large commit is not yet durable | It no longer includes that commit, so above READ COMMITTED its table may give `40001` |
 | A session's replies could not be confirmed | `currval` and `lastval` are undefined afterwards |

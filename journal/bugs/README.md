@@ -283,6 +283,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Bulk writers were held for a build that was behind with the log of other tables](txn-held-for-other-tables.md) |
 |  | [A query that failed before it ran did not fix the transaction's modes](sql-failed-query-did-not-count.md) |
 |  | [A scan of long rows at an older snapshot did not end](txn-long-rows-at-an-old-snapshot.md) |
+|  | [A bulk write whose snapshot had seen a fold took quadratic time](txn-bulk-write-after-a-fold-was-quadratic.md) |
 |  | [While the keepers' disks hung, one TRUNCATE stopped every read](txn-one-truncate-stopped-every-read.md) |
 |  | [A session that had met an undurable row could read nothing any more](txn-refused-session-read-no-more.md) |
 |  | [An INSERT was silent for 7.8 s while the keepers' disks hung](txn-waited-twice-for-hung-disks.md) |

@@ -1,5 +1,7 @@
 #include "btree/forest.h"
 
+#include <algorithm>
+
 #include "btree/access/node.h"
 #include "btree/access/split_keys.h"
 #include "btree/batch_writer.h"
@@ -66,18 +68,26 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
   return lookup;
 }
 
-Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                       PageId leaf_hint, size_t* edits_passed, Changes changes) {
+Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const Lsn last, last_change_since(root, key, position, deadline));
+  return last != no_lsn;
+}
+
+Result<Lsn> Forest::last_change_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
+                                      PageId leaf_hint, size_t* edits_passed, Changes changes,
+                                      EditGaps* gaps) {
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const Lsn version = leaf->lsn();
   leaf.release();
-  bool changed = false;
-  const auto note_change = [&](const page::Edit& edit) { changed |= is_among(edit, changes); };
+  Lsn last = no_lsn;
+  const auto note_change = [&](const page::Edit& edit) {
+    if (is_among(edit, changes)) last = std::max(last, edit.lsn);
+  };
   ASSIGN_OR_RETURN(const size_t edits,
-                   for_each_edit_of_key(parts_->history, position, version, key, note_change));
+                   for_each_edit_of_key(parts_->history, position, version, key, note_change, gaps));
   if (edits_passed != nullptr) *edits_passed = edits;
-  return changed;
+  return last;
 }
 
 Result<Lsn> Forest::for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper,

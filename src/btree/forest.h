@@ -64,9 +64,11 @@ class Forest {
 
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                      PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
-  Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                 PageId leaf_hint = no_hint, size_t* edits_passed = nullptr,
-                                 Changes changes = Changes::all);
+  Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline);
+  // The record of the latest such change, or no_lsn.
+  Result<Lsn> last_change_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
+                                PageId leaf_hint = no_hint, size_t* edits_passed = nullptr,
+                                Changes changes = Changes::all, EditGaps* gaps = nullptr);
   // Narrows the bounds, which lie around `key`, to its leaf, and visits the edits between them since
   // `position`. Any edit of theirs that it has not visited comes after the version that it returns.
   Result<Lsn> for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper, Lsn position,

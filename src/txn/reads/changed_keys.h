@@ -2,12 +2,12 @@
 // that it writes. The answer takes a walk over all that the leaf has seen since. An old transaction that
 // writes many rows would walk each leaf once for each row, so this remembers what the walks have found.
 //   CK1. Of the keys of a span, exactly those in `changed` were edited between the snapshot and
-//   `known_until`. CK2. It is only a cache. When it is full it begins again, since most large writes go
-//   through their keys
+//        `known_until`.
+//   CK2. It is only a cache. When it is full it begins again, since most large writes go through their keys
 //        in order.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <map>
 #include <string>
@@ -24,20 +24,24 @@ class ChangedKeys {
 
   // As Forest::has_changed_since(). It begins again when the snapshot is another.
   Result<bool> contains(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline, PageId leaf_hint);
+  // As Forest::last_change_since().
+  Result<Lsn> last_change(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline,
+                          PageId leaf_hint = btree::no_hint);
   void clear();
 
  private:
   struct Span {
-    void note_edit(Bytes edited, Bytes centre);
+    void note_edit(const page::Edit& edit, Bytes centre);
     size_t memory_bytes() const;
 
     std::string lower;
     std::string upper;
     Lsn known_until = no_lsn;
-    absl::btree_set<std::string, std::less<>> changed;
+    absl::btree_map<std::string, Lsn, std::less<>> changed;  // With the latest edit of each.
   };
   using Spans = std::map<std::pair<RootId, std::string>, Span>;  // By their lower bounds.
 
+  btree::EditGaps* gaps_since(Lsn position) { return position == snapshot_ ? &gaps_ : nullptr; }
   Spans::iterator find(RootId root, Bytes key);
   Span take_span_around(RootId root, Bytes key, Lsn snapshot);
   Status learn_around(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline);

@@ -303,6 +303,38 @@ TEST_F(Folding, NorIsTheCopyThatANewPrimaryRepeats) {
   });
 }
 
+// Each leaf that the fold fills is split off the one before, so its history is all of the fold so far. That
+// is on disk, where each read takes a millisecond, so the time counts the reads.
+TEST_F(Folding, IsToldFromAChangeWithAFewReadsForEachRow) {
+  constexpr uint64_t row_count = 6000;
+  for (const uint64_t stride : {1, 7919}) {
+    tell({.tail_bytes = 1 * MiB, .limits = {.write_set_bytes = 256 * KiB}}, [&] {
+      const TreeId elsewhere = commit_new_tree();
+      commit_rows({{key_of(0), "old"}});
+      Client loader = client();
+      ASSERT_OK(loader.start().put_all(numbered_rows(0, row_count, 200)));
+      ASSERT_OK(loader.commit([&] { leave_room(0); }));
+      Client writer = client();
+      writer.start(Isolation::snapshot).value(key_of(0));
+      finish_fold();
+      for (int trees = 0; trees < 300; ++trees) commit_new_tree();  // The catalog has a history too.
+      for (uint64_t batch = 0; batch < 200; ++batch)
+        commit_rows(numbered_rows(batch * 10, 10, 1000), elsewhere);
+
+      machine().disk().set_delay({1ms, 1ms});
+      const io::Instant start = io::now();
+      for (uint64_t i = 0; i < row_count - 1; ++i)
+        ASSERT_OK(writer.erase(first_tree, key_of((i + 1) * stride % row_count)));
+      EXPECT_THAT((io::now() - start) / 1ms / row_count, testing::AllOf(testing::Ge(1), testing::Lt(25)))
+          << stride;
+
+      // The writer remembers the fold's edit of this row, which is no longer the last.
+      commit_rows({{key_of(0), "changed"}});
+      EXPECT_CODE(writer.erase(first_tree, key_of(0)), Code::conflict);
+    });
+  }
+}
+
 TEST_F(Folding, HidesNoChangeThatCameAfterTheSnapshot) {
   for (const bool is_folded_first : {false, true}) {
     tell(options_, [&] {
