@@ -42,7 +42,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A lineage keeps 65,536 timelines, where it kept 256 | Nothing. Once it has more than 256, `3e16284` cannot read it. A storage node that has been off since before the oldest must be emptied |
 | A dropped user leaves a row with its name and 8 bytes, and each sealing notes the keepers | Nothing. It is one row for each name, and is never removed |
 | A database node's key may read the log | Nothing. It could already read every page |
-| Keepers write notes into the archive, about 10 MB a day each on up to three servers, and ask each other `read_archived` | Nothing. Earlier versions pass over the files, and refuse the request with a warning once a minute. Upgrade the backup servers too, or there are no notes |
+| Keepers write notes into the archive, about 15 MB a day each on up to three servers, and ask each other `read_archived` | Nothing. Earlier versions pass over the files, and refuse the request with a warning once a minute. Upgrade the backup servers too, or there are no notes |
 
 ## Availability
 
@@ -117,6 +117,8 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A transaction of the library writes to a tree that it follows | The write is refused. It used to be missing from the feed |
 | `--until` is in the future, or later than the keepers' last notes, as after they were killed | It is refused, also if nothing was committed since. Leave it out. A time that has only just passed is waited for, up to 5 s |
 | Only one keeper dated the log at the chosen time, and its clock differed from the others' or was unchecked | The restore is refused until that keeper's notes are moved away |
+| The notes of most keepers are lost, and `--until` is after the last commit | It is refused. Leave it out, which gives the same data |
+| An archive on a local disk hangs | An idle keeper, too, cannot be stopped until the disk answers. `down` fails after 40 s |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |

@@ -95,6 +95,7 @@ among the README's [known issues](../../README.md#known-issues).
 | last commits stamped late | [A restore lacked the last commits before the primary or the keepers died](backup-last-commits-stamped-late.md) |
 | held and undated stamps | [A restore believed one slow clock against two that held the log, and took a keeper's start for a commit](backup-held-and-undated-stamps.md) |
 | times without a witness | [A restore went by one wrong clock, or ended before its time without a word](backup-times-without-a-witness.md) |
+| who may vouch | [Former keepers and a wrong clock vouched for an archive, and stopped keepers did not](backup-who-may-vouch.md) |
 | backup 20 | [One damaged file stopped incremental backups and expiry, or was inherited](backup-20-one-damaged-file.md) |
 | backup 21 | [`verify` called a sound cluster unsound while pages moved](backup-21-verify-beside-moves.md) |
 |  | [One clock that was ahead made expiry remove what `--keep-days` needs](backup-a-clock-that-is-ahead.md) |

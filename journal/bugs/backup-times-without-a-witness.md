@@ -20,6 +20,7 @@ The keepers write those facts down while they can still be known, as a note ever
 - Each reads the others' clocks, and follows them by its own steady clock, so a jump shows at once (PW1). A stamp that decides alone is
   refused if its clock was off by enough to matter, or had not been checked (AK6). The error says which time to give instead.
 - A restore ends before its time only if a majority noted that they held nothing more by then (AN2). Otherwise it names the last time that is known.
+  [A later fix](backup-who-may-vouch.md) says exactly whose notes count.
 - A keeper without a writer puts the log that it cannot confirm into its notes. What a majority hold alike is durable, and is restored (AN3).
 - A note lists the keepers, so two late stamps of five no longer pass for two of three.
 

@@ -79,6 +79,10 @@ class RedoFeed {
 
   // The other storage nodes.
   virtual std::vector<io::Address> peers() const = 0;
+  // Those that have a vote, as far as this keeper knows. It is among them unless it is joining or has left.
+  virtual std::vector<io::Address> voters() const = 0;
+  // Its name among them, which need not be spelled like the address that it listens at.
+  virtual io::Address self() const = 0;
 };
 
 }  // namespace spillway::log

@@ -7,8 +7,10 @@ import pytest
 
 from chaos.disks import Volume
 from harness import SPILLWAY, Cluster, eventually
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from storage.tools import command_of, start_by_hand
+
+from .tools import let_the_archive_catch_up
 
 pytestmark = needs_root
 
@@ -51,3 +53,19 @@ def test_a_node_whose_start_waits_for_a_hung_disk_stops_when_it_is_told_to(disk)
             eventually(lambda: any(state_of(thread) == "D" for thread in Path(f"/proc/{node.pid}/task").iterdir()))
             node.terminate()
             eventually(lambda: state_of(Path(f"/proc/{node.pid}")) == "Z", timeout_s=60)
+
+
+@known_bug("stop beside a hung archive")
+def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
+    """A node has 15 s to stop."""
+    with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
+        command = command_of(cluster, "storage-0")
+        cluster.kill("storage-0")
+        with contextlib.ExitStack() as after_the_thaw:
+            node = after_the_thaw.enter_context(subprocess.Popen(command))
+            after_the_thaw.callback(node.kill)
+            eventually(lambda: cluster.status()["health"] == "healthy")
+            let_the_archive_catch_up(cluster, "database-0", ["storage-0"])
+            with disk.hung():
+                node.terminate()
+                node.wait(timeout=15)

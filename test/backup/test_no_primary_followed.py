@@ -1,4 +1,4 @@
-"""The last commit of a primary that died must not be left out without a word if no other primary has followed."""
+"""The last commit of a primary that died is restored even if no other primary has followed."""
 import datetime
 import os
 import signal
@@ -22,4 +22,4 @@ def test_a_restore_while_there_is_still_no_primary_has_the_last_commit(start_clu
     cluster.run("down")  # Each keeper archives all that it knows to be durable.
 
     done, rows = restore_and_ask("SELECT count(*) FROM entry", "--from", backup, "--from-archive", archive, "--until", until)
-    assert done.returncode != 0 or rows == [(5,)], f"asked for {until}: {done.stdout}"
+    assert rows == [(5,)], f"asked for {until}: {done.stdout}{done.stderr}"

@@ -106,6 +106,15 @@ std::vector<io::Address> Feed::peers() const {
   return peers_;
 }
 
+std::vector<io::Address> Feed::voters() const {
+  return io::run_task(environment_, keeper_worker_,
+                      [this] { return replica_.acceptor().state().membership.voting_members(); });
+}
+
+io::Address Feed::self() const {
+  return io::run_task(environment_, keeper_worker_, [this] { return replica_.acceptor().state().self; });
+}
+
 Lsn Feed::durable() const {
   return io::run_task(environment_, keeper_worker_, [this] { return replica_.durable(); });
 }

@@ -40,6 +40,8 @@ class Feed final : public RedoFeed {
   std::optional<Silence> silence_at(Lsn position) const override;
   Status check_files() override;
   std::vector<io::Address> peers() const override;
+  std::vector<io::Address> voters() const override;
+  io::Address self() const override;
 
  private:
   void remember_silence();

@@ -52,6 +52,8 @@ class Archiver final : public log::RedoFeed {
   std::optional<log::Silence> silence_at(Lsn position) const override;
   Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
+  std::vector<io::Address> voters() const override { return feed_.voters(); }
+  io::Address self() const override { return feed_.self(); }
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
   std::string trouble() const;

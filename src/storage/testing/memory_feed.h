@@ -57,6 +57,8 @@ class MemoryFeed final : public log::RedoFeed {
   bool is_up_to_date() const override { return true; }
   Status check_files() override { return {}; }
   std::vector<io::Address> peers() const override { return peers_; }
+  std::vector<io::Address> voters() const override { return {}; }
+  io::Address self() const override { return {}; }
 
  private:
   const std::vector<io::Address> peers_;

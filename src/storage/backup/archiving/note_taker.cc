@@ -1,5 +1,6 @@
 #include "storage/backup/archiving/note_taker.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "log/groups.h"
@@ -87,6 +88,9 @@ Status NoteTaker::write_note(Repository& repository, std::optional<OpenFile>& fi
   note.time = io::wall_time();  // First, so that `held` is true of that time.
   note.archived = name.start;
   note.is_admitted = feed_.admitted();
+  note.voters = feed_.voters();
+  std::ranges::sort(note.voters);
+  note.self = feed_.self();
   std::optional<UnconfirmedLog> unconfirmed;
   if (note.is_stopping || !feed_.is_led()) unconfirmed = read_unconfirmed_log(name.timeline);
   note.has_unconfirmed_log = unconfirmed.has_value();

@@ -38,11 +38,13 @@ struct KeeperNote {
   bool is_clock_unchecked = false;   // There are other keepers, and it has heard none since it started.
   ClockError clock_error;            // The greatest since the note before.
   std::vector<Peer> peers;           // All other keepers.
+  std::vector<io::Address> voters;   // Sorted. While one takes the place of another, both may be.
+  io::Address self;                  // As the voters name it.
 
   void write(ClusterId cluster, std::string& out) const;
   static auto fields(auto& n) {
     return std::tie(n.archived, n.held, n.is_admitted, n.is_stopping, n.has_unconfirmed_log,
-                    n.is_clock_unchecked, n.clock_error, n.peers);
+                    n.is_clock_unchecked, n.clock_error, n.peers, n.voters, n.self);
   }
 };
 

@@ -188,7 +188,9 @@ Status check_witness_runs_forwards(const ArchivedLog& log, io::WallTime until, L
 // AK6. The node alone has dated the log that ends at `end`.
 Status check_lone_clock(const ArchivedLog& log, io::WallTime until, const std::string& node, Lsn end,
                         io::WallTime stamp) {
-  ASSIGN_OR_RETURN(const std::optional<ClockError> wrong, log.notes.clock_error(node, end));
+  ASSIGN_OR_RETURN(const StampsByNode stamps, stamps_at(log, back_from(end, 1)));
+  const Punctuality seen = stamps.contains(node) ? stamps.at(node).punctuality : Punctuality::doubtful;
+  ASSIGN_OR_RETURN(const std::optional<ClockError> wrong, log.notes.clock_error(node, end, seen));
   if (!wrong) {
     return error(
         Code::conflict,
@@ -341,7 +343,7 @@ Status check_archive_reaches_time(const ArchivedLog& log, const ArchiveQuery& qu
   const ArchiveNotes& notes = log.notes;
   std::set<std::string> without_notes;
   for (const ArchiveFile& file : log.files_around(end.position)) {
-    if (!notes.has_notes_of(file.node)) without_notes.insert(file.node);
+    if (notes.lack_those_of(file.node)) without_notes.insert(file.node);
   }
   if (notes.empty() || without_notes.size() > notes.minority() ||
       (end.time && *end.time - notes.last_time() > longest_lead_over_notes))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "log/groups.h"
 #include "storage/backup/repository/location.h"
@@ -23,15 +24,56 @@ size_t common_bytes(const UnconfirmedLog& one, const UnconfirmedLog& other) {
   return std::ranges::mismatch(one.groups, theirs).in1 - one.groups.begin();
 }
 
+bool has_vote(const KeeperNote& note) { return std::ranges::count(note.voters, note.self) > 0; }
+
+// What one keeper's notes say for AN2.
+struct Testimony {
+  io::WallTime until;        // It held nothing beyond the position before then.
+  bool has_reached = false;  // It has held the log up to there.
+};
+
+// AN5. By the notes that name those voters.
+Testimony testimony_of(const KeeperNotes& node, const std::vector<io::Address>& voters, Lsn end) {
+  Testimony said;
+  std::optional<Lsn> held_at_stop;
+  ClockError greatest_error;
+  bool counts = false;
+  for (const KeeperNote& note : node.notes) {
+    const bool is_whole = note.is_admitted || note.held == held_at_stop;
+    if (note.is_admitted || !is_whole) held_at_stop.reset();
+    if (is_whole && note.is_stopping) held_at_stop = note.held;
+    greatest_error.widen_to(note.clock_error);
+    said.has_reached |= note.held >= end;
+    counts = is_whole && note.voters == voters;
+    if (counts && note.held <= end && !note.is_clock_unchecked)
+      said.until = std::max(said.until, note.time - std::chrono::seconds(note.clock_error.ahead_seconds));
+  }
+  if (!counts) return said;
+  const KeeperNote& last = node.notes.back();
+  if (last.is_stopping && last.held <= end) said.until = io::WallTime::max();
+  const std::optional<UnconfirmedLog>& more = node.unconfirmed;
+  if (more && more->since && more->start <= end && !last.is_clock_unchecked) {
+    const io::WallTime since = *more->since - std::chrono::seconds(greatest_error.ahead_seconds);
+    said.until = std::max(said.until, since - io::Duration(1));  // That log counts from then on (DT4).
+  }
+  return said;
+}
+
 // The node saw that log after the last note that lacks it, and before the first that calls it archived.
-std::optional<ClockError> clock_error_around(const std::vector<KeeperNote>& notes, Lsn end) {
+std::optional<ClockError> clock_error_around(const std::vector<KeeperNote>& notes, Lsn end,
+                                             Punctuality seen) {
+  const bool was_there = seen == Punctuality::on_time || seen == Punctuality::held;
   ClockError error;
   bool is_unchecked = false;
+  bool was_admitted = false;
+  bool has_restarted_since = false;
   size_t later_notes = 0;
   for (const KeeperNote& note : notes) {
     if (note.held < end) error = {};
     error.widen_to(note.clock_error);
-    is_unchecked = note.is_clock_unchecked;
+    has_restarted_since = note.held >= end && (has_restarted_since || (was_admitted && !note.is_admitted));
+    was_admitted = note.is_admitted;
+    if (!was_there || !has_restarted_since) is_unchecked = note.is_clock_unchecked;
     if (note.archived >= end && (!is_unchecked || ++later_notes == notes_until_peers_answer)) break;
   }
   return is_unchecked ? std::nullopt : std::optional(error);
@@ -79,6 +121,13 @@ Result<KeeperNotes> ArchiveNotes::read_file(const ArchiveFile& file) const {
   return read;
 }
 
+bool ArchiveNotes::lack_those_of(const std::string& node) const {
+  if (nodes_.empty() || nodes_.contains(node)) return nodes_.empty();
+  const auto age = [](const auto& other) { return age_of(other.second.notes.back()); };
+  const KeeperNote& newest = std::ranges::max_element(nodes_, {}, age)->second.notes.back();
+  return std::ranges::count(newest.voters, node, &io::Address::to_string) > 0;
+}
+
 io::WallTime ArchiveNotes::last_time() const {
   io::WallTime last;
   for (const KeeperNotes& node : nodes_ | std::views::values) last = std::max(last, node.notes.back().time);
@@ -113,25 +162,42 @@ bool ArchiveNotes::tell_of_log_beyond(Lsn end) const {
 }
 
 io::WallTime ArchiveNotes::complete_until(Lsn end) const {
-  std::vector<io::WallTime> times;
-  for (const auto& [notes, unconfirmed] : nodes_ | std::views::values) {
-    io::WallTime& time = times.emplace_back();
-    for (const KeeperNote& note : notes) {
-      if (note.is_admitted && note.held <= end) time = std::max(time, note.time);
-    }
-    const KeeperNote& last = notes.back();
-    if (last.is_admitted && last.is_stopping && last.held == end) time = io::WallTime::max();
-    if (unconfirmed && unconfirmed->since && unconfirmed->start <= end)
-      time = std::max(time, *unconfirmed->since - io::Duration(1));  // It counts from then on (DT4).
+  std::set<std::vector<io::Address>> memberships;
+  for (const KeeperNotes& node : nodes_ | std::views::values) {
+    for (const KeeperNote& note : node.notes) memberships.insert(note.voters);
   }
-  std::ranges::sort(times, std::greater());
-  return times.size() > minority_ ? times[minority_] : io::WallTime();
+  io::WallTime complete;
+  for (const std::vector<io::Address>& voters : memberships)
+    complete = std::max(complete, complete_until(end, voters));
+  return complete;
+}
+
+io::WallTime ArchiveNotes::complete_until(Lsn end, const std::vector<io::Address>& voters) const {
+  std::vector<Testimony> testimonies;
+  for (const io::Address& voter : voters) {
+    const KeeperNotes* newest =
+        nullptr;  // It has two directories if its address has been spelled in two ways.
+    for (const KeeperNotes& node : nodes_ | std::views::values) {
+      const KeeperNote& last = node.notes.back();
+      const bool is_voter = std::ranges::count(node.notes, voter, &KeeperNote::self) > 0;
+      if (is_voter && (newest == nullptr || age_of(last) > age_of(newest->notes.back()))) newest = &node;
+    }
+    if (newest != nullptr) testimonies.push_back(testimony_of(*newest, voters, end));
+  }
+  // Of four, two may commit without the others, as two of the three before or after a change.
+  const size_t needed = voters.size() / 2 + 1;
+  if (testimonies.size() < needed) return {};
+
+  std::ranges::sort(testimonies, std::greater(), &Testimony::until);
+  const auto reached = std::ranges::find_if(testimonies, &Testimony::has_reached);  // AN6.
+  if (reached == testimonies.end()) return {};
+  return std::min(reached->until, testimonies[needed - 1].until);
 }
 
 std::optional<UnconfirmedLog> ArchiveNotes::durable_log_after(Lsn end, io::WallTime until) const {
   std::vector<std::pair<io::WallTime, const UnconfirmedLog*>> copies;
   for (const auto& [notes, unconfirmed] : nodes_ | std::views::values) {
-    if (!unconfirmed) continue;
+    if (!unconfirmed || !has_vote(notes.back())) continue;
     const io::WallTime time = unconfirmed->since.value_or(notes.back().time);
     if (time <= until) copies.emplace_back(time, &*unconfirmed);
   }
@@ -153,7 +219,8 @@ std::optional<UnconfirmedLog> ArchiveNotes::durable_log_after(Lsn end, io::WallT
   return longest;
 }
 
-Result<std::optional<ClockError>> ArchiveNotes::clock_error(const std::string& node, Lsn end) const {
+Result<std::optional<ClockError>> ArchiveNotes::clock_error(const std::string& node, Lsn end,
+                                                            Punctuality seen) const {
   std::optional<ClockError> greatest = ClockError();
   for (const std::vector<ArchiveFile>& series : series_ | std::views::values) {
     if (series.front().node != node) continue;
@@ -165,7 +232,7 @@ Result<std::optional<ClockError>> ArchiveNotes::clock_error(const std::string& n
       ASSIGN_OR_RETURN(KeeperNotes more, read_file(file));
       std::ranges::move(more.notes, std::back_inserter(notes));
     }
-    const std::optional<ClockError> error = clock_error_around(notes, end);
+    const std::optional<ClockError> error = clock_error_around(notes, end, seen);
     if (!error) return error;
     greatest->widen_to(*error);
   }

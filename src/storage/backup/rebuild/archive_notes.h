@@ -1,9 +1,14 @@
 // ArchiveNotes is what the keepers' newest notes say of the log that continues one backup.
 //   AN1. Log that a note calls archived was in the archive. If it is not there now, it has been lost.
-//   AN2. Every commit is acknowledged by a majority. So if a majority held nothing beyond some position at
-//        some time, the log up to there has every commit from before that time.
+//   AN2. Every commit, and every change of the voters, takes a majority of the voters. So if most of them
+//        named the same voters and held nothing beyond some position, each at some time or later, the log up
+//        to there has every commit from before that time.
 //   AN3. Log that a majority hold alike is durable, although their writer has not lived to tell them.
 //   AN4. Notes that are missing or damaged say nothing, like those that earlier versions did not write.
+//   AN5. A note counts for AN2 only if its keeper was admitted, or has held the same log since it was stopped
+//        as such. Its time counts less what its clock was ahead, and not at all if that was unchecked.
+//   AN6. A keeper whose last note is of its stop is taken to have stayed down. But one of any majority
+//        has held the log up to that position. If none of these has, the log has gone on without their notes.
 #pragma once
 
 #include <map>
@@ -19,7 +24,8 @@ class ArchiveNotes {
                                    const log::Lineage& lineage);
 
   bool empty() const { return nodes_.empty(); }
-  bool has_notes_of(const std::string& node) const { return nodes_.contains(node); }
+  // Whether it has none, and may be a voter by the note that has come furthest.
+  bool lack_those_of(const std::string& node) const;
   io::WallTime last_time() const;
   // How many keepers may be away while the rest commit.
   size_t minority() const { return minority_; }
@@ -36,10 +42,11 @@ class ArchiveNotes {
 
   // Of the node's clock, when it saw the log that ends there. Nothing if it then had no other to compare it
   // with. This reads older notes.
-  Result<std::optional<ClockError>> clock_error(const std::string& node, Lsn end) const;
+  Result<std::optional<ClockError>> clock_error(const std::string& node, Lsn end, Punctuality seen) const;
 
  private:
   Result<KeeperNotes> read_file(const ArchiveFile& file) const;
+  io::WallTime complete_until(Lsn end, const std::vector<io::Address>& voters) const;
 
   ClusterId cluster_{};
   log::Lineage lineage_;

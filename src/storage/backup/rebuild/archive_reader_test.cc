@@ -53,10 +53,21 @@ class HandmadeArchive {
     note.is_clock_unchecked = !clock_error;
     note.clock_error = clock_error.value_or(ClockError());
     for (const std::string& peer : peers) note.peers.push_back({{peer, 1}, end});
+    note.voters = {{node, 1}};
+    for (const std::string& peer : peers) note.voters.push_back({peer, 1});
+    std::ranges::sort(note.voters);
+    add_notes(node, {note});
+  }
+
+  // One file of them.
+  void add_notes(const std::string& node, const std::vector<KeeperNote>& notes) {
     std::string content;
-    note.write(cluster, content);
-    const std::string path =
-        fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node, name_of_notes({end}));
+    for (KeeperNote note : notes) {
+      note.self = {node, 1};
+      note.write(cluster, content);
+    }
+    const std::string path = fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node,
+                                         name_of_notes({notes.front().archived}));
     CHECK_OK(archive_.repositories.front()->append_to_archive(path, 0, content));
   }
 
@@ -88,6 +99,114 @@ class HandmadeArchive {
   const Destination archive_;
   std::map<std::string, ArchiveWriter> writers_;
 };
+
+// Of a keeper that has archived the `chunks` that it holds. Each letter is a voter.
+KeeperNote note_at(io::Duration time, uint64_t chunks, std::string_view voters = "abc") {
+  const Lsn end{chunks * HandmadeArchive::chunk_bytes};
+  KeeperNote note{io::WallTime(time), end, end, /*is_admitted=*/true};
+  for (const char voter : voters) note.voters.push_back({std::string(1, voter), 1});
+  note.peers.resize(voters.size() - 1, {note.voters.front()});  // Only their number matters here.
+  return note;
+}
+
+KeeperNote stopping(KeeperNote note) {
+  note.is_stopping = true;
+  return note;
+}
+
+KeeperNote restarted(KeeperNote note) {
+  note.is_admitted = false;
+  note.is_clock_unchecked = true;
+  return note;
+}
+
+// Whether a restore to 500 s may end with the second chunk, which is from 110 s.
+bool prove_500s(const std::map<std::string, std::vector<KeeperNote>>& notes_by_node) {
+  bool is_proven = false;
+  HandmadeArchive::tell([&](HandmadeArchive& archive) {
+    for (const auto& [node, notes] : notes_by_node) archive.add_notes(node, notes);
+    for (const char* node : {"b", "c"}) archive.add_file(node, 0, {100s, 110s});
+    const Result<uint64_t> chunks = archive.chunks_until(500s);
+    is_proven = chunks.ok();
+    if (!is_proven) EXPECT_THAT(chunks.status().to_string(), HasSubstr("is not known to reach that time"));
+  });
+  return is_proven;
+}
+
+TEST(ArchiveWitnesses, AreMostOfTheVotersThatTheyAllName) {
+  EXPECT_TRUE(prove_500s({{"b", {note_at(600s, 2)}}, {"c", {note_at(600s, 2)}}}));
+  for (const char* view_of_former : {"abc", "abcd", "bcd"}) {
+    EXPECT_FALSE(prove_500s({{"a", {note_at(600s, 2, view_of_former)}},
+                             {"b", {note_at(200s, 2, "bcd")}},
+                             {"c", {stopping(note_at(200s, 2, "bcd"))}}}));
+  }
+  // Nor does one count that has no vote yet, and while four have one it takes three.
+  EXPECT_FALSE(prove_500s({{"b", {note_at(600s, 2)}}, {"d", {note_at(600s, 2)}}}));
+  const std::vector joint{note_at(600s, 2, "abcd")};
+  EXPECT_FALSE(prove_500s({{"b", joint}, {"d", joint}}));
+  EXPECT_TRUE(prove_500s({{"b", joint}, {"c", joint}, {"d", joint}}));
+}
+
+TEST(ArchiveWitnesses, AreAskedAlthoughFormerKeepersWroteNoNotes) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* former : {"x", "y"}) archive.add_file(former, 0, {100s});
+    for (const char* node : {"b", "c"}) archive.add_file(node, 0, {100s, 110s});
+    for (const char* node : {"b", "c"}) archive.add_notes(node, {note_at(200s, 2)});
+    EXPECT_CODE(archive.chunks_until(500s), Code::conflict);
+  });
+}
+
+TEST(ArchiveWitnesses, CountLessWhatTheirClocksWereAheadAndNotIfThoseWereUnchecked) {
+  const auto prove_with = [](const KeeperNote& note) {
+    return prove_500s({{"b", {stopping(note_at(200s, 2))}}, {"c", {note}}});
+  };
+  KeeperNote note = note_at(600s, 2);
+  note.clock_error.ahead_seconds = 100;
+  EXPECT_TRUE(prove_with(note));
+  note.clock_error.ahead_seconds = 101;
+  EXPECT_FALSE(prove_with(note));
+  note.clock_error = {};
+  note.is_clock_unchecked = true;
+  EXPECT_FALSE(prove_with(note));
+}
+
+TEST(ArchiveWitnesses, MayHaveBeenStoppedBeforeTheEndButNotAllOfThem) {
+  const std::vector early{stopping(note_at(105s, 1))};
+  EXPECT_TRUE(prove_500s({{"a", early}, {"b", {stopping(note_at(200s, 2))}}}));
+  EXPECT_FALSE(prove_500s({{"a", early}, {"b", early}, {"c", {note_at(200s, 2)}}}));
+}
+
+TEST(ArchiveWitnesses, MayHaveBeenRestartedWithWhatTheyHeldAtTheirStop) {
+  const auto prove_after = [](const KeeperNote& before) {
+    KeeperNote after = restarted(note_at(600s, 2));
+    after.is_clock_unchecked = false;
+    return prove_500s({{"b", {before, after}}, {"c", {before, after}}});
+  };
+  EXPECT_TRUE(prove_after(stopping(note_at(200s, 2))));
+  EXPECT_FALSE(prove_after(stopping(note_at(105s, 1))));
+  EXPECT_FALSE(prove_after(note_at(200s, 2)));  // It was killed, and its disk may be an old copy.
+}
+
+// These are also the files of a keeper that the other two went on without.
+TEST(ArchiveWitnesses, OneOfThreeIsEnoughIfNothingFollowed) {
+  const bool is_proven = prove_500s({{"b", {stopping(note_at(600s, 2))}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_proven) << "known bug: a time after a lone copy", "known bug");
+}
+
+TEST(ArchiveClocks, AStampFromBeforeAPowerCutIsNotDoubtedBecauseItsKeeperCameBackAlone) {
+  for (const Punctuality seen : {Punctuality::on_time, Punctuality::caught_up}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      archive.add_file("a", 0, {100s});
+      archive.add_file("a", 1, {101s}, seen);
+      archive.add_file("a", 2, {900s});
+      std::vector notes{note_at(100s, 1)};
+      for (io::Duration time = 800s; time < 810s; time += 1s) notes.push_back(restarted(note_at(time, 2)));
+      notes.push_back(note_at(901s, 3));
+      archive.add_notes("a", notes);
+      EXPECT_EQ(archive.chunks_until(150s).ok(), seen == Punctuality::on_time);
+    });
+  }
+}
 
 TEST(ArchiveClocks, OneThatIsBehindIsNamedAndTakesNoRestoreTooFar) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
