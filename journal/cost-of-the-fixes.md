@@ -82,7 +82,9 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | The log goes back to before a sealing, under the same id, on keepers at other addresses than then | No node takes over until `--storage-nodes` names them, or `--adopt-users` is given |
 | Fewer than two of the keepers that a database node remembers are left to confirm the present ones: it missed replacements and etcd cannot tell it, or the cluster was restored elsewhere under the same id | It does not take over until `--storage-nodes` names them, or it hears from a node that knows. Each database node asks etcd for one more small key at each look |
 | `--trust-disk` is given for a copy that lacks a change of users or orders, beside a keeper that has run on without it | Nobody takes over until that keeper is restarted with `--trust-disk` too, or `--adopt-users` is given |
-| A node starts under a name that was forgotten | Each database node takes it in only once it has reached it, about 0.3 s later |
+| A storage node shows a newer list of keepers that cannot be confirmed, and most of the remembered ones have restarted | Nobody takes over until `--storage-nodes` names the present ones, or that node is emptied |
+| A database node is upgraded from a version without the memory of keepers | It believes any keepers until the list in etcd agrees with them |
+| A node of an older version, or with a late clock, starts under a name that was forgotten | Each database node takes it in only once it has reached it, about 0.3 s later. Records in etcd have one more field |
 | The row of orders lacks a valid seal | No page store joins until it is adopted, or an order is given |
 | The row of orders is lost, as in a repeated restore, or when a new order replaces a row whose seal is spoilt | The memory nodes and stores that it had removed are listed again, and have to be drained again |
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |

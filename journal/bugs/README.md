@@ -214,6 +214,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [True users and orders stopped counting, in four rare ways](users-hidden-by-late-floors.md) |
 |  | [One storage node made up a user, by claiming to be the only keeper](security-lone-keeper.md) |
 |  | [One storage node chose who votes, and so took the log back](security-keeper-chose-the-voters.md) |
+|  | [Former keepers elected a primary while the present ones objected](log-former-keepers-elected.md) |
+|  | [After a rollback and a second upgrade, no primary started](roster-keepers-from-before-a-rollback.md) |
 |  | [A liar and a keeper that lagged made the log abandon a `DROP USER`](security-liar-and-laggard.md) |
 |  | [A database node that had missed a whole secret ignored all users](users-missed-secret.md) |
 | security 11 | [A forged row made the primary hand out its heap, and a forged pointer crashed it](security-11-forged-rows-and-pointers.md) |
@@ -272,6 +274,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After the wall clock was set back, `status` hid a blocker, and a dead client kept its locks](sql-durations-from-the-wall-clock.md) |
 |  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |
 |  | [An old record in etcd brought a forgotten node back for good](roster-forgotten-node-came-back.md) |
+|  | [`status` hid a dead node that had been forgotten and had come back](roster-returned-node-hidden.md) |
 |  | [After a restore, the database nodes brought the old cluster's nodes into the new one](roster-of-the-old-cluster.md) |
 |  | [`drain-storage` struck off a store that had shards, drained one that was not named, and hid a keeper](roster-struck-off-wrongly.md) |
 |  | [A released parent that had missed a split left keys without a leaf](missed-split.md) |

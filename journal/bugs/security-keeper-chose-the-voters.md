@@ -13,7 +13,7 @@ The database nodes remember the keepers and their number (`cluster/registry/keep
 another address or number only from two known keepers (`log/protocol/known_keepers.h`). So no membership that is believed has a majority of one liar, or
 a learner of its choosing, which the writer would have gone on to make a voter.
 
-A doubted ballot counts as lost on the way, which the protocol has always survived. It is never counted under an older membership: the model shows that this loses commits.
+A doubted ballot at first counted as lost on the way, which [lost commits](log-former-keepers-elected.md). It is never counted under an older membership: the model shows that this loses commits.
 The one new step is that a winner leaves out a learner that only one keeper knows. Otherwise a primary that died at the first step of a replacement would have no successor.
 `spec/replacement.pml` has that step.
 
@@ -24,5 +24,5 @@ A liar would show such a one, so this memory would be needed as well, beside a n
 `test/security/test_lone_keeper.py`, `test_lone_keeper_with_learners.py` and `test_known_keepers.py`, and `Election.OneKeeperCannotChangeWhoVotes` with those after it.
 
 ## Cost
-[Two rare states](../../docs/security.md#a-keeper-that-claims-to-be-alone) of an honest cluster need `--storage-nodes`. The first takeover after the upgrade is not protected.
+[Three rare states](../../docs/security.md#a-keeper-that-claims-to-be-alone) of an honest cluster need `--storage-nodes`. The first takeover after the upgrade is not protected.
 `roster.json` has one more field and etcd one more key, both of which older versions ignore. No message has changed.

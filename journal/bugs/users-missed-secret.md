@@ -15,6 +15,10 @@ primary seals rows anew, it writes a row for each earlier secret, which names th
 If no primary of the missed secret has vouched for it, the node holds nothing that could tell that seal from a forger's. That is so if the change was made under an earlier version, or by a
 node with an empty directory. The known issue remains for that.
 
+It also remains if the secret is changed back to the one that the node knows, as the tester of this fix found. The row that vouches is there. But to that node no secret has changed, so it
+would have to follow such rows at every takeover. A succession key and a storage node would then make up users at any time, which is worse. The primary in between holds nothing stronger
+to sign with. `test_it_has_the_users_if_the_secret_that_it_missed_was_changed_back` shows it.
+
 ## Tests
 `test_it_has_the_users_before_another_has_started` in `test/backup/test_users_come_back.py`, and `src/cluster/node/succession_test.cc`.
 

@@ -103,3 +103,26 @@ def test_a_node_that_missed_a_whole_secret_learns_of_it_from_another(machines):
 def test_it_has_the_users_before_another_has_started(machines, has_succession_keys):
     let_the_spare_lead_after_a_secret_that_it_missed(machines, has_succession_keys)
     assert has_clerk(machines, SPARE)
+
+
+@known_bug("missed secret")
+def test_it_has_the_users_if_the_secret_that_it_missed_was_changed_back(machines):
+    keys, first_keys = machines.directory / "keys", machines.directory / "first-keys"
+    create_cluster(machines)
+    shutil.copytree(keys, first_keys)
+    start_database(machines, SPARE)
+    machines.sql("CREATE USER clerk PASSWORD 'counting-house'")
+    for node in (DATABASE, SPARE):
+        await_memory(machines, node, '"former"')
+    machines.kill(DATABASE, SPARE, *KEEPERS)
+    change_secret(machines)
+    machines.start_cluster(())
+    await_memory(machines, DATABASE, '"former"', times=2)
+
+    machines.kill(DATABASE, *KEEPERS)
+    shutil.rmtree(keys)
+    shutil.copytree(first_keys, keys)
+    for node in KEEPERS:
+        machines.start("storage", node)
+    start_database(machines, SPARE)
+    assert has_clerk(machines, SPARE)

@@ -101,6 +101,26 @@ def test_a_dead_standby_is_forgotten_and_counts_again_if_it_comes_back(machines)
     machines.operate("switchover", "--to", name)
 
 
+def test_a_forgotten_standby_that_came_back_counts_for_a_node_that_was_off_meanwhile(machines):
+    name = f"database-127.0.2.{STANDBY}"
+    create_cluster(machines)
+    for number in STANDBY, OTHER_STANDBY:
+        machines.start_database_node(number)
+    for number in DATABASE, OTHER_STANDBY:
+        wait_until_known(machines, name, STANDBY, number)
+    machines.kill(STANDBY)
+    insist(machines, "drain-memory", name)
+    eventually(lambda: all(name not in roster_of(machines, number) for number in (DATABASE, OTHER_STANDBY)))
+
+    machines.kill(OTHER_STANDBY)
+    machines.start_database_node(STANDBY)
+    wait_until_known(machines, name, STANDBY)
+    machines.kill(STANDBY)
+    machines.start_database_node(OTHER_STANDBY)
+    insist(machines, "switchover", "--to", f"database-127.0.2.{OTHER_STANDBY}")
+    eventually(lambda: name in [node["name"] for node in machines.status()["nodes"]], tolerate=ValueError)
+
+
 def test_a_forgotten_standby_whose_record_is_put_back_stays_forgotten_until_it_runs(machines):
     name = f"database-127.0.2.{STANDBY}"
     create_cluster(machines)

@@ -78,7 +78,9 @@ std::vector<io::Address> Election::storage_nodes() const {
 log::KnownKeepers Election::known_keepers() const {
   if (!environment_.credentials().keyring || (options_.believes_any_keepers && !has_led_)) return {};
   log::KnownKeepers known = watcher_.roster().known_keepers();
+  if (watcher_.roster().is_upgraded) known.remembered.clear();  // KM3.
   known.named = options_.storage_nodes;
+  known.doubts = doubts_;
   return known;
 }
 
@@ -90,6 +92,8 @@ void Election::remember_keepers(const Database& database) {
   memory.set(database.storage_nodes(),
              replacement ? std::optional(replacement->change.joining) : std::nullopt);
   watcher_.note_keepers(memory);
+  watcher_.note_voters(database.storage_nodes());
+  doubts_->clear();
   has_led_ = true;
 }
 
@@ -101,6 +105,7 @@ Result<log::Tenancy> Election::ask_for_tenancy() {
                                                            io::after(question_time_limit), known_keepers()));
   memory.add(poll.confirmed);
   watcher_.note_keepers(memory);
+  watcher_.note_voters(poll.voters);
   watcher_.note_intents(watcher_.roster().returns_among(poll.voters));
   return poll.tenancy;
 }

@@ -52,6 +52,7 @@ class Election {
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
+  const std::shared_ptr<log::Doubts> doubts_ = std::make_shared<log::Doubts>();
   bool has_led_ = false;
 };
 

@@ -51,7 +51,7 @@ class DatabaseRole final : public Role {
     NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
     if (!primary_ && !election_.reaches_storage()) status.trouble = "cannot reach the storage nodes";
     status.removed_nodes = watcher_.roster().removed_names();
-    status.forgotten_nodes = watcher_.roster().forgotten;
+    for (const auto& [name, forgotten_at] : watcher_.roster().forgotten) status.forgotten_nodes.insert(name);
     status.roster_size = watcher_.roster().nodes().size();
     return status;
   }

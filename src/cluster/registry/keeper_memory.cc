@@ -16,6 +16,11 @@ void KeeperMemory::set(const log::Members& voters, const std::optional<io::Addre
   *this = {std::max(stamp + 1, now), voters.size(), std::move(present)};
 }
 
+bool KeeperMemory::agrees_with(const log::Members& voters) const {
+  return voters.size() == voter_count &&
+         std::ranges::all_of(voters, [&](const io::Address& node) { return members.contains(node); });
+}
+
 void KeeperMemory::merge(const KeeperMemory& news) {
   if (std::pair(news.stamp, news.voter_count) > std::pair(stamp, voter_count)) *this = news;
   if (news.stamp == stamp && news.voter_count == voter_count)

@@ -2,6 +2,9 @@
 //   KM1. Only a primary takes an address out, and it does so under a higher stamp. A standby adds those that
 //        it has seen confirmed, so it follows a replacement without etcd.
 //   KM2. What two nodes know can be merged in any order, any number of times.
+//   KM3. Older versions replace keepers and leave the memory in etcd as it is. So a node that has last run
+//   one
+//        goes by the memory only once that has agreed with the keepers.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +25,7 @@ struct KeeperMemory {
   void set(const log::Members& voters, const std::optional<io::Address>& learner);
   void add(const log::Members& confirmed) { members.insert(confirmed.begin(), confirmed.end()); }
   void merge(const KeeperMemory& news);
+  bool agrees_with(const log::Members& voters) const;
 
   bool operator==(const KeeperMemory&) const = default;
 };

@@ -3,8 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "io/tasks/clock.h"
 
 namespace spillway::cluster {
+
+uint64_t announcement_time() {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(io::wall_time().time_since_epoch()).count();
+}
 
 io::Principal principal_of(NodeKind kind) {
   const std::optional<io::Principal> principal = io::principal_named(to_string(kind));

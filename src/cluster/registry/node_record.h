@@ -33,6 +33,7 @@ struct NodeRecord {
   bool keeps_log = true;        // Of a storage node,
   std::string zone;             // as is this.
   Lsn born_at{};                // Of a storage node without a log: see Birth.
+  uint64_t announced_at = 0;    // When the node itself last had to write this to etcd.
 
   bool is_page_store() const { return kind == NodeKind::storage && !keeps_log; }
   bool is_keeper() const { return kind == NodeKind::storage && keeps_log; }
@@ -45,7 +46,10 @@ struct NodeRecord {
 
 // Missing fields get defaults and unknown ones are skipped, so that versions can be mixed.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
-                                                capacity_bytes, keeps_log, zone, born_at)
+                                                capacity_bytes, keeps_log, zone, born_at, announced_at)
+
+// Now, by this machine's clock.
+uint64_t announcement_time();
 
 // Every directory of a page store at that address that was born by then has been removed.
 struct RemovedDirectories {

@@ -35,12 +35,14 @@ std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
 }
 
-Status Registry::announce(const NodeRecord& node) {
+Status Registry::announce(NodeRecord node) {
   const std::string key = key_of(node);
-  const std::string value = signed_values_.sign(key, node);
+  node.announced_at = announced_at_;
   if (is_too_large(node)) return error(Code::too_large, "this node's name or zone is too long for etcd");
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
-  return entry && entry->value == value ? Status() : etcd_.put(key, value);
+  if (entry && entry->value == signed_values_.sign(key, node)) return {};
+  node.announced_at = announced_at_ = announcement_time();
+  return etcd_.put(key, signed_values_.sign(key, node));
 }
 
 Status Registry::remember(const NodeRecord& node) {

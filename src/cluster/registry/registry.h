@@ -32,7 +32,7 @@ class Registry {
   Registry(io::Environment& environment, std::vector<io::Address> endpoints, ClusterId cluster);
 
   // Writes only if etcd says something else.
-  Status announce(const NodeRecord& node);
+  Status announce(NodeRecord node);
   // Writes only if etcd says nothing that counts, since the node's own word is newer.
   Status remember(const NodeRecord& node);
   // A database node puts the record back, unless it was told to let it lapse.
@@ -75,6 +75,7 @@ class Registry {
   const std::string removed_directories_key_;
   const std::string seals_key_;
   const std::string keepers_key_;
+  uint64_t announced_at_ = 0;
   std::string seals_text_;  // The last that was read, so that it is parsed only once.
   sql::SealMemory seals_;
 };

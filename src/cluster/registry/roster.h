@@ -8,12 +8,11 @@
 //   O4. It takes in no more memory nodes than a primary can use, and those that it knows keep their places.
 //       Whoever has a memory node's keys can sign any number of records, and by O1 each would stay.
 //   O5. It is about one cluster. The directory that it is saved in may go on to serve a restored one.
-//   O6. A name that the operator has had forgotten is taken in again only once a node answers to it. Its old
-//       record is still validly signed, and anybody can put that back.
+//   O6. A name that the operator has had forgotten is taken in again only once a node has announced it
+//       since, or answers to it. Its old record is still validly signed, and anybody can put that back.
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -46,7 +45,8 @@ struct Roster {
   sql::SealMemory seal_memory;
   ClusterId cluster{};  // O5. Older versions did not save it.
   KeeperMemory keeper_memory;
-  std::set<std::string> forgotten;                     // O6.
+  bool is_upgraded = false;                            // KM3.
+  std::map<std::string, uint64_t> forgotten;           // O6. When, in the terms of NodeRecord::announced_at.
   std::map<std::string, std::string> succession_keys;  // Secret, so they never leave this node's directory.
 
   // Empties it if it was another cluster's.
@@ -71,6 +71,6 @@ struct Roster {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, seal_memory, cluster, keeper_memory,
-                                                forgotten, succession_keys)
+                                                is_upgraded, forgotten, succession_keys)
 
 }  // namespace spillway::cluster

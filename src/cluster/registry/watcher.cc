@@ -15,7 +15,11 @@ constexpr size_t most_put_back_at_once = 32;
 
 Roster load_roster(io::Disk& disk, const std::string& path) {
   const Result<std::string> text = disk.read_file(path);
-  const Result<Roster> roster = parse_json<Roster>(text.ok() ? *text : "", path);
+  const Result<Roster> roster = read_json(text.ok() ? *text : "", path, [](const Json& json) {
+    Roster saved = json.get<Roster>();
+    saved.is_upgraded |= !json.contains("keeper_memory");
+    return saved;
+  });
   return roster.ok() ? *roster : Roster{};
 }
 
@@ -79,6 +83,13 @@ void Watcher::note_keepers(const KeeperMemory& memory) {
   if (roster_.keeper_memory != before) save_soon();
 }
 
+void Watcher::note_voters(const log::Members& voters) {
+  if (roster_.is_upgraded && roster_.keeper_memory.agrees_with(voters)) {
+    roster_.is_upgraded = false;
+    save_soon();
+  }
+}
+
 void Watcher::note_succession_keys(const std::map<std::string, std::string>& keys) {
   for (const auto& [seal, key] : keys) roster_.succession_keys[seal] = key;
   save_soon();
@@ -98,8 +109,10 @@ Status Watcher::note_removal(const std::string& name) {
 }
 
 void Watcher::let_lapse(const std::string& name) {
-  roster_.records.erase(name);
-  roster_.forgotten.insert(name);
+  uint64_t& forgotten_at = roster_.forgotten[name];
+  forgotten_at = std::max(forgotten_at, announcement_time());
+  if (const auto record = roster_.records.extract(name))  // That node's clock may have been ahead.
+    forgotten_at = std::max(forgotten_at, record.mapped().announced_at);
   save_soon();
 }
 
@@ -152,7 +165,10 @@ Status Watcher::post_notices() {
 Status Watcher::refresh_roster() {
   ASSIGN_OR_RETURN(Roster news, registry_.read_roster());
   doubted_records_.clear();
-  for (const std::string& name : roster_.forgotten) {
+  std::erase_if(roster_.forgotten, [&](const auto& entry) {
+    return news.records.contains(entry.first) && news.records.at(entry.first).announced_at > entry.second;
+  });
+  for (const auto& [name, forgotten_at] : roster_.forgotten) {
     if (auto record = news.records.extract(name)) doubted_records_.push_back(std::move(record.mapped()));
   }
   const Roster before = roster_;

@@ -30,6 +30,7 @@ class Watcher {
   // Never suspends. It is saved soon, and the next look passes it on to the other database nodes.
   void note_seals(const sql::SealMemory& memory);
   void note_keepers(const KeeperMemory& memory);
+  void note_voters(const log::Members& voters);  // KM3.
   // Never suspends. They are saved soon.
   void note_succession_keys(const std::map<std::string, std::string>& keys);
 

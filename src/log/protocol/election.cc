@@ -34,10 +34,14 @@ bool tells_past_of(const Lineage& lineage, const Ballot& witness) {
   return true;
 }
 
+// Admitted by a writer, and not on the operator's word, which may be given for a copy.
+bool has_stayed(const Ballot& ballot) {
+  return ballot.vouches && ballot.report.standing == Standing::admitted;
+}
+
 // EL8. It holds that point itself, or it has been in good standing on that timeline ever since.
 bool stands_by(const Ballot& ballot, const TimelinePoint& point) {
-  const bool has_stayed = ballot.vouches && ballot.report.standing == Standing::admitted;
-  return (has_stayed || ballot.report.synced >= point.position) && ballot.lineage.includes(point);
+  return (has_stayed(ballot) || ballot.report.synced >= point.position) && ballot.lineage.includes(point);
 }
 
 // EL6. Nobody could check what it says of the time before.
@@ -69,7 +73,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   }
   roll_.note(node, report);
   ballots_[node] = {std::move(ballot), now};
-  if (!roll_.is_proof(membership_)) return;
+  if (!has_proof()) return;
   contradiction_ = find_other_history();
   if (!contradiction_.empty()) return;
   if (is_surveying()) {
@@ -84,8 +88,17 @@ void Election::on_disconnect(const io::Address& node) {
   ballots_.erase(node);
 }
 
+// EL7. That everyone has answered proves something only if most of the disks are intact, and nobody takes
+// care of those of former keepers. But an admitted keeper has forgotten nothing, and it took a majority of
+// these to end their membership.
+bool Election::has_proof() const {
+  if (!check_.is_disputed(membership_)) return roll_.is_proof(membership_);
+  return membership_.majority(
+      [&](const io::Address& node) { return roll_.counts(node) && has_stayed(ballots_.at(node).ballot); });
+}
+
 void Election::ask_for_promises() {
-  CHECK(is_surveying() && roll_.is_proof(membership_));  // EL1.
+  CHECK(is_surveying() && has_proof());  // EL1.
   for (const auto& [node, received] : ballots_) epoch_ = std::max(epoch_, received.ballot.report.promised);
   epoch_ = next(epoch_);
   roll_.forget_all();
@@ -93,7 +106,7 @@ void Election::ask_for_promises() {
 }
 
 void Election::decide() {
-  CHECK(!is_surveying() && !is_lost_ && roll_.is_proof(membership_));  // EL2.
+  CHECK(!is_surveying() && !is_lost_ && has_proof());  // EL2.
   const Ballot* best = nullptr;
   Lsn remembered_from{};
   Mandate mandate{.writer = writer_, .membership = membership_};
@@ -213,6 +226,7 @@ std::string Election::find_lost_point(const Ballot& best) const {
 std::string Election::obstacle() const {
   if (!contradiction_.empty()) return contradiction_;
   const std::string doubt = check_.describe_doubt(membership_);
+  if (!doubt.empty() && roll_.is_proof(membership_)) return doubt;
   if (!membership_.voters.empty()) return roll_.explain(membership_) + (doubt.empty() ? "" : "; " + doubt);
   if (!doubt.empty()) return doubt;
   return fmt::format("waiting for a storage node that holds the database, among {}", fmt::join(seeds_, ", "));

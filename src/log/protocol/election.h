@@ -9,11 +9,12 @@
 //   EL5. Keepers of different histories elect nobody, unless a majority vouch for one of them.
 //   EL6. The winner's lineage tells the past as each voter knows it. So one voter among several cannot make a
 //        log seem to have gone back in time.
-//   EL7. A ballot with a newer membership that is not credible (KK2) counts as lost on the way. Learners that
-//        are not credible are left out, which changes no quorum.
+//   EL7. A ballot with a newer membership that is not credible (KK2) counts as no vote. While that is in
+//        doubt (KK4), only a majority of admitted keepers are a proof. Learners that are not credible are
+//        left out, which changes no quorum.
 //   EL8. The winner's log reaches each point that the candidate knows to have been durable, unless every
-//   voter
-//        may have gone back to before it. So a liar and a keeper that lags cannot make the log abandon one.
+//        voter may have gone back to before it. So a liar and a keeper that lags cannot make the log abandon
+//        one.
 #pragma once
 
 #include <map>
@@ -63,6 +64,7 @@ class Election {
   };
 
   bool is_surveying() const { return epoch_ == Epoch{}; }
+  bool has_proof() const;
   void ask_for_promises();
   void decide();
   bool is_vouched_for() const;

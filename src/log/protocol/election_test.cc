@@ -154,6 +154,7 @@ TEST(Election, OneKeeperCannotChangeWhoVotes) {
     Election election(me, everybody, remembered);
     Voter a(0), b(1), c(2), d(3), e(4);
     for (Voter* liar : {&a, &d, &e}) liar->ballot.membership = lie;
+    b.ballot.vouches = c.ballot.vouches = true;  // As every keeper does that a writer has admitted.
     canvass(election, {&a, &d, &e});
     canvass(election, {&a, &d, &e, &b});
     EXPECT_EQ(election.request().epoch, Epoch{});
@@ -215,6 +216,53 @@ TEST(Election, ATrueLoneKeeperIsBelievedAboutItsSuccessor) {
   a.ballot.membership = d.ballot.membership = newer("a", "", "d");
   canvass(election, {&a, &d});
   EXPECT_TRUE(election.mandate());
+}
+
+// The log has moved to a, d and e. Now a has an old disk, b has been emptied, and c has missed it all.
+class ElectionAmongFormerKeepers : public testing::Test {
+ protected:
+  ElectionAmongFormerKeepers() {
+    known_.doubts = std::make_shared<Doubts>();
+    b_.ballot.membership = {};
+    d_.ballot.membership = newer("ade");
+  }
+
+  bool elects(std::initializer_list<Voter*> voters) {
+    Election election(me, everybody, known_);
+    canvass(election, voters);
+    return election.mandate().has_value();
+  }
+
+  KnownKeepers known_ = remembered;
+  Voter a_{0, Standing::restarted}, b_{1, Standing::incomplete}, c_{2, Standing::restarted}, d_{3};
+};
+
+TEST_F(ElectionAmongFormerKeepers, OnePresentKeeperStopsIt) {
+  Election election(me, everybody, known_);
+  canvass(election, {&d_, &a_, &b_, &c_});
+  EXPECT_EQ(election.request().epoch, Epoch{});
+  EXPECT_TRUE(election.obstacle().starts_with("storage node d:1 says")) << election.obstacle();
+}
+
+TEST_F(ElectionAmongFormerKeepers, EvenIfPromisesHaveBeenAskedFor) {
+  Election election(me, everybody, known_);
+  survey(election, {&a_, &b_, &c_});
+  canvass(election, {&d_, &a_, &b_, &c_});
+  EXPECT_FALSE(election.mandate());
+}
+
+TEST_F(ElectionAmongFormerKeepers, EvenIfTheOperatorTrustsTheirDisks) {
+  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  EXPECT_FALSE(elects({&d_, &a_, &b_, &c_}));
+}
+
+TEST_F(ElectionAmongFormerKeepers, ItsWordStandsUntilItIsEmptied) {
+  EXPECT_FALSE(elects({&d_}));
+  EXPECT_FALSE(elects({&a_, &b_, &c_}));
+  d_.ballot.membership = a_.ballot.membership;
+  EXPECT_FALSE(elects({&d_, &a_, &b_, &c_}));
+  d_.ballot.membership = {};
+  EXPECT_TRUE(elects({&d_, &a_, &b_, &c_}));
 }
 
 // A user was dropped at position 900 of timeline 7.

@@ -4,6 +4,11 @@
 
 namespace spillway::log {
 
+MembershipCheck::MembershipCheck(KnownKeepers known)
+    : known_(std::move(known)),
+      confirmed_(known_.remembered),
+      doubts_(known_.doubts ? known_.doubts : std::make_shared<Doubts>()) {}
+
 // The two lists are never mixed, or a keeper that has another name in each would be two witnesses.
 template <typename Statement>
 bool MembershipCheck::is_witnessed(Statement holds_in) const {
@@ -16,8 +21,19 @@ bool MembershipCheck::is_witnessed(Statement holds_in) const {
 }
 
 void MembershipCheck::note(const io::Address& node, const Membership& shown) {
-  if (known_.remembered.empty() || shown.voters.empty()) return;
+  if (shown.voters.empty()) {
+    doubts_->erase(node);
+    return;
+  }
+  if (known_.remembered.empty()) return;
   shown_[node] = shown;
+  confirm_what_is_witnessed();
+  if (doubts_->contains(node) && doubts_->at(node).is_newer_than(shown)) return;  // KK4.
+  doubts_->erase(node);
+  if (!is_credible(shown)) doubts_->emplace(node, shown);
+}
+
+void MembershipCheck::confirm_what_is_witnessed() {
   for (size_t before = 0; before != confirmed_.size();) {  // Each that is confirmed is a further witness.
     before = confirmed_.size();
     for (const auto& [witness, membership] : shown_) {
@@ -40,9 +56,14 @@ bool MembershipCheck::is_credible(const Membership& membership) const {
   return are_credible(membership.voters) && (!membership.is_joint() || are_credible(membership.incoming));
 }
 
+bool MembershipCheck::is_disputed(const Membership& believed) const {
+  return std::ranges::any_of(*doubts_,
+                             [&](const auto& doubt) { return doubt.second.is_newer_than(believed); });
+}
+
 std::string MembershipCheck::describe_doubt(const Membership& believed) const {
-  for (const auto& [node, membership] : shown_) {
-    if (!membership.is_newer_than(believed) || is_credible(membership)) continue;
+  for (const auto& [node, membership] : *doubts_) {
+    if (!membership.is_newer_than(believed)) continue;
     return fmt::format(
         "storage node {} says that the log is kept at {}, but this node remembers {}, and no two of those "
         "confirm it. If the keepers were replaced or restored while this node was away, name them all in "
