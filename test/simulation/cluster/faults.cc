@@ -125,7 +125,6 @@ std::vector<Scenario::Fault> Scenario::faults_of_disks() {
          NodeMachine& node = run.any_database_node();
          node.crash();
          node.machine().disk().wipe();
-         run.inspector_.note_loss_of_roster();
          node.start_if_down();
        }},
   };
@@ -163,11 +162,7 @@ std::vector<Scenario::Fault> Scenario::faults_of_etcd() {
   return {
       {"crash etcd", 2, [](Scenario& run) { run.cluster_.etcd().machine().crash(); }},
       {"freeze etcd", 1, [](Scenario& run) { run.cluster_.etcd().machine().pause(); }},
-      {"wipe etcd", 1,
-       [](Scenario& run) {
-         run.cluster_.etcd().wipe();
-         run.inspector_.note_loss_of_etcd();
-       }},
+      {"wipe etcd", 1, [](Scenario& run) { run.cluster_.etcd().wipe(); }},
   };
 }
 

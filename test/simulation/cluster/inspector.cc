@@ -40,23 +40,6 @@ void Inspector::observe() {
   }
 }
 
-void Inspector::note_loss_of_etcd() {
-  has_lost_etcd_ = true;
-  forget_what_nobody_may_remember();
-}
-
-void Inspector::note_loss_of_roster() {
-  has_lost_roster_ = true;
-  forget_what_nobody_may_remember();
-}
-
-void Inspector::forget_what_nobody_may_remember() {
-  if (!has_lost_etcd_ || !has_lost_roster_) return;
-  for (const NodeMachine* node : cluster_.nodes()) {
-    if (!node->record().is_keeper()) known_nodes_.erase(node->name());
-  }
-}
-
 std::string Inspector::defect_overdue_at(io::Instant time) const {
   const auto found =
       std::ranges::find_if(to_be_noticed_at_, [&](const auto& entry) { return entry.second <= time; });

@@ -18,14 +18,9 @@ class Inspector {
 
   // Call it after each change to the world, so that two defects in a row are not taken for one.
   void observe();
-  // Call it after etcd or a database node has lost its data. Once both have, only the log is sure to name any
-  // node, so the others are missed again only when `status` has shown them.
-  void note_loss_of_etcd();
-  void note_loss_of_roster();
 
  private:
   void inspect();
-  void forget_what_nobody_may_remember();
   // Empty if there is none.
   std::string defect_overdue_at(io::Instant time) const;
 
@@ -37,8 +32,6 @@ class Inspector {
   io::Machine& machine_;
   std::set<std::string> known_nodes_;  // One that the cluster has never heard of cannot be missed.
   std::map<std::string, io::Instant> to_be_noticed_at_;
-  bool has_lost_etcd_ = false;
-  bool has_lost_roster_ = false;
   io::Signal found_defect_;
 };
 
