@@ -108,7 +108,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A transaction has drawn from a sequence in a savepoint, and rolled that back | DDL that drops or restarts the sequence waits for its end |
 | A unique key belongs to a row that another transaction has updated | The statement waits for that transaction before it gives `23505` |
 | `release-page` on an inner node | It reads the children, and the whole database if one is missing, before it takes the log. A page below another quarantined one must wait for the release of that |
-| `release-page` on an inner node that does not name a child | It is refused if the child is older than the catalog's page for the tree and than every page that the tree leads to, and a page may have been released in between; or if the child is quarantined and has entries. Some of those releases were right before, and now need `--without-proof`. Looking for a proof may read the whole tree |
+| `release-page` on an inner node that does not name a child | It is refused if the child is older than the catalog's page for the tree and than every page that the tree leads to, or is quarantined and has entries. Some of those releases were right before, and now need `--without-proof`. Looking for a proof may read the whole tree |
 | `release-page` on a page that has lost its format | It reads the whole database up to five times, not once or twice. A page that nothing names waits for the release of other such pages, and of quarantined nodes two or more levels above the leaves |
 | A store whose buffers are not small beside its pages | It starts to fold up to 0.05 times its pages earlier |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |

@@ -13,9 +13,6 @@ some moments old.
 
 If the nodes are listed by etcd, a keeper or a holder of shards that is not among them makes the cluster Degraded, whatever the primary thinks of it.
 
-After both losses, nothing at all remembers a memory node or a standby. So in such runs the simulation now misses any node but a keeper only once
-`status` has shown it again.
-
 ## Tests
 
 `RepairInStatus.AStorageNodeThatEtcdDoesNotListIsNotTakenForWellOnThePrimarysWord`. The seed passes with the fix alone.

@@ -33,5 +33,5 @@ Their later changes count among those that a release loses.
 
 ## Cost
 
-Some releases that were right were refused, until [a further proof and a flag](store-release-refused-without-a-proof.md) came. A page that has lost its
+Some releases that were right are refused, unless [a flag](store-release-refused-without-a-proof.md) is given. A page that has lost its
 format costs up to five readings of the database.

@@ -13,26 +13,21 @@ to no page, and the catalog's leaf gets younger with each new table.
 
 ## Fix
 
-RL1 and RL2 in `storage/repair/past_releases.h`. Only a release can leave a node behind that outlives its tree. So a child is also proven if no
-release lies between it and such a page. Every version's release takes the log for an epoch of its own, and writes one group in it. The keepers
-know where their last 64 epochs begin, and the first group's header tells whether more followed. No format or message has changed, so this also
-works on old data.
-
-That leaves a child from before a restore, from more than 64 writers ago, or from before a release or a short epoch whose log has been freed; and a
-quarantined child with entries. There the pages and the log can be just what they would be beside a leaked leaf. That the children tile the keys exactly
-is no proof, as the earlier entry explains. For these there is `release-page --without-proof`, which the refusal names.
+`release-page --without-proof`, which the refusal names.
 
 - It gains what `978031bf` did: the children are taken, and the table is whole again.
 - It is off because a child may be a dropped table's, whose rows would then be returned.
-- Turn it on after a refusal, if no page had ever been released when the table was made, or if the rows will be audited.
+- Turn it on after a refusal, if no page had ever been quarantined when the table was made, or if the rows will be audited.
+
+A further proof was tried, and **undone**. It took a child if the keepers' epochs showed no release since it was written, in the belief that only a release can leak a node.
+Its tester showed that to be false: a split whose record for the parent names another page leaks a leaf too, and a dropped table's rows came back in the next.
+That the children tile the keys exactly is no proof either, as the earlier entry explains. So the need for the flag remains a known issue.
 
 ## Tests
 
-In `test/operations/test_bad_redo.py`, the former expected failure `test_it_finds_them_also_if_another_table_was_made_after_them`, and the test after it.
-`src/storage/repair/past_releases_test.cc`. `RefitModel.NorIfItKnowsOfAllEarlierReleases` runs 300 seeds, and 30,000 passed once.
-`test/operations/test_release_beside_leaked_pages.py` passes unchanged, without the flag.
+In `test/operations/test_bad_redo.py`, `test_it_finds_them_also_if_another_table_was_made_after_them` and the two after it. The cases "unreleased orphan" of
+`test/operations/test_release_beside_leaked_pages.py` gave wrong rows with the proof that was undone.
 
 ## Cost
 
-The command fetches up to 63 group headers from the keepers, and waits up to 5 s for each keeper that hangs meanwhile. In the cases that are left, the
-operator must decide.
+The operator must decide.

@@ -80,12 +80,13 @@ def rows_that_can_be_read(cluster, table):
 
 @pytest.mark.parametrize("faults", [["split"], ["cut", "parent format"], ["change", "parent format"]],
                          ids=["lost", "lost-below-a-lost-format", "quarantined"])
-def test_a_leaf_of_a_dropped_table_does_not_stand_in_for_one_that_cannot_speak(start_cluster, faults):
+@pytest.mark.parametrize("leak", ["released orphan", "unreleased orphan"])
+def test_a_leaf_of_a_dropped_table_does_not_stand_in_for_one_that_cannot_speak(start_cluster, leak, faults):
     """The leaked leaf has some keys around 540, which no sound leaf of the new table claims."""
     cluster = start_cluster()
     cluster.sql("CREATE TABLE old (id int PRIMARY KEY, memo text)")
     fill(cluster, "old", "x", 1000, marked=540)
-    root = spoil(cluster, "a row of old", "released orphan")
+    root = spoil(cluster, "a row of old", leak)
     cluster.sql("DROP TABLE old")
     eventually(lambda: cluster.metrics(cluster.primary()["name"])["spillway_trees_to_free"] == 0)
 

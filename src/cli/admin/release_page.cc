@@ -21,11 +21,7 @@ Status release_page(Target& target, const ReleaseRequest& request) {
   const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
   const log::WriterOptions options{
       .cluster = target.cluster_id(), .nodes = keepers, .known_keepers = target.known_keepers()};
-  storage::Evidence evidence{.planted_by = planted_by, .is_proof_waived = request.is_proof_waived};
-  if (end.ok()) {
-    evidence.releases = storage::find_past_releases(target.environment(), target.cluster_id(), end->keepers,
-                                                    end->epochs, end->lineage);
-  }
+  const storage::Evidence evidence{.planted_by = planted_by, .is_proof_waived = request.is_proof_waived};
   ASSIGN_OR_RETURN(const storage::Refit refit, storage::release_quarantined_page(
                                                    target.environment(), options, id, end_of_log, evidence));
   const page::Page& page = refit.pages.front();

@@ -334,8 +334,7 @@ Status Refitter::prove_children(const Page& saved, SavedPages& pages) {
   const auto oldest =
       std::ranges::min_element(strangers_, {}, [](const auto& stranger) { return stranger.second; });
   if (oldest == strangers_.end() || evidence_.is_proof_waived) return {};
-  const auto [id, written] = *oldest;
-  const Lsn version = written == no_lsn ? no_lsn : evidence_.releases.keeps_its_root_until(written);
+  const auto [id, version] = *oldest;
   if (version >= witness_) return {};
   ASSIGN_OR_RETURN(const Lsn planted_by, evidence_.planted_by(place_.root, pages));
   if (planted_by == no_lsn) return {};

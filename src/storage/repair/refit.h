@@ -8,8 +8,7 @@
 //   RF4. A tree is mended from the top: a node below a quarantined one is refused as conflict.
 //   RF5. A node that nothing leads to outlives its tree, and the next tree may get its root. So rows get into
 //        a tree only with a proof: the parent still names their node, or it is sound and no older than a page
-//        that was written after the tree was planted, or older with no release in between (RL1). Without one
-//        the release is refused as conflict.
+//        that was written after the tree was planted. Without one the release is refused as conflict.
 //   RF6. A release leaves nothing behind that could pass that proof falsely. It sets aside a node whose keys
 //        it gives to another, and one that it would otherwise rewrite although nothing leads to it.
 //   RF7. An inner node that has lost its shape holds nothing of its own. So where a parent lacks one, any
@@ -26,7 +25,6 @@
 #include <vector>
 
 #include "page/page.h"
-#include "storage/repair/past_releases.h"
 
 namespace spillway::storage {
 
@@ -47,11 +45,10 @@ using PlantedBy = std::function<Result<Lsn>(RootId root, SavedPages& pages)>;
 // What a release has to go by for RF5.
 struct Evidence {
   PlantedBy planted_by;
-  PastReleases releases;
-  // The operator's word in place of a proof. It brings back the rows below a node whose proof is lost with
-  // the keepers' old epochs, or spoiled by an earlier release. It is off because the rows may instead be
-  // those of a dropped table. Turn it on after a refusal, if no page had been released before the table was
-  // made, or if the rows will be audited.
+  // The operator's word in place of a proof. It brings back the rows below a node of a tree that is older
+  // than all that could speak for them. It is off because the rows may instead be those of a dropped table.
+  // Turn it on after a refusal, if no page had ever been quarantined when the table was made, or if the rows
+  // will be audited (journal/bugs/store-release-refused-without-a-proof.md).
   bool is_proof_waived = false;
 };
 

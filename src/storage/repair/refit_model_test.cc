@@ -20,7 +20,7 @@ constexpr size_t most_entries = 3;
 
 class Story final : public SavedPages {
  public:
-  Story(uint64_t seed, Lsn releases_known_since) : random_(seed), releases_{releases_known_since} {}
+  explicit Story(uint64_t seed) : random_(seed) {}
 
   void take_a_step() {
     const uint64_t choice = random_.below(100);
@@ -119,8 +119,6 @@ class Story final : public SavedPages {
     apply_redo();
   }
 
-  void end_a_release() { releases_.ends.push_back(end_ + 2048); }
-
   // As an earlier version's release did.
   void leak_a_child(const std::vector<PageId>& path) {
     if (path.size() < 2) return;
@@ -137,7 +135,6 @@ class Story final : public SavedPages {
     redo_.begin_change(parent);
     redo_.erase(parent.key(index), parent.value(index));
     apply_redo();
-    end_a_release();
   }
 
   PageId free_page() const {
@@ -247,10 +244,9 @@ class Story final : public SavedPages {
     }
     if (quarantined.empty()) return;
     const Page& saved = *pick(quarantined).second;
-    const auto planted_by = [this](RootId root, SavedPages&) {
+    Refitter refitter({[this](RootId root, SavedPages&) {
       return trees_.contains(root) ? trees_[root].planted_by : no_lsn;
-    };
-    Refitter refitter({planted_by, releases_});
+    }});
     if (const Status studied = refitter.study(saved, *this); !studied.ok()) {
       EXPECT_CODE(studied, Code::conflict);
       refusals += studied.message().starts_with("page");
@@ -259,26 +255,24 @@ class Story final : public SavedPages {
     const Refit refit = must(refitter.finish(saved, *this));
     grafts += saved.level() > 0 && refit.pages.front().size() > saved.size();
     for (const Page& page : refit.pages) format(page.id(), page.shape(), entries_of(page));
-    end_a_release();
   }
 
   io::Random random_;
-  PastReleases releases_;
   std::map<PageId, Page> pages_;
   std::map<RootId, Tree> trees_;
   page::GroupBuilder redo_;
   Lsn end_ = no_lsn;
 };
 
-void tell_stories(Lsn releases_known_since) {
+TEST(RefitModel, NoReleaseBringsUpRowsOfAnotherTreeOrStaleOnes) {
   int grafts = 0;
   int refusals = 0;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
-    Story story(seed, releases_known_since);
+    Story story(seed);
     for (int step = 0; step < 400; ++step) {
       story.take_a_step();
       story.check();
-      ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
     }
     grafts += story.grafts;
     refusals += story.refusals;
@@ -286,10 +280,6 @@ void tell_stories(Lsn releases_known_since) {
   EXPECT_GT(grafts, 0);
   EXPECT_GT(refusals, 0);
 }
-
-TEST(RefitModel, NoReleaseBringsUpRowsOfAnotherTreeOrStaleOnes) { tell_stories(max_lsn); }
-
-TEST(RefitModel, NorIfItKnowsOfAllEarlierReleases) { tell_stories(no_lsn); }
 
 }  // namespace
 }  // namespace spillway::storage

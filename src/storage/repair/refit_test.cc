@@ -55,10 +55,8 @@ class RefitTest : public testing::Test, public SavedPages {
     const auto look_up = [this](RootId root, SavedPages&) {
       return root == RootId{2} ? planted_by : root == RootId{20} ? max_lsn : no_lsn;
     };
-    return Refitter({look_up, releases, is_proof_waived});
+    return Refitter({look_up, is_proof_waived});
   }
-
-  void end_a_release() { releases.ends.push_back(end_ + 2048); }
 
   // A leaf of an earlier tree with the same root. The present one is written anew.
   void leak(uint64_t id, page::KeySpan fences, Bytes keys) {
@@ -101,7 +99,6 @@ class RefitTest : public testing::Test, public SavedPages {
 
   int searches = 0;
   Lsn planted_by = no_lsn;
-  PastReleases releases;
   bool is_proof_waived = false;
 
  private:
@@ -249,20 +246,8 @@ TEST_F(RefitTest, AnyOlderPageOfTheTreeIsAProofForAChild) {
   EXPECT_EQ(release(4), "[m..: m>7 t>8]");
 }
 
-TEST_F(RefitTest, SoIsAYoungerOneIfNoPageWasReleasedInBetween) {
-  planted_by = max_lsn;
-  spoil_format(2);
-  releases.known_since = at(3).lsn() + 1;
-  EXPECT_CODE(new_refitter().study(at(2), *this), Code::conflict);
-  releases.known_since = no_lsn;
-  end_a_release();  // Too late to have left anything of an earlier tree.
-  EXPECT_EQ(release(2), "[..: >3 m>4]");
-}
-
-TEST_F(RefitTest, AReleaseInBetweenSpoilsThatProofAndOnlyTheOperatorCanWaiveIt) {
-  releases.known_since = no_lsn;
+TEST_F(RefitTest, OnlyTheOperatorCanWaiveTheProof) {
   leaf(9, {"h", "m"}, "i");
-  end_a_release();
   plant();
   leaf(6, {"f", "h"}, "g");
   spoil_format(3);

@@ -21,7 +21,6 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   std::map<io::Address, log::Report> reports;
   log::LogTip latest;  // As a new writer would choose: not by the epoch that a keeper has adopted.
   log::Lineage lineage;
-  log::EpochHistory epochs;
   log::Membership membership;
   Status refusal;
   log::Members to_ask = keepers;
@@ -34,7 +33,6 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     if (const log::LogTip tip = ballot->history.tip_at(ballot->report.synced); tip >= latest) {
       latest = tip;
       lineage = ballot->lineage;
-      epochs = ballot->history;
     }
     if (ballot->membership.is_newer_than(membership)) membership = ballot->membership;
     for (const io::Address& member : membership.voting_members()) {
@@ -46,8 +44,7 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
     RETURN_IF_ERROR(refusal);
     return error(Code::unavailable, "no majority of the storage nodes is up");
   }
-  LogEnd end{
-      .synced = latest.end, .lineage = lineage, .epochs = epochs, .members = membership.voting_members()};
+  LogEnd end{.synced = latest.end, .lineage = lineage, .members = membership.voting_members()};
   for (const auto& [keeper, report] : reports) {
     end.durable = std::max(end.durable, report.durable);
     end.keepers.push_back(keeper);

@@ -4,7 +4,6 @@
 
 #include "base/ids.h"
 #include "io/environment.h"
-#include "log/protocol/epoch_history.h"
 #include "log/protocol/lineage.h"
 
 namespace spillway::storage {
@@ -14,7 +13,6 @@ struct LogEnd {
   // After every commit that has been acknowledged. It becomes durable too, unless the writer fails.
   Lsn synced{};
   log::Lineage lineage;
-  log::EpochHistory epochs;
   std::vector<io::Address> keepers;  // Those that answered.
   std::vector<io::Address> members;  // All that vote.
 };
