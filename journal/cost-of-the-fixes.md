@@ -134,4 +134,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | The log has stood still for 3 s although the lease holds | A statement that was running gives up 3.9 s after the log stopped, not 3.9 s after its own end |
 | A storage node is not listed in etcd, as just after etcd was wiped, or if it runs without `--etcd` | `status` says Degraded, and names it |
 | A commit is larger than one keeper's `log-limit` | That keeper skips it, and copies the pages from its peers |
-| A `setval` goes back in a transaction whose schema change others have overtaken with numbers | It leaves a gap, or gets `40001` |
+| A `setval` goes back in a transaction whose schema change others have overtaken with numbers, or whose snapshot lacks their rows | It leaves a gap, or gets `40001` |

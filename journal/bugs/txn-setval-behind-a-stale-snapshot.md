@@ -10,6 +10,7 @@ Found by the tester of [the fix before](txn-alter-sequence-let-others-draw.md), 
 3. A `setval` behind an ALTER SEQUENCE that changed nothing survived ROLLBACK.
 
 The tester of the first form of this fix found that the wait of ALTER TABLE had been missed, and that the third case was now refused in a savepoint.
+The tester of the second form found the wait of DROP INDEX, and that the check of the snapshot had been taken out, with its test. Both are back.
 
 ## Cause
 
@@ -17,8 +18,8 @@ The first fix took for granted that `max(id)` is current once the table is locke
 
 ## Fix
 
-ALTER SEQUENCE, ALTER TABLE and CREATE INDEX note in their transaction which numbers others drew meanwhile. A `setval` into them counts as having come before them, and one
-to an earlier number gets `40001` (OV1). A sequence counts its alterations in
+ALTER SEQUENCE, ALTER TABLE, CREATE INDEX and DROP INDEX note in their transaction which numbers others drew meanwhile. A `setval` into them counts as having come before them, and one
+to an earlier number gets `40001` (OV1). So does one that goes back behind a schema change, if others have changed the table since the snapshot. A sequence counts its alterations in
 memory, and that count says whether the transaction has altered it.
 
 ## Tests

@@ -104,3 +104,20 @@ def test_nor_does_a_lone_keeper_that_was_behind(start_cluster, tmp_path, run_wit
 
     run_spillway("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
     run_spillway("check-backup", "--from", daily / "first")
+
+
+@pytest.mark.parametrize("seconds_behind", [MONTH])
+def test_nor_one_of_two_that_answer_although_the_command_runs_on_its_machine(start_cluster, tmp_path, run_with_slow_clock):
+    cluster, daily = start_cluster(memory_nodes=0, standbys=0), tmp_path / "daily"
+    cluster.kill("storage-2")
+    run_with_slow_clock("up", "--dir", cluster.directory)
+    eventually(lambda: cluster.status()["health"] == "healthy")
+    cluster.kill("storage-0")
+    back_up(cluster, daily, "first", run_with_slow_clock)
+    back_up(cluster, daily, "second", run_with_slow_clock)
+    cluster.kill("storage-2")
+    cluster.up()
+    back_up(cluster, daily, "third")
+
+    run_spillway("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
+    run_spillway("check-backup", "--from", daily / "first")

@@ -5,6 +5,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/sequence_users.h"
+#include "sql/ddl/sequence_watch.h"
 #include "sql/ddl/statements.h"
 
 namespace spillway::sql {
@@ -18,10 +19,12 @@ void drop_each(const ast::DropStmt& statement, SessionState& session, std::strin
       statement.kind == ast::DropStmt::Kind::table ? Sequences::lock : Sequences::leave;
   std::set<std::string_view> dropped;
   for (const auto& [schema, name, position] : statement.objects) {
+    SequenceWatch watch(session, name);
     if (const std::shared_ptr<const Table> owner =
             lock_owner(session, schema, name, LockMode::exclusive, sequences)) {
       require_no_open_query(session, *owner);
       drop(*owner, name);
+      watch.note_overtakers();
       dropped.insert(name);
     } else if (statement.if_exists) {
       session.notice(NoticeLevel::notice, sqlstate::successful_completion,

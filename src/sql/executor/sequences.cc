@@ -100,6 +100,21 @@ std::optional<Sequence> before_alteration(const Counter& counter, const TableCha
   return std::nullopt;
 }
 
+bool goes_back(const Sequence& sequence, Int128 next) {
+  const Int128 position = sequence.counter->peek();
+  return sequence.increment > 0 ? next < position : next > position;
+}
+
+// A migration's number may come from max(id). PostgreSQL's rewrite would have shown it the latest rows, and
+// ours may not rewrite.
+void require_current_rows(Execution& execution, const Sequence& sequence) {
+  for (const auto& [id, table] : execution.session().catalog.changes()) {
+    if (!table || sequence_with(*sequence.counter, *table) == nullptr) continue;
+    if (!or_fail(execution.transaction().has_changed_since_snapshot(table->tree))) return;
+    fail(Status(Code::conflict, "setval would go back, and the table has changed since the snapshot"));
+  }
+}
+
 // A number that was set for new limits is rolled back with them, unless it would leave no more than a gap.
 // For that the sequence gets a new counter, as at TRUNCATE RESTART IDENTITY.
 std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& sequence, int64_t value,
@@ -109,9 +124,7 @@ std::shared_ptr<Counter> counter_to_set(Execution& execution, const Sequence& se
   const std::optional<Sequence> old =
       before_alteration(*sequence.counter, session.catalog.changes(), catalog);
   if (!old) return sequence.counter;
-  const Int128 position = sequence.counter->peek();
-  const bool goes_back = sequence.increment > 0 ? next < position : next > position;
-  if (!goes_back && value >= old->minimum && value <= old->maximum) return sequence.counter;
+  if (!goes_back(sequence, next) && value >= old->minimum && value <= old->maximum) return sequence.counter;
 
   std::string_view obstacle;
   if (execution.has_helpers() || !execution.plan().written_tables.empty()) {
@@ -154,6 +167,7 @@ Value set_value(Execution& execution, const Sequence& sequence, int64_t value, b
   keep_past_savepoints(execution, sequence);
   const Int128 next =
       session.catalog.overtakers().beyond(sequence, Int128{value} + (is_spent ? sequence.increment : 0));
+  if (!execution.has_helpers() && goes_back(sequence, next)) require_current_rows(execution, sequence);
   const std::shared_ptr<Counter> counter = counter_to_set(execution, sequence, value, next);
   counter->restart_at(next);
   if (is_spent) session.sequence_values[counter->id()] = value;

@@ -62,10 +62,9 @@ Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId
   }
   const size_t needed = keepers.size() > 1 ? 2 : 1;
   if (times.size() < needed) return error(Code::unavailable, "too few of the keepers tell the time");
-  // Only as a tie-breaker, since we may share a machine with one of them.
-  if (times.size() < 3) times.push_back(io::wall_time());
+  if (times.size() == 1) times.push_back(io::wall_time());
   std::ranges::sort(times, std::greater());
-  return times[needed - 1];
+  return times[times.size() > 2 ? 1 : 0];
 }
 
 }  // namespace spillway::storage

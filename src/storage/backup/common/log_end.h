@@ -22,8 +22,9 @@ struct LogEnd {
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers);
 
-// A time that two clocks have reached, so that no one wrong clock decides it. It fails as unavailable unless
-// two keepers answer. If there is only one, it is the later of its time and ours.
+// A time that two of the keepers' clocks have reached, so that no one wrong clock decides it. Of only two it
+// is the later, since a date that is late keeps more. Ours counts only beside a lone keeper's, as it may be
+// the same as one of theirs. It fails as unavailable unless two answer or there is only one.
 Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
                                          const std::vector<io::Address>& keepers);
 
