@@ -31,7 +31,9 @@ void show_only_warnings() {
 
 int main(int argc, char** argv) {
   using namespace spillway;
+  // Otherwise these end the process, where a write should merely fail.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   show_only_warnings();
 
   CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",

@@ -66,3 +66,14 @@ def test_groupings_that_spill_need_one_descriptor_each(cramped):
         for number in range(8):
             reader.execute(f"DECLARE c{number} CURSOR FOR {grouping}; FETCH 1 FROM c{number}")
         assert len(set(reader.execute("FETCH ALL FROM c0"))) == 39999
+
+
+def test_strangers_at_the_monitoring_port(cramped):
+    """The node answers the last caller only when it has taken all the others."""
+    primary = cramped.primary()
+    before = len(os.listdir(f"/proc/{primary['pid']}/fd"))
+    with contextlib.ExitStack() as strangers:
+        last = [strangers.enter_context(connect_to(primary["metrics_url"].split("/")[2])) for _ in range(LIMIT // 2)][-1]
+        last.sendall(b"GET /health HTTP/1.1\r\n\r\n")
+        assert last.recv(4) == b"HTTP"
+        assert len(os.listdir(f"/proc/{primary['pid']}/fd")) - before < LIMIT // 8

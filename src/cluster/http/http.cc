@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 constexpr unsigned http_1_1 = 11;
 // The parser takes a body as it comes. What it waits for the end of is a header, a chunk's line or a trailer.
 constexpr size_t max_unparsed_bytes = 8 * KiB;
-constexpr size_t max_connections = 128;
+constexpr uint64_t most_connections = 128;
+constexpr uint64_t descriptors_per_connection = 16;  // The rest are for the work of the node.
 constexpr io::Duration connection_time_limit = 10s;
 // The metrics of a primary take a few tenths of a millisecond to write.
 constexpr io::Duration time_per_answer = 4ms;
@@ -74,7 +75,11 @@ Result<std::string> fetch(io::Environment& environment, const HttpRequest& reque
 }
 
 HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler)
-    : listener_(std::move(listener)), handler_(std::move(handler)), tasks_(environment) {
+    : listener_(std::move(listener)),
+      handler_(std::move(handler)),
+      max_connections_(
+          std::min(most_connections, environment.process().descriptor_limit / descriptors_per_connection)),
+      tasks_(environment) {
   tasks_.spawn([this] { accept_connections(); });
 }
 
@@ -88,7 +93,7 @@ void HttpServer::accept_connections() {
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
       io::sleep_for(100ms).ignore();
-    } else if (tasks_.size() <= max_connections || lobby_.evict_oldest()) {
+    } else if (tasks_.size() <= max_connections_ || lobby_.evict_oldest()) {
       tasks_.spawn([this, socket = *std::move(socket)] { answer(*socket); });
     }
   }

@@ -43,6 +43,7 @@ class HttpServer {
 
   const std::unique_ptr<io::Listener> listener_;
   const Handler handler_;
+  const size_t max_connections_;
   io::Lobby lobby_;
   io::Instant paid_off_at_;  // When the answers so far would have ended, had they kept to the rate.
   io::TaskGroup tasks_;

@@ -30,7 +30,7 @@ class DiskCall {
 inline Status check_disk_call(int64_t result, std::string_view action, const std::string& path) {
   if (result >= 0) return {};
   Code code = Code::io_error;
-  if (result == -ENOSPC || result == -EDQUOT) code = Code::disk_full;
+  if (result == -ENOSPC || result == -EDQUOT || result == -EFBIG) code = Code::disk_full;
   if (result == -EMFILE || result == -ENFILE) code = Code::overloaded;
   if (result == -ENOENT) code = Code::not_found;
   return error(code, "{} {}: {}", action, path, std::strerror(static_cast<int>(-result)));
