@@ -231,6 +231,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Idle connections kept everybody from logging in](security-sessions-charged-to-strangers.md) |
 |  | [A stranger at the port for nodes blocked `switchover`](security-strangers-push-out-handshakes.md) |
 |  | [A user held up its new password by keeping its own account locked](security-password-held-up.md) |
+|  | [The schema took the primary beyond its bound on memory](security-schema-beyond-the-bound.md) |
+|  | [A limit on file sizes killed the primary, and the monitoring port took its descriptors](security-limits-of-the-process.md) |
 
 ## Found by checking the promises
 

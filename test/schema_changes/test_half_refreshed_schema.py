@@ -1,5 +1,5 @@
-"""While a REPEATABLE READ transaction hides a new index, its session copies the table's definition, which for a wide table takes
-large blocks. If the heap refused one, the session was left with the new schema under the old version number: its old plans
+"""While a REPEATABLE READ transaction hides a new index, its session needs a schema of its own. That was once a copy, which for a wide
+table took large blocks. If the heap refused one, the session was left with the new schema under the old version number: its old plans
 counted as current, and its new plans never did.
 
 The session here is short of memory because of its prepared statements. How short it has to be depends on the allocator, so

@@ -1,5 +1,7 @@
 #include "sql/catalog/catalog.h"
 
+#include <algorithm>
+
 #include "spillway/transaction.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
@@ -48,8 +50,8 @@ Catalog::Catalog(Database& database, const io::Credentials& credentials, const S
   }
   transaction.commit().ignore();
 
-  current_ = make_schema(std::move(tables));
-  version_ = current_->version();
+  for (const auto& [id, table] : tables) bytes_of_loaded_[id] = bytes_of_definition(*table);
+  make_current(std::move(tables));
 }
 
 std::shared_ptr<const Schema> Catalog::current() const {
@@ -57,22 +59,27 @@ std::shared_ptr<const Schema> Catalog::current() const {
   return current_;
 }
 
-std::shared_ptr<const Schema> Catalog::derive(const Schema& base, const TableChanges& changes) {
-  Tables tables = base.tables();
+std::shared_ptr<const Schema> Catalog::overlay(std::shared_ptr<const Schema> committed,
+                                               const TableChanges& changes,
+                                               std::vector<ObjectId> hidden_indexes) {
+  return std::make_shared<Schema>(SchemaVersion{++schemas_made_}, std::move(committed), changes,
+                                  std::move(hidden_indexes));
+}
+
+void Catalog::publish(const TableChanges& changes) {
+  const std::lock_guard held(mutex_);
+  Tables tables;
+  for (const Table* table : current_->tables())
+    tables.emplace_hint(tables.end(), table->id, current_->table(table->id));
   for (const auto& [id, table] : changes) {
+    bytes_of_loaded_.erase(id);
     if (table) {
       tables[id] = table;
     } else {
       tables.erase(id);
     }
   }
-  return make_schema(std::move(tables));
-}
-
-void Catalog::publish(const TableChanges& changes) {
-  const std::lock_guard held(mutex_);
-  current_ = derive(*current_, changes);
-  version_.store(current_->version(), std::memory_order_release);
+  make_current(std::move(tables));
 }
 
 ObjectId Catalog::new_id() {
@@ -85,8 +92,18 @@ std::shared_ptr<Counter> Catalog::new_counter(int64_t first) {
   return std::make_shared<Counter>(database_, new_id(), first);
 }
 
-std::shared_ptr<const Schema> Catalog::make_schema(Tables tables) {
-  return std::make_shared<Schema>(SchemaVersion{++schemas_made_}, std::move(tables));
+void Catalog::make_current(Tables tables) {
+  current_ = std::make_shared<Schema>(SchemaVersion{++schemas_made_}, std::move(tables));
+  version_.store(current_->version(), std::memory_order_release);
+  committed_room_.resize(current_->bytes());
+  count_loaded();
+}
+
+void Catalog::count_loaded() {
+  size_t bytes = 0;
+  for (const auto& [id, of_table] : bytes_of_loaded_) bytes += of_table;
+  const ChargedTo nobody(nullptr);
+  loaded_.resize(std::min(bytes, max_schema_bytes));
 }
 
 }  // namespace spillway::sql

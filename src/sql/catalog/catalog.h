@@ -2,12 +2,17 @@
 //   G1. DDL publishes its changes once its commit has a place in the log, and before its locks are
 //       released. So whoever holds the lock on a table or a name finds its true state here.
 //   G2. Asking for the version reads one word that changes only with DDL.
+//   G3. DDL does not make the schema grow beyond max_schema_bytes, so that every later primary can hold it.
+//       One that an earlier version left larger is loaded all the same, and can shrink.
+//   G4. A definition is charged to the connection that made it. Those that were loaded count in the budget of
+//       the process, but only up to that limit, so that there is room to log in and drop them.
 #pragma once
 
 #include <atomic>
 #include <memory>
 #include <mutex>
 
+#include "base/memory_budget.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/progress.h"
 #include "sql/catalog/revocations.h"
@@ -17,8 +22,7 @@
 
 namespace spillway::sql {
 
-// New definitions by table, with null for a table that was dropped.
-using TableChanges = Tables;
+inline constexpr size_t max_schema_bytes = 96 * MiB;
 
 class Catalog {
  public:
@@ -28,8 +32,11 @@ class Catalog {
   SchemaVersion version() const { return version_.load(std::memory_order_acquire); }
   std::shared_ptr<const Schema> current() const;
 
-  std::shared_ptr<const Schema> derive(const Schema& base, const TableChanges& changes);
+  std::shared_ptr<const Schema> overlay(std::shared_ptr<const Schema> committed, const TableChanges& changes,
+                                        std::vector<ObjectId> hidden_indexes = {});
   void publish(const TableChanges& changes);
+  // G3. The committed schema draws on it, and so does each open transaction for what it adds.
+  MemoryBudget& room() { return room_; }
 
   ObjectId new_id();
   std::shared_ptr<Counter> new_counter(int64_t first);
@@ -41,7 +48,8 @@ class Catalog {
   Database& database() { return database_; }
 
  private:
-  std::shared_ptr<const Schema> make_schema(Tables tables);
+  void make_current(Tables tables);
+  void count_loaded();
 
   Database& database_;
   Seal seal_;
@@ -50,8 +58,12 @@ class Catalog {
   BuildRegistry builds_;
   Revocations revocations_;
   ServerDefaults server_defaults_;
+  MemoryBudget room_{max_schema_bytes};
 
   mutable std::mutex mutex_;
+  MemoryShare committed_room_{room_, 1};
+  std::map<ObjectId, size_t> bytes_of_loaded_;  // G4: the tables that have not changed since.
+  MemoryReservation loaded_;
   std::shared_ptr<const Schema> current_;
   alignas(cache_line_bytes) std::atomic<SchemaVersion> version_;
 };

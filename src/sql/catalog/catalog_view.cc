@@ -21,7 +21,7 @@ std::vector<ExternalLock> locks_of_sequences(const Table& table) {
 }  // namespace
 
 CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
-    : catalog_(catalog), transaction_(transaction) {
+    : catalog_(catalog), transaction_(transaction), room_(catalog.room(), 1) {
   rebuild();
 }
 
@@ -90,14 +90,14 @@ void CatalogView::keep_past_savepoints(const Counter& counter) {
     return column.sequence && column.sequence->counter.get() == &counter;
   };
   const std::shared_ptr<const Schema> committed = catalog_.current();
-  for (const auto& [id, table] : committed->tables()) {
+  for (const Table* table : committed->tables()) {
     if (std::ranges::any_of(table->columns, is_its_column)) return transaction_.keep_tree_locked(table->tree);
   }
 }
 
 void CatalogView::store(Table table) {
   const ObjectId id = table.id;
-  for (Index& index : table.indexes) index.is_hidden = false;
+  claim_room_for(table);
   or_fail(transaction_.put(first_tree, record_key(RecordKind::table, id), encode_table(table)));
   changes_[id] = std::make_shared<Table>(std::move(table));
   rebuild();
@@ -130,6 +130,7 @@ void CatalogView::require_snapshot_of(std::span<const TreeId> tables) {
 }
 
 void CatalogView::roll_back_to(TableChanges changes) {
+  if (changes.empty()) room_.resize(0);
   if (changes_.empty()) return;
   changes_ = std::move(changes);
   rebuild();
@@ -145,48 +146,62 @@ Status CatalogView::commit() {
 void CatalogView::rebuild() {
   // V5. Were it broken off, plans that lack a new index would count as current, and write rows past it.
   const auto refusal = MemoryRefusal::forbidden();
-  schema_ = catalog_.current();
-  committed_version_ = schema_->version();
-  if (!changes_.empty()) schema_ = catalog_.derive(*schema_, changes_);
-  hide_indexes_newer_than_snapshot();
+  const std::shared_ptr<const Schema> committed = catalog_.current();
+  committed_version_ = committed->version();
+  committed_bytes_ = committed->bytes();
+  schema_ = changes_.empty() ? committed : catalog_.overlay(committed, changes_);
+  std::vector<ObjectId> hidden = indexes_newer_than_snapshot();
+  hides_indexes_ = !hidden.empty();
+  if (hides_indexes_) schema_ = catalog_.overlay(committed, changes_, std::move(hidden));
   version_ = schema_->version();
 }
 
 // A snapshot that is taken later includes all that is in the schema now, so this need not be asked again
 // then.
-void CatalogView::hide_indexes_newer_than_snapshot() {
-  const auto is_too_new = [&](const Index& index) {
-    return !index.is_primary() && transaction_.is_newer_than_snapshot(index.tree);
-  };
-  TableChanges without;
-  for (const auto& [id, table] : schema_->tables()) {
-    // If the table itself is too new, then it is either the transaction's own or cannot be read at all.
-    if (std::ranges::none_of(table->indexes, is_too_new) ||
-        transaction_.is_newer_than_snapshot(table->tree)) {
-      continue;
+std::vector<ObjectId> CatalogView::indexes_newer_than_snapshot() const {
+  std::vector<ObjectId> newer;
+  for (const Table* table : schema_->tables()) {
+    for (const Index& index : table->indexes) {
+      // If the table itself is too new, then it is either the transaction's own or cannot be read at all.
+      if (!index.is_primary() && transaction_.is_newer_than_snapshot(index.tree) &&
+          !transaction_.is_newer_than_snapshot(table->tree)) {
+        newer.push_back(index.id);
+      }
     }
-    const auto copy = std::make_shared<Table>(*table);
-    for (Index& index : copy->indexes) index.is_hidden = is_too_new(index);
-    without[id] = copy;
   }
-  hides_indexes_ = !without.empty();
-  if (hides_indexes_) schema_ = catalog_.derive(*schema_, without);
+  return newer;
+}
+
+// G3 in catalog.h.
+void CatalogView::claim_room_for(const Table& table) {
+  const std::shared_ptr<const Table> old = schema_->table(table.id);
+  const size_t bytes = schema_->bytes() + bytes_of_definition(table) - (old ? bytes_of_definition(*old) : 0);
+  const size_t claimed_bytes = room_.bytes();
+  if (bytes <= committed_bytes_ + claimed_bytes) return;
+  room_.resize(bytes - committed_bytes_);
+  if (catalog_.room().used_bytes() <= max_schema_bytes) return;
+  room_.resize(claimed_bytes);
+  SqlError error(
+      sqlstate::program_limit_exceeded,
+      fmt::format("the definitions of all tables may take at most {}", format_size(max_schema_bytes)));
+  error.hint = "Drop some tables, columns or indexes.";
+  throw error;
 }
 
 std::shared_ptr<const Table> CatalogView::owner_of(std::string_view name) {
   refresh();
   const Table* owner = schema_->owner_of(name);
-  return owner == nullptr ? nullptr : schema_->tables().at(owner->id);
+  return owner == nullptr ? nullptr : schema_->table(owner->id);
 }
 
 std::shared_ptr<const Table> CatalogView::latest_owner_of(std::string_view name) const {
   const Table* owner = schema_->owner_of(name);
   if (owner != nullptr && (catalog_.version() == committed_version_ || changes_.contains(owner->id))) {
-    return schema_->tables().at(owner->id);
+    return schema_->table(owner->id);
   }
   const std::shared_ptr<const Schema> committed = catalog_.current();
   owner = committed->owner_of(name);
-  return owner == nullptr || changes_.contains(owner->id) ? nullptr : committed->tables().at(owner->id);
+  return owner == nullptr || changes_.contains(owner->id) ? nullptr : committed->table(owner->id);
 }
 
 }  // namespace spillway::sql

@@ -58,7 +58,7 @@ class CatalogView {
   void keep_past_savepoints(const Counter& counter);
   Overtakers& overtakers() { return overtakers_; }
 
-  // The caller has locked the table and any new names.
+  // The caller has locked the table and any new names. A schema that grows too large fails with 54000.
   void store(Table table);
   void remove(const Table& table);
 
@@ -83,16 +83,19 @@ class CatalogView {
 
  private:
   void rebuild();
-  void hide_indexes_newer_than_snapshot();
+  void claim_room_for(const Table& table);
+  std::vector<ObjectId> indexes_newer_than_snapshot() const;
   std::shared_ptr<const Table> owner_of(std::string_view name);
   std::shared_ptr<const Table> latest_owner_of(std::string_view name) const;
 
   Catalog& catalog_;
   Transaction& transaction_;
   SchemaVersion committed_version_{};
+  size_t committed_bytes_ = 0;
   SchemaVersion version_{};
   bool hides_indexes_ = false;
   TableChanges changes_;
+  MemoryShare room_;  // The most that they have added to the schema, since ROLLBACK TO may bring that back.
   Overtakers overtakers_;
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;

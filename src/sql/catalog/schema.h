@@ -2,12 +2,15 @@
 //   S1. It is immutable, so threads share it.
 //   S2. No two schemas of a process have the same version, so a plan is valid exactly as long as
 //       its session's schema has the version that the plan was made for.
+//   S3. A session's own schema lies over the committed one, and holds only what differs. Thousands of
+//       sessions may need one at once, and none can be refused (V5 in catalog_view.h).
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "sql/catalog/table.h"
 #include "sql/types/hash_table.h"
@@ -16,14 +19,23 @@ namespace spillway::sql {
 
 using Tables = std::map<ObjectId, std::shared_ptr<const Table>>;
 
+// New definitions by table, with null for a table that was dropped.
+using TableChanges = Tables;
+
 enum class SchemaVersion : uint64_t {};
 
 class Schema {
  public:
   Schema(SchemaVersion version, Tables tables);
+  Schema(SchemaVersion version, std::shared_ptr<const Schema> committed, TableChanges changes,
+         std::vector<ObjectId> hidden_indexes);
 
   SchemaVersion version() const { return version_; }
-  const Tables& tables() const { return tables_; }
+  size_t bytes() const { return bytes_; }                 // The sum of bytes_of_definition().
+  std::vector<const Table*> tables() const;               // By id.
+  std::shared_ptr<const Table> table(ObjectId id) const;  // Null if there is none.
+  // From a transaction whose snapshot is older than it (V3 in catalog_view.h).
+  bool hides(const Index& index) const;
 
   // The table that has this name, or whose index or sequence has it. Null if there is none.
   const Table* owner_of(std::string_view relation_name) const;
@@ -34,8 +46,14 @@ class Schema {
   const Table* find_table(std::string_view name) const;
 
  private:
+  template <typename Key>
+  const Table* unchanged_owner_of(Key key) const;
+
   SchemaVersion version_;
-  Tables tables_;
+  std::shared_ptr<const Schema> committed_;  // Null if this is a committed one.
+  TableChanges tables_;
+  std::vector<ObjectId> hidden_indexes_;  // Ascending.
+  size_t bytes_ = 0;
   HashMap<std::string_view, const Table*> owners_;
   HashMap<ObjectId, const Table*> owners_by_id_;
 };

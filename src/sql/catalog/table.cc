@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/memory_account.h"
+#include "sql/catalog/counter.h"
 #include "sql/types/descriptor.h"
 
 namespace spillway::sql {
@@ -67,6 +69,26 @@ bool has_kept_names(const Table& old, const Table& now) {
   return old.name == now.name && old.columns.size() <= now.columns.size() &&
          std::ranges::equal(old.columns, std::span(now.columns).first(old.columns.size()), {}, &Column::name,
                             &Column::name);
+}
+
+size_t bytes_of_definition(const Table& table) {
+  constexpr size_t name_bytes = 64;
+  constexpr size_t entry_bytes = 128;
+  const auto bytes_of_list = []<typename Item>(const std::vector<Item>& items) {
+    return items.size() * sizeof(Item) * 3 / 2;  // With its spare capacity.
+  };
+  size_t bytes = sizeof(Table) + sizeof(Counter) + name_bytes + 2 * entry_bytes +
+                 bytes_of_list(table.columns) + bytes_of_list(table.dropped_numbers) +
+                 bytes_of_list(table.fields) + bytes_of_list(table.indexes) + bytes_of_list(table.checks);
+  for (const Column& column : table.columns) {
+    bytes += name_bytes + with_rounding(column.default_text.size());
+    if (column.sequence) bytes += sizeof(Counter) + name_bytes + entry_bytes;
+  }
+  for (const RowField& field : table.fields) bytes += with_rounding(field.backfill.size());
+  for (const Index& index : table.indexes) bytes += name_bytes + entry_bytes + bytes_of_list(index.columns);
+  for (const Check& check : table.checks)
+    bytes += name_bytes + entry_bytes + with_rounding(check.text.size());
+  return bytes;
 }
 
 Type type_of_sequence(const Column& column) {

@@ -89,7 +89,6 @@ struct Index {
   IndexKind kind = IndexKind::plain;
   TreeId tree{};  // For the primary key, the table's own.
   std::vector<IndexColumn> columns;
-  bool is_hidden = false;  // From a transaction whose snapshot is older than it (V3 in catalog_view.h).
 };
 
 struct Check {
@@ -131,6 +130,9 @@ struct Table {
 bool differ_only_in_names(const Table& one, const Table& other);
 // Whether a text that named the old one and its columns, also by their positions, still means those.
 bool has_kept_names(const Table& old, const Table& now);
+
+// Roughly what the definition and its entries in a Schema take of the heap. Every name counts the same.
+size_t bytes_of_definition(const Table& table);
 
 // That of a serial column stays what it was when the column gets another.
 Type type_of_sequence(const Column& column);

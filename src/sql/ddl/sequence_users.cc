@@ -92,14 +92,15 @@ void settle_users_of(std::span<const std::string> sequences, bool cascade, Sessi
   while (!sequences.empty()) {
     session.catalog.refresh();
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
-    const auto found = std::ranges::find_if(
-        schema->tables(), [&](const auto& entry) { return !user_in(*entry.second, sequences).empty(); });
-    if (found == schema->tables().end()) return;
-    const std::string user = user_in(*found->second, sequences);
+    const std::vector<const Table*> tables = schema->tables();
+    const auto found =
+        std::ranges::find_if(tables, [&](const Table* table) { return !user_in(*table, sequences).empty(); });
+    if (found == tables.end()) return;
+    const std::string user = user_in(**found, sequences);
     if (!cascade)
       fail(sqlstate::dependent_objects_still_exist, "cannot drop a sequence because {} depends on it", user);
     if (const std::shared_ptr<const Table> table =
-            session.catalog.lock_owner(found->second->name, LockMode::exclusive)) {
+            session.catalog.lock_owner((*found)->name, LockMode::exclusive)) {
       session.notice(NoticeLevel::notice, sqlstate::successful_completion, "drop cascades to " + user);
       session.catalog.store(without_users(*table, sequences));
     }

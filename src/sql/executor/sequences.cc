@@ -36,7 +36,7 @@ std::shared_ptr<const Sequence> sequence_named(Execution& execution, std::string
   const ObjectId known = owner_of(session, relation).id;
   // Helpers must leave the transaction alone. DDL has locked the sequences that its text names.
   const std::shared_ptr<const Table> owner = execution.has_helpers()
-                                                 ? session.catalog.schema()->tables().at(known)
+                                                 ? session.catalog.schema()->table(known)
                                                  : session.catalog.lock_sequence(relation.name);
   if (!owner) fail_undefined(relation);
   const Sequence* sequence = owner->find_sequence(relation.name);
@@ -93,8 +93,8 @@ std::optional<Sequence> before_alteration(const Counter& counter, const TableCha
     const Sequence* changed = table ? sequence_with(counter, *table) : nullptr;
     if (changed == nullptr) continue;
     const std::shared_ptr<const Schema> committed = catalog.current();
-    if (!committed->tables().contains(id)) break;
-    const Sequence* old = sequence_with(counter, *committed->tables().at(id));
+    if (!committed->table(id)) break;
+    const Sequence* old = sequence_with(counter, *committed->table(id));
     if (old != nullptr && old->alterations != changed->alterations) return *old;
   }
   return std::nullopt;

@@ -201,11 +201,12 @@ class PathBuilder {
   std::vector<Restriction> restrictions_;
 };
 
-AccessPath best_index(const TableSlots& slots, Expressions conditions, std::span<const OrderKey> order) {
+AccessPath best_index(const Schema& schema, const TableSlots& slots, Expressions conditions,
+                      std::span<const OrderKey> order) {
   const PathBuilder builder(slots, conditions);
   AccessPath best{.remaining = {conditions.begin(), conditions.end()}};
   for (const Index& index : slots.table->indexes) {
-    if (index.is_hidden) continue;
+    if (schema.hides(index)) continue;
     AccessPath path = builder.through(index, order);
     if (path.rank() > best.rank()) best = std::move(path);
   }
@@ -213,8 +214,8 @@ AccessPath best_index(const TableSlots& slots, Expressions conditions, std::span
 }
 
 // Nothing unless each part of `either` fixes more columns of some index than `single` does.
-std::optional<AccessPath> split_up(const Expression& either, const TableSlots& slots, Expressions conditions,
-                                   const AccessPath& single) {
+std::optional<AccessPath> split_up(const Expression& either, const Schema& schema, const TableSlots& slots,
+                                   Expressions conditions, const AccessPath& single) {
   if (either.kind != ExpressionKind::logical_or || either.depends_on.is_volatile ||
       either.arguments.size() * conditions.size() > max_split_conditions) {
     return std::nullopt;
@@ -223,7 +224,7 @@ std::optional<AccessPath> split_up(const Expression& either, const TableSlots& s
   for (const Expression* part : split.parts) {
     Conditions narrowed = conjuncts_of(*part);
     std::ranges::remove_copy(conditions, std::back_inserter(narrowed), &either);
-    const AccessPath& path = split.alternatives.emplace_back(best_index(slots, narrowed, {}));
+    const AccessPath& path = split.alternatives.emplace_back(best_index(schema, slots, narrowed, {}));
     if (!path.finds_one_row() && path.search.equal.size() <= single.search.equal.size()) return std::nullopt;
     split.depends_on_outer_row |= path.depends_on_outer_row;
   }
@@ -260,13 +261,13 @@ int AccessPath::rank() const {
          (gives_order ? 1 : 0);
 }
 
-AccessPath choose_access_path(const TableSlots& slots, Expressions conditions,
+AccessPath choose_access_path(const Schema& schema, const TableSlots& slots, Expressions conditions,
                               std::span<const OrderKey> order) {
-  AccessPath single = best_index(slots, conditions, order);
+  AccessPath single = best_index(schema, slots, conditions, order);
   // Under a LIMIT, rows that are narrowed down and come in order are hard to beat.
   if (single.has_unique_keys() || (single.gives_order && !single.search.equal.empty())) return single;
   for (const Expression* condition : conditions) {
-    if (std::optional<AccessPath> split = split_up(*condition, slots, conditions, single)) {
+    if (std::optional<AccessPath> split = split_up(*condition, schema, slots, conditions, single)) {
       return *std::move(split);
     }
   }

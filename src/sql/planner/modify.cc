@@ -64,8 +64,8 @@ class ModificationPlanner {
   }
 
   void find_rows_alone(Modification::Parts& parts) {
-    const AccessPath path =
-        choose_access_path(target_.slots, where_ == nullptr ? Conditions() : conjuncts_of(*where_));
+    const AccessPath path = choose_access_path(planner_.schema(), target_.slots,
+                                               where_ == nullptr ? Conditions() : conjuncts_of(*where_));
     parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
     if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {
       parts.primary_key = path.search.equal;

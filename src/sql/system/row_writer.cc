@@ -29,11 +29,7 @@ RowLayout::RowLayout(std::string_view declaration) {
 }
 
 // Those of the plan: the session's own schema may have changed since a cursor was declared.
-std::vector<const Table*> RowWriter::tables() const {
-  std::vector<const Table*> tables;
-  for (const auto& [id, table] : execution_.plan().schema->tables()) tables.push_back(table.get());
-  return tables;
-}
+std::vector<const Table*> RowWriter::tables() const { return execution_.plan().schema->tables(); }
 
 void RowWriter::add(std::initializer_list<Field> fields) {
   flush();

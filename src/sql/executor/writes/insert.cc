@@ -45,7 +45,9 @@ class Upserter {
     }
     if (lock_row_of_entry(index, key)) return true;
     // Trying again would not help: the index has a row that the snapshot will never show.
-    if (index.is_hidden) fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
+    if (execution_.plan().schema->hides(index)) {
+      fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
+    }
     return false;
   }
 

@@ -1,0 +1,40 @@
+# The schema took the primary beyond its bound on memory
+
+## How it showed
+
+Found by the tester of rights and bounds, in two ways. With a cache of 16 MiB, 528 MiB are promised.
+
+A writer created tables of 1,600 columns until it got 53200, and could do so again after each switchover. After five rounds
+the primary had 821 MiB. With long defaults it had 1,120 MiB, and a failover took 23 s.
+
+2,000 connections of a reader sat in REPEATABLE READ beside 3,000 tables, and somebody created an index. The primary grew to
+2,524 MiB, and the ledger could not log in.
+
+## Cause
+
+A new primary charged the schema that it loaded to nobody, and nothing limited its size.
+
+A session that had to hide a new index copied the list of all tables and their names, and the indexed table too. That cannot be
+refused. So did a session with DDL of its own, whenever anybody changed the schema.
+
+## Fix
+
+The schema may take 96 MiB. DDL claims what it adds until its transaction ends, so several cannot pass the limit together. A change
+that adds nothing is never refused. The loaded schema counts in the process's budget until its tables are changed or dropped. It
+counts only up to the limit, or a larger one from an earlier version would leave no room to log in and drop it.
+
+A session's own schema now lies over the committed one. It holds the tables that the session has changed, and the ids of the hidden indexes.
+
+## What remains
+
+Each committed change still makes a new list of all tables, and a session keeps the one that it last saw. These lists are counted, so
+the bound holds, but they are charged to whoever made the change. Beside 10,000 constraints, with a reader's connection opened after
+each change, the 640th got 53200. Its fixer found that. The lists would have to share their parts.
+
+## Tests
+
+`test/security/test_schema_memory.py`. A schema beyond the limit can only be made by an earlier program, so that case was tried by hand.
+
+## Cost
+
+DDL fails with 54000 at a size that was allowed before. After a failover, a large schema shrinks the shares as it did before it.
