@@ -7,11 +7,13 @@ With 256 descriptors, strangers at its three ports took them all, and `switchove
 
 ## Cause
 
-A write beyond the limit raises SIGXFSZ, which was not ignored. The monitoring port held 128 connections under any limit.
+A write beyond the limit raises SIGXFSZ, which was not ignored. The monitoring port held 128 connections under any limit,
+and went on accepting while those that it had evicted were still open.
 
 ## Fix
 
-The program ignores SIGXFSZ, and takes EFBIG for a full disk. The monitoring port gets at most a sixteenth of the descriptors.
+The program ignores SIGXFSZ, and takes EFBIG for a full disk. The monitoring port gets at most a sixteenth of the descriptors,
+and stops accepting while half as many again are being closed.
 
 ## Tests
 

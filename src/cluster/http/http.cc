@@ -89,6 +89,11 @@ void HttpServer::accept_connections() {
       io::sleep_until(turn).ignore();
       continue;
     }
+    // Those that were evicted keep their descriptors until they have had a turn.
+    if (tasks_.size() > max_connections_ + max_connections_ / 2 + 1) {
+      io::sleep_for(1ms).ignore();
+      continue;
+    }
     // Unbounded: it waits for callers, until it is cancelled.
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
     if (!socket.ok()) {
