@@ -68,6 +68,7 @@ class LockManager {
     return locker.has_turned_away.load(std::memory_order_relaxed) || waits_.is_waited_for(locker, lockers_);
   }
   std::vector<AbandonedWait> take_abandoned_waits() { return waits_.take_abandoned(); }
+  uint64_t search_steps() { return waits_.search_steps(); }
 
   void report(MetricsVisitor& visitor) const;
 

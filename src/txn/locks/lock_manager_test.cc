@@ -462,6 +462,199 @@ TEST_F(Locks, ACycleThroughARequestThatHoldsNothingIsFound) {
   });
 }
 
+// Requests that hold something may be part of a cycle, so each has to search.
+class LocksWithACrowd : public Locks {
+ protected:
+  static constexpr uint64_t crowd = 200;
+  static constexpr uint64_t most_steps_of_a_search = 15 * crowd;
+
+  Status lock(Client& client, TreeLock& tree, TreeMode mode) {
+    return table_.locks.lock_tree(*client.locker, tree, mode, LockWait::wait, client.interrupt);
+  }
+  void queue(io::TaskGroup& others, TreeLock& held, TreeLock& wanted, TreeMode mode) {
+    others.spawn([&, mode] {
+      Client client(table_);
+      EXPECT_OK(lock(client, held, TreeMode::read));
+      EXPECT_OK(lock(client, wanted, mode));
+    });
+  }
+  void expect_a_cheap_deadlock(Client& client, TreeLock& tree) {
+    ASSERT_OK(io::sleep_for(2s));  // Until the crowd is between two loans.
+    const uint64_t before = table_.locks.search_steps();
+    client.interrupt.begin_statement({.lock_timeout = 100ms});
+    EXPECT_CODE(lock(client, tree, TreeMode::exclusive), Code::deadlock);
+    const uint64_t after_search = table_.locks.search_steps();
+    EXPECT_LT(after_search - before, most_steps_of_a_search);
+    EXPECT_TRUE(table_.locks.is_waited_for(*client.locker));
+    EXPECT_LT(table_.locks.search_steps() - after_search, most_steps_of_a_search);
+    client.release();
+  }
+
+  TreeLock other_tree_;
+};
+
+TEST_F(LocksWithACrowd, ASearchLooksAtTheQueueAndTheHoldersOfATreeOnlyAFewTimes) {
+  run([&](io::TaskGroup& others) {
+    std::deque<Client> holders;
+    for (uint64_t index = 0; index < crowd; ++index) {
+      ASSERT_OK(holders.emplace_back(table_).lock_tree(TreeMode::read));
+      queue(others, other_tree_, table_.lock, TreeMode::exclusive);
+    }
+    expect_a_cheap_deadlock(holders.back(), other_tree_);
+  });
+}
+
+TEST_F(LocksWithACrowd, ReadersWhoWaitDoNotEachLookAtTheQueue) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::exclusive));
+    for (uint64_t index = 0; index < crowd; ++index) {
+      queue(others, other_tree_, table_.lock, TreeMode::alter);
+      queue(others, other_tree_, table_.lock, TreeMode::read);
+    }
+    expect_a_cheap_deadlock(alice_, other_tree_);
+  });
+}
+
+TEST_F(LocksWithACrowd, ASearchThroughManyTreesLooksAtAllLockersOnce) {
+  std::deque<TreeLock> trees(crowd + 1);
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(lock(alice_, trees[0], TreeMode::read));
+    for (uint64_t index = 0; index < crowd; ++index) {
+      queue(others, trees[index + 1], trees[index], TreeMode::exclusive);
+    }
+    expect_a_cheap_deadlock(alice_, trees.back());
+  });
+}
+
+TEST_F(LocksWithACrowd, LargeSearchesTakeTurnsAndASmallOneDoesNotWaitForThem) {
+  constexpr uint64_t requests = 2000;
+  TreeLock accounts;
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::read));
+    for (uint64_t index = 0; index < requests; ++index)
+      queue(others, other_tree_, table_.lock, TreeMode::exclusive);
+    ASSERT_OK(io::sleep_for(7ms));
+    ASSERT_OK(lock(bob_, accounts, TreeMode::read));
+    ASSERT_OK(lock(carol_, accounts, TreeMode::read));
+    others.spawn([&] { EXPECT_OK(lock(bob_, accounts, TreeMode::exclusive)); });
+    ASSERT_OK(io::sleep_for(1ms));
+    carol_.interrupt.begin_statement({.lock_timeout = 6ms});
+    EXPECT_CODE(lock(carol_, accounts, TreeMode::exclusive), Code::deadlock);
+    carol_.release();
+    EXPECT_LT(table_.locks.search_steps(), requests * requests / 10);
+
+    // Those who give up pass their turn on.
+    for (int index = 0; index < 10; ++index) {
+      others.spawn([&] {
+        Client client(table_);
+        EXPECT_OK(lock(client, other_tree_, TreeMode::read));
+        client.interrupt.begin_statement({.lock_timeout = 10ms});
+        EXPECT_CODE(client.lock_tree(TreeMode::exclusive), Code::lock_unavailable);
+      });
+    }
+    ASSERT_OK(io::sleep_for(3s));
+    alice_.interrupt.begin_statement({.lock_timeout = 2s});
+    EXPECT_CODE(lock(alice_, other_tree_, TreeMode::exclusive), Code::deadlock);
+    alice_.release();
+    bob_.release();
+  });
+}
+
+TEST_F(LocksWithABan, ThoseWhomItKeepsOutShareOneSearch) {
+  constexpr uint64_t crowd = 200;
+  TreeLock accounts;
+  run([&](io::TaskGroup& others) {
+    std::deque<Client> holders;
+    std::deque<Client> kept_out;
+    Client slow(table_);
+    others.spawn([&] {
+      ASSERT_OK(io::sleep_for(20ms));  // Between the first attempt and the second.
+      for (uint64_t index = 0; index < crowd; ++index) {
+        ASSERT_OK(holders.emplace_back(table_).lock_tree(TreeMode::read));
+        ASSERT_OK(kept_out.emplace_back(table_).lock_tree(TreeMode::read));
+      }
+    });
+    ban(slow, others);
+    for (Client& client : kept_out) {
+      client.release();
+      client.locker->priority = nullptr;
+      others.spawn([&] {
+        EXPECT_OK(table_.locks.lock_tree(*client.locker, accounts, TreeMode::read, LockWait::wait,
+                                         client.interrupt));
+        EXPECT_OK(client.lock_tree(TreeMode::read));
+        client.release();
+      });
+    }
+    let_others_run();
+    const uint64_t before = table_.locks.search_steps();
+    ASSERT_OK(io::sleep_for(100ms));
+    EXPECT_THAT(table_.locks.search_steps() - before,
+                testing::AllOf(testing::Gt(crowd), testing::Lt(15 * crowd)));
+    holders.clear();
+    bob_.release();
+    others.join();
+  });
+}
+
+TEST_F(Locks, OfTwoHoldersWhoWantTheTreeForThemselvesTheSecondFails) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::read));
+    ASSERT_OK(bob_.lock_tree(TreeMode::read));
+    others.spawn([&] { EXPECT_OK(alice_.lock_tree(TreeMode::exclusive)); });
+    let_others_run();
+    EXPECT_TRUE(table_.locks.is_waited_for(*bob_.locker));
+    EXPECT_FALSE(table_.locks.is_waited_for(*alice_.locker));
+    bob_.interrupt.begin_statement({.lock_timeout = 1s});
+    EXPECT_CODE(bob_.lock_tree(TreeMode::exclusive), Code::deadlock);
+    bob_.release();
+  });
+}
+
+TEST_F(Locks, OfManyHoldersWhoWantTheTreeForThemselvesAllButOneFailWithoutASearch) {
+  constexpr int crowd = 300;
+  int deadlocks = 0;
+  run([&](io::TaskGroup& others) {
+    std::deque<Client> holders;
+    for (int index = 0; index < crowd; ++index)
+      ASSERT_OK(holders.emplace_back(table_).lock_tree(TreeMode::read));
+    for (Client& holder : holders) {
+      others.spawn([&] {
+        deadlocks += holder.lock_tree(TreeMode::exclusive).is(Code::deadlock) ? 1 : 0;
+        holder.release();
+      });
+    }
+    others.join();
+  });
+  EXPECT_EQ(deadlocks, crowd - 1);
+  EXPECT_EQ(table_.locks.search_steps(), 0U);
+}
+
+TEST_F(Locks, EveryDeadlockOverSeveralTreesAndAllModesIsBroken) {
+  std::array<TreeLock, 3> trees;
+  int deadlocks = 0;
+  run([&](io::TaskGroup& others) {
+    for (int index = 0; index < 10; ++index) {
+      others.spawn([&, index] {
+        io::Random random(index);
+        for (int round = 0; round < 100; ++round) {
+          Client client(table_);
+          client.interrupt.begin_statement({.lock_timeout = 60s});
+          Status status;
+          for (int step = 0; step < 3 && status.ok(); ++step) {
+            TreeLock& tree = trees[random.below(trees.size())];
+            const auto mode = static_cast<TreeMode>(1 + random.below(5));
+            status = table_.locks.lock_tree(*client.locker, tree, mode, LockWait::wait, client.interrupt);
+            ASSERT_OK(io::sleep_for(1ms * random.below(8)));
+          }
+          ASSERT_TRUE(status.ok() || status.is(Code::deadlock));
+          deadlocks += status.ok() ? 0 : 1;
+        }
+      });
+    }
+  });
+  EXPECT_GT(deadlocks, 0);
+}
+
 TEST(LockStress, ThreadsExcludeEachOtherAndEveryDeadlockIsBroken) {
   constexpr int clients = 12;
   constexpr int rounds = 300;

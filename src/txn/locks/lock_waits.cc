@@ -1,7 +1,6 @@
 #include "txn/locks/lock_waits.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <mutex>
@@ -14,6 +13,10 @@ namespace {
 
 // The holder may change, so a loan is renewed. That is done ever more seldom, since thousands may be waiting.
 constexpr int wait_growth_between_loans = 8;
+
+// W4. The one is some tens of microseconds. The other is about what a step takes.
+constexpr uint64_t most_steps_of_a_small_search = 256;
+constexpr io::Duration pause_for_each_step = std::chrono::nanoseconds(50);
 
 // Nobody need ever take them.
 constexpr size_t max_abandoned_waits = 1000;
@@ -29,31 +32,17 @@ std::vector<TransactionTag> tags_of(const std::vector<Locker*>& lockers) {
   return tags;
 }
 
-// Those that a request waits for, and those that they wait for in turn. The caller holds the graph's latch.
-absl::flat_hash_set<Locker*> all_in_the_way(const ListBlockers& list_blockers) {
-  std::vector<Locker*> frontier;
-  absl::flat_hash_set<Locker*> found;
-  list_blockers(frontier);
-  while (!frontier.empty()) {
-    Locker* blocker = frontier.back();
-    frontier.pop_back();
-    if (found.insert(blocker).second && blocker->long_wait != nullptr) (*blocker->long_wait)(frontier);
-  }
-  return found;
-}
-
 }  // namespace
 
 Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
                        ListBlockers list_blockers, const io::Deadline& next_try) {
-  const io::Instant start = io::now();
+  Wait wait{.locker = locker, .list_blockers = list_blockers};
+  const io::Instant start = wait.start;
   const io::Deadline lock_deadline = interrupt.lock_deadline();
-  io::Deadline join_time = start + long_wait_threshold;
-  io::Deadline lending_time = io::is_long_work() ? io::no_deadline : join_time;
   locker.worker.store(Locker::asleep, std::memory_order_relaxed);
   const absl::Cleanup finish = [&] {
     locker.worker.store(io::worker_index(), std::memory_order_relaxed);
-    if (join_time == io::no_deadline) leave_graph(locker);
+    if (wait.has_joined) leave_graph(wait);
     wait_time_.record(io::now() - start);
   };
 
@@ -69,46 +58,92 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
       note_abandoned(locker, now - start, list_blockers);
       return patience;
     }
-    if (now >= join_time) {
-      locker.waiting_since = start;
-      RETURN_IF_ERROR(join_graph(locker, list_blockers));
-      join_time = io::no_deadline;
-    }
-    if (now >= lending_time) {
-      lending_time = start + wait_growth_between_loans * (now - start);
-      if (!locker.is_bystander) lend_priority(list_blockers, lending_time);
-    }
+    if (now >= wait.next_search || wait.awaits_turn) RETURN_IF_ERROR(search_from(wait));
     // Whatever ends the sleep, the checks above give the better message.
-    locker.wakeup.wait(std::min({next_try, join_time, lending_time, lock_deadline, interrupt.deadline()}))
-        .ignore();
+    locker.wakeup.wait(std::min({next_try, wait.next_search, lock_deadline, interrupt.deadline()})).ignore();
   }
 }
 
-Status LockWaits::join_graph(Locker& locker, const ListBlockers& list_blockers) {
-  const std::lock_guard guard(graph_latch_);
-  CHECK(locker.long_wait == nullptr);  // W1.
-  if (!locker.is_bystander && all_in_the_way(list_blockers).contains(&locker)) {
-    deadlocks_.add();
-    return error(Code::deadlock, "deadlock detected");
+Status LockWaits::fail_for_deadlock() {
+  deadlocks_.add();
+  return error(Code::deadlock, "deadlock detected");
+}
+
+// Joins the graph and looks for a cycle (W1), and makes or renews the loan (W3).
+Status LockWaits::search_from(Wait& wait) {
+  Locker& locker = wait.locker;
+  std::unique_lock graph_guard(graph_latch_);
+  if (!std::exchange(wait.has_joined, true)) {
+    CHECK(locker.long_wait == nullptr);
+    locker.long_wait = &wait.list_blockers;
+    locker.waiting_since = wait.start;
   }
-  locker.long_wait = &list_blockers;
+  if (!may_search(wait)) return {};
+
+  Blockers search{.most_steps = wait.awaits_turn ? Blockers::no_limit : most_steps_of_a_small_search};
+  const Lockers blockers = locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search);
+  if (wait.awaits_turn) {
+    next_large_search_ = io::after(pause_for_each_step * static_cast<int64_t>(search.steps));
+    pass_turn_on(wait);
+  }
+  if (wait.seeks_cycle && blockers.contains(&locker)) {
+    locker.long_wait = nullptr;  // At once, or another member of the cycle might fail too.
+    return fail_for_deadlock();
+  }
+  const io::Instant loan_end = wait.start + wait_growth_between_loans * (io::now() - wait.start);
+  if (search.is_complete) {
+    wait.seeks_cycle = false;
+    wait.next_search = wait.lends ? loan_end : io::no_deadline;
+  } else {
+    large_searches_.push_back(wait);
+    wait.awaits_turn = true;
+    wait.next_search = next_large_search_;
+  }
+  graph_guard.unlock();
+
+  if (!wait.lends) return {};
+  for (Locker* blocker : blockers) {
+    const std::lock_guard guard(blocker->latch);
+    if (blocker->priority != nullptr) blocker->priority->lend_until(loan_end);
+  }
   return {};
 }
 
-void LockWaits::lend_priority(const ListBlockers& list_blockers, io::Instant until) {
-  std::unique_lock graph_guard(graph_latch_);
-  const absl::flat_hash_set<Locker*> blockers = all_in_the_way(list_blockers);
-  graph_guard.unlock();
-  for (Locker* blocker : blockers) {
-    const std::lock_guard guard(blocker->latch);
-    if (blocker->priority != nullptr) blocker->priority->lend_until(until);
+// Those that a request waits for, and those that they wait for in turn, as far as the frontier's limit
+// allows.
+LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier) {
+  Lockers found;
+  list_blockers(frontier);
+  found.reserve(frontier.lockers.size());
+  while (!frontier.lockers.empty()) {
+    Locker* blocker = frontier.lockers.back();
+    frontier.lockers.pop_back();
+    if (found.insert(blocker).second && blocker->long_wait != nullptr && frontier.take_steps(1)) {
+      (*blocker->long_wait)(frontier);
+    }
   }
+  search_steps_ += frontier.steps + frontier.shared_steps;
+  return found;
 }
 
-void LockWaits::leave_graph(Locker& locker) {
+// If not, it says when to ask again.
+bool LockWaits::may_search(Wait& wait) {
+  if (!wait.awaits_turn) return true;
+  wait.next_search = large_searches_.first() == &wait ? next_large_search_ : io::no_deadline;
+  return io::now() >= wait.next_search;
+}
+
+void LockWaits::pass_turn_on(Wait& wait) {
+  const bool was_first = large_searches_.first() == &wait;
+  large_searches_.erase(wait);
+  wait.awaits_turn = false;
+  if (was_first && !large_searches_.empty()) large_searches_.first()->locker.wakeup.wake();
+}
+
+void LockWaits::leave_graph(Wait& wait) {
   const std::lock_guard guard(graph_latch_);
-  CHECK(locker.long_wait != nullptr);
-  locker.long_wait = nullptr;
+  if (wait.awaits_turn) pass_turn_on(wait);
+  wait.locker.long_wait = nullptr;
 }
 
 bool LockWaits::is_waited_for(const Locker& locker, SlotPool<Locker>& all) {
@@ -120,8 +155,10 @@ bool LockWaits::is_waited_for(const Locker& locker, SlotPool<Locker>& all) {
     all.for_each([&](const Locker& each) {
       if (each.long_wait != nullptr && !each.is_bystander) waits.push_back(each.long_wait);
     });
-    waited_for_.clear();
-    for (const ListBlockers* list_blockers : waits) (*list_blockers)(waited_for_);
+    Blockers blockers;
+    for (const ListBlockers* list_blockers : waits) (*list_blockers)(blockers);
+    search_steps_ += blockers.steps + blockers.shared_steps;
+    waited_for_ = std::move(blockers.lockers);
     std::ranges::sort(waited_for_);
     next_survey_ = io::after(longest_age_of_survey);
   }
@@ -129,8 +166,17 @@ bool LockWaits::is_waited_for(const Locker& locker, SlotPool<Locker>& all) {
 }
 
 bool LockWaits::is_waited_for_by(Locker& locker, const Locker& waiter) {
+  const ChargedTo nobody(nullptr);  // The survey outlives the client.
   const std::lock_guard guard(graph_latch_);
-  return waiter.long_wait != nullptr && all_in_the_way(*waiter.long_wait).contains(&locker);
+  if (waiter.long_wait == nullptr) return false;
+  if (io::now() >= in_the_way_until_) in_the_way_of_.clear();
+  const auto [survey, is_new] = in_the_way_of_.try_emplace(&waiter);
+  if (is_new) {
+    Blockers search;
+    survey->second = all_in_the_way(*waiter.long_wait, search);
+    if (in_the_way_of_.size() == 1) in_the_way_until_ = io::after(longest_age_of_survey);
+  }
+  return survey->second.contains(&locker);
 }
 
 void LockWaits::describe_wait(const Locker& locker, LockReport& report) {
@@ -141,20 +187,20 @@ void LockWaits::describe_wait(const Locker& locker, LockReport& report) {
 }
 
 std::vector<TransactionTag> LockWaits::blockers_of(const Locker& locker) {
-  std::vector<Locker*> blockers;
-  {
-    const std::lock_guard guard(graph_latch_);
-    if (locker.long_wait == nullptr) return {};
-    (*locker.long_wait)(blockers);
-    if (Locker* const request = locker.kept_out_by) blockers.push_back(request);
-  }
-  return tags_of(blockers);
+  std::unique_lock guard(graph_latch_);
+  if (locker.long_wait == nullptr) return {};
+  Blockers blockers;
+  (*locker.long_wait)(blockers);
+  if (Locker* const request = locker.kept_out_by) blockers.lockers.push_back(request);
+  guard.unlock();
+  return tags_of(blockers.lockers);
 }
 
 void LockWaits::note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers) {
   const ChargedTo nobody(nullptr);  // The note outlives the client.
-  std::vector<Locker*> blockers;
-  list_blockers(blockers);
+  Blockers listed;
+  list_blockers(listed);
+  std::vector<Locker*>& blockers = listed.lockers;
   if (blockers.empty()) return;
   for (Locker* blocker : blockers) blocker->has_turned_away.store(true, std::memory_order_relaxed);
   blockers.resize(std::min(blockers.size(), max_blockers_of_an_abandoned_wait));
@@ -166,6 +212,11 @@ void LockWaits::note_abandoned(const Locker& locker, io::Duration waited, const 
 std::vector<AbandonedWait> LockWaits::take_abandoned() {
   const std::lock_guard guard(abandoned_latch_);
   return std::exchange(abandoned_, {});
+}
+
+uint64_t LockWaits::search_steps() {
+  const std::lock_guard guard(graph_latch_);
+  return search_steps_;
 }
 
 void LockWaits::report(MetricsVisitor& visitor) const {

@@ -1,18 +1,23 @@
 // LockWaits puts lockers to sleep, and finds deadlocks among them. Any thread may call it.
 //   W1. A wait that has lasted a moment joins the graph of long waits and looks for a cycle, once.
-//       That suffices: the last member of a cycle to join sees all of it, and is the one to fail.
+//       That suffices: the last member of a cycle to join sees all of it. The first to see it fails.
 //   W2. No deadlock is reported that does not exist. A member of the graph releases nothing before
 //       it has left, and cannot leave during a search.
 //   W3. Short work that has waited for a moment lends its priority to all that are in its way, directly or
 //       not. Otherwise a batch that holds a merchant's row would take turns with thirty reports, and the
 //       merchant's payments would wait for all of them.
+//   W4. A search that turns out to be large is given up, and made again in its turn, with a pause after each.
+//       So thousands of them hold up neither the workers nor the small searches.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "base/status.h"
+#include "io/tasks/intrusive_list.h"
 #include "txn/common/interrupt.h"
 #include "txn/common/slot_pool.h"
 #include "txn/locks/locker.h"
@@ -30,8 +35,10 @@ class LockWaits {
   Status wait(Locker& locker, const Interrupt& interrupt, absl::FunctionRef<bool()> try_take,
               ListBlockers list_blockers, const io::Deadline& next_try = io::no_deadline);
 
+  Status fail_for_deadlock();  // Also for one who has seen a cycle without a search.
+
   // These four see only long waits.
-  // By any of `all`. Thousands may keep asking, so they share one survey.
+  // Thousands may keep asking the first two, so they share one survey. The first means: by any of `all`.
   bool is_waited_for(const Locker& locker, SlotPool<Locker>& all);
   bool is_waited_for_by(Locker& locker, const Locker& waiter);  // Directly or not.
   void describe_wait(const Locker& locker, LockReport& report);
@@ -40,16 +47,40 @@ class LockWaits {
   void note_abandoned(const Locker& locker, io::Duration waited, const ListBlockers& list_blockers);
   std::vector<AbandonedWait> take_abandoned();
 
+  // The work of all searches and surveys so far (B1).
+  uint64_t search_steps();
   void report(MetricsVisitor& visitor) const;
 
  private:
-  Status join_graph(Locker& locker, const ListBlockers& list_blockers);
-  void lend_priority(const ListBlockers& list_blockers, io::Instant until);
-  void leave_graph(Locker& locker);
+  using Lockers = absl::flat_hash_set<Locker*>;
 
-  Latch graph_latch_;
-  std::vector<Locker*> waited_for_;  // Sorted. The graph's latch guards it and the next.
+  struct Wait : io::ListLinks<Wait> {
+    Locker& locker;
+    const ListBlockers& list_blockers;
+    const io::Instant start = io::now();
+    const bool lends = !io::is_long_work();
+    io::Deadline next_search = start + long_wait_threshold;
+    bool has_joined = false;
+    bool seeks_cycle = true;
+    bool awaits_turn = false;
+  };
+
+  Status search_from(Wait& wait);
+  void leave_graph(Wait& wait);
+
+  // These need the graph's latch.
+  Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier);
+  bool may_search(Wait& wait);
+  void pass_turn_on(Wait& wait);
+
+  Latch graph_latch_;  // Guards all down to the next latch.
+  io::IntrusiveList<Wait> large_searches_;
+  io::Instant next_large_search_;
+  std::vector<Locker*> waited_for_;  // Sorted.
   io::Deadline next_survey_ = io::Instant::min();
+  absl::flat_hash_map<const Locker*, Lockers> in_the_way_of_;
+  io::Deadline in_the_way_until_ = io::Instant::min();
+  uint64_t search_steps_ = 0;
   Latch abandoned_latch_;
   std::vector<AbandonedWait> abandoned_;
   Histogram wait_time_;

@@ -15,6 +15,7 @@
 #include "io/tasks/task.h"
 #include "io/tasks/wakeup.h"
 #include "spillway/locks.h"
+#include "txn/locks/blockers.h"
 
 namespace spillway::txn {
 
@@ -67,9 +68,6 @@ struct TreeHold {
 
 // Called once on a locker that has to sleep for a row, when its turn draws near. It must not suspend.
 using GetReady = absl::FunctionRef<void()>;
-
-// Appends the lockers that a request is waiting for.
-using ListBlockers = absl::FunctionRef<void(std::vector<Locker*>&)>;
 
 struct alignas(cache_line_bytes) Locker {
   static constexpr size_t asleep = SIZE_MAX;

@@ -109,7 +109,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
   Status status;
   if (holder != &locker) {
     if (wait == LockWait::no_wait) {
-      waits_.note_abandoned(locker, {}, [&](std::vector<Locker*>& blockers) { blockers.push_back(holder); });
+      waits_.note_abandoned(locker, {}, [&](Blockers& blockers) { blockers.lockers.push_back(holder); });
     }
     if (wait != LockWait::wait) {
       holder->has_turned_away.store(true, std::memory_order_relaxed);
@@ -168,10 +168,10 @@ Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt
     }
     return false;
   };
-  const auto list_blockers = [&](std::vector<Locker*>& blockers) {
+  const auto list_blockers = [&](Blockers& blockers) {
     const std::lock_guard guard(bucket.latch);
     Locker* holder = bucket.holder_of(hold.name);
-    if (holder != nullptr && !sleeper.granted) blockers.push_back(holder);
+    if (holder != nullptr && !sleeper.granted) blockers.lockers.push_back(holder);
   };
   Status status = waits_.wait(*hold.owner, interrupt, try_take, list_blockers);
   if (status.ok()) return {};

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 
 namespace spillway::txn {
 namespace {
@@ -62,10 +63,11 @@ class TreeLocks::StrongRequest {
   StrongRequest(TreeLocks& locks, Locker& locker, TreeLock& lock, TreeMode mode)
       : locks_(locks), locker_(locker), lock_(lock), mode_(mode) {
     const std::lock_guard guard(locks_.latch_);
-    lock_.claims_.push_back({.locker = &locker, .mode = mode, .held = held(locker, lock)});
+    ticket_ = locks_.next_ticket_++;
+    lock_.claims_.push_back({.ticket = ticket_, .locker = &locker, .mode = mode, .held = held(locker, lock)});
     if (locker.trees.empty()) {
       locker.is_bystander = true;
-    } else if (!claims_ahead().empty()) {
+    } else if (has_claims_ahead()) {
       for (const Claim& other : lock_.claims_) other.locker->is_bystander = false;
     }
   }
@@ -82,7 +84,7 @@ class TreeLocks::StrongRequest {
   bool try_take() {
     const std::lock_guard guard(locks_.latch_);
     next_look_ = io::no_deadline;
-    if (!claims_ahead().empty()) {  // Their end wakes us.
+    if (has_claims_ahead()) {  // Their end wakes us.
       if (claim().stage == Stage::closed) open();
       lift_bans();
       return false;
@@ -100,6 +102,21 @@ class TreeLocks::StrongRequest {
     next_look_ =
         io::after(claim().stage == Stage::closed ? look_interval_when_closed : look_interval_when_open);
     return false;
+  }
+
+  // After try_take() has failed.
+  Status begin_to_wait() {
+    const std::lock_guard guard(locks_.latch_);
+    Claim& own = claim();
+    const auto is_rival = [&](const Claim& other) {  // TL8.
+      return other.waits && other.stage != Stage::granted && other.locker != &locker_ &&
+             conflict(other.mode, own.held) && conflict(mode_, other.held);
+    };
+    if (own.held != TreeMode::none && std::ranges::any_of(lock_.claims_, is_rival)) {
+      return locks_.waits_.fail_for_deadlock();
+    }
+    own.waits = true;
+    return {};
   }
 
   // After try_take() has succeeded.
@@ -121,19 +138,11 @@ class TreeLocks::StrongRequest {
 
   const io::Deadline& next_look() const { return next_look_; }
 
-  void list_blockers(std::vector<Locker*>& blockers) {
+  void list_blockers(Blockers& blockers) {
     const std::lock_guard guard(locks_.latch_);
     if (claim().stage == Stage::granted) return;
-    std::ranges::copy(claims_ahead(), std::back_inserter(blockers));
-    // Whoever is in the graph of waits took its locks before that list was made, so no cycle is missed.
-    if (const io::Instant now = io::now();
-        !listed_at_ || now - *listed_at_ >= LockWaits::long_wait_threshold) {
-      listed_at_ = now;
-      listed_holders_ = find_holders();
-    }
-    for (const Holder& holder : listed_holders_) {
-      if (!has_left(holder)) blockers.push_back(holder.locker);
-    }
+    list_holders(blockers);
+    list_queue(blockers);
   }
 
  private:
@@ -142,17 +151,47 @@ class TreeLocks::StrongRequest {
     uint32_t serial;  // Of its first hold that conflicts.
   };
 
-  Claim& claim() { return claim_of(lock_, locker_, mode_); }
+  std::vector<Claim>::iterator first_claim_from(uint64_t ticket) {
+    return std::ranges::lower_bound(lock_.claims_, ticket, {}, &Claim::ticket);
+  }
+  Claim& claim() { return *first_claim_from(ticket_); }
 
-  std::vector<Locker*> claims_ahead() {
+  static bool queues_behind(const Claim& own, const Claim& other) {
+    return other.ticket < own.ticket && !conflict(other.mode, own.held);  // TL2.
+  }
+
+  bool has_claims_ahead() {
     const Claim& own = claim();
-    std::vector<Locker*> ahead;
-    for (const Claim& other : lock_.claims_) {
-      if (other.locker == &locker_) continue;
-      const bool came_first = &other < &own && !conflict(other.mode, own.held);  // TL2.
-      if (other.stage == Stage::granted || came_first) ahead.push_back(other.locker);
+    return std::ranges::any_of(lock_.claims_, [&](const Claim& other) {
+      return other.locker != &locker_ && (other.stage == Stage::granted || queues_behind(own, other));
+    });
+  }
+
+  // The requests ahead of us, from where the last one that holds the same as we do has left off (B1).
+  void list_queue(Blockers& blockers) {
+    const Claim& own = claim();
+    uint64_t& queue_end = blockers.covered[{&lock_, own.held}].queue_end;
+    for (auto other = first_claim_from(std::min(queue_end, ticket_)); other->ticket < ticket_; ++other) {
+      if (!blockers.take_steps(1)) return;
+      if (other->stage != Stage::granted && queues_behind(own, *other))
+        blockers.lockers.push_back(other->locker);
     }
-    return ahead;
+    queue_end = std::max(queue_end, ticket_);
+  }
+
+  void list_holders(Blockers& blockers) {
+    Blockers::Covered& covered = blockers.covered[{&lock_, mode_}];
+    if (covered.has_all_holders || covered.first_asker == &locker_) return;
+    covered.has_all_holders = std::exchange(covered.first_asker, &locker_) != nullptr;
+    if (!blockers.take_steps(lock_.claims_.size())) return;
+    for (const Claim& other : lock_.claims_) {
+      if (other.stage == Stage::granted && other.locker != &locker_) blockers.lockers.push_back(other.locker);
+    }
+    if (!conflict(mode_, TreeMode::write)) return;
+    for (Locker* holder : locks_.recent_holders(lock_, claim(), blockers)) {
+      if (!blockers.take_steps(1)) return;
+      if (holder != &locker_ && conflicting_hold(*holder)) blockers.lockers.push_back(holder);
+    }
   }
 
   std::optional<uint32_t> conflicting_hold(Locker& other) const {
@@ -235,11 +274,10 @@ class TreeLocks::StrongRequest {
   Locker& locker_;
   TreeLock& lock_;
   const TreeMode mode_;
+  uint64_t ticket_ = 0;
 
   std::vector<Holder> holders_;  // Those of the last closure who are still there.
   std::vector<Locker*> banned_;
-  std::vector<Holder> listed_holders_;  // For list_blockers(), which each waiter behind us may call (TL6).
-  std::optional<io::Instant> listed_at_;
   int attempts_ = 0;
   uint64_t idle_changes_ = 0;
   io::Instant last_busy_;  // Of any holder, while there are bans.
@@ -266,9 +304,10 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
   while (true) {
     if (!request.try_take()) {
       if (wait != LockWait::wait) return unavailable();
+      RETURN_IF_ERROR(request.begin_to_wait());
       RETURN_IF_ERROR(waits_.wait(
           locker, interrupt, [&] { return request.try_take(); },
-          [&](std::vector<Locker*>& blockers) { request.list_blockers(blockers); }, request.next_look()));
+          [&](Blockers& blockers) { request.list_blockers(blockers); }, request.next_look()));
     }
     if (interlude == nullptr || !interlude->is_needed()) return {};
     RETURN_IF_ERROR(request.step_back_for(*interlude));
@@ -290,11 +329,13 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
     lock.waiters_.push_back(waiter);
   }
   // A request that is not granted yet will let us in by itself, so waiting for it closes no cycle.
-  const auto list_blockers = [&](std::vector<Locker*>& blockers) {
+  const auto list_blockers = [&](Blockers& blockers) {
     const std::lock_guard guard(latch_);
-    if (waiter.is_granted) return;
+    if (waiter.is_granted || std::exchange(blockers.covered[{&lock, mode}].has_all_holders, true)) return;
+    if (!blockers.take_steps(lock.claims_.size())) return;
     for (const Claim& claim : lock.claims_) {
-      if (claim.stage == Stage::granted && conflict(claim.mode, mode)) blockers.push_back(claim.locker);
+      if (claim.stage == Stage::granted && conflict(claim.mode, mode))
+        blockers.lockers.push_back(claim.locker);
     }
   };
   // TL4. A payment that waits for one of our rows, in another tree, shows in the priority that it lends us. A
@@ -339,6 +380,27 @@ void TreeLocks::release(Locker& locker, size_t kept) {
       withdraw(*hold.lock, locker, hold.mode);
     }
   }
+}
+
+// Some may have left. Whoever is in the graph of waits took its locks before the census, so no cycle is
+// missed. A search takes at most one census, however many trees it comes to and however long that takes.
+const std::vector<Locker*>& TreeLocks::recent_holders(const TreeLock& lock, const Claim& claim,
+                                                      Blockers& search) {
+  const ChargedTo nobody(nullptr);  // The census outlives the client.
+  if (claim.ticket >= first_ticket_after_census_ ||
+      search.began - census_time_ >= LockWaits::long_wait_threshold) {
+    census_time_ = io::now();
+    first_ticket_after_census_ = next_ticket_;
+    census_.clear();
+    lockers_.for_each([&](Locker& locker) {
+      ++search.shared_steps;
+      const std::lock_guard guard(locker.latch);
+      for (const TreeHold& hold : locker.trees) {
+        if (!hold.lock->claims_.empty()) census_[hold.lock].push_back(&locker);
+      }
+    });
+  }
+  return census_[&lock];
 }
 
 TreeLocks::Claim& TreeLocks::claim_of(TreeLock& lock, const Locker& locker, TreeMode mode) {

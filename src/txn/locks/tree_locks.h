@@ -14,9 +14,14 @@
 //   TL5. A weak request that has to wait costs the same however many others wait.
 //   TL6. Nor do thousands of waiters each search through all lockers, or through all the strong requests
 //        ahead of them, as when every instance of an application runs the same migration at its start.
+//        Those that must, since they hold something, look at each claim and holder a few times at most (B1).
 //   TL7. A strong request that has been granted may step back, to wait for something with the tree open. It
 //        keeps its place and its bans. Otherwise the next batch would get in, and be waited for in its turn.
+//   TL8. Of two holders whose strong requests would wait for each other's holds, the second fails at once.
+//        Neither queues behind the other (TL2), so thousands of them would each keep looking at all holders.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <atomic>
 #include <vector>
@@ -46,10 +51,12 @@ class TreeLock {
 
   // A strong request or hold.
   struct Claim {
+    uint64_t ticket;  // Later claims have higher ones.
     Locker* locker;
     TreeMode mode;
     TreeMode held;  // What the locker had when it asked.
     Stage stage = Stage::open;
+    bool waits = false;  // It was not granted at once, and will not just give up.
   };
 
   // A weak request.
@@ -98,6 +105,7 @@ class TreeLocks {
                        const Interrupt& interrupt);
 
   // These need the latch.
+  const std::vector<Locker*>& recent_holders(const TreeLock& lock, const Claim& claim, Blockers& search);
   static Claim& claim_of(TreeLock& lock, const Locker& locker, TreeMode mode);
   static bool may_enter(const TreeLock& lock, const Waiter& waiter);
   static void admit_waiters(TreeLock& lock);
@@ -105,7 +113,12 @@ class TreeLocks {
 
   LockWaits& waits_;
   SlotPool<Locker>& lockers_;
-  Latch latch_;  // Guards the claims and the waiters of all trees.
+  Latch latch_;  // Guards the claims and the waiters of all trees, and what follows.
+  uint64_t next_ticket_ = 0;
+  // The holders of the trees that had claims at the last census, which all searches share (TL6).
+  absl::flat_hash_map<const TreeLock*, std::vector<Locker*>> census_;
+  io::Instant census_time_;
+  uint64_t first_ticket_after_census_ = 0;
 };
 
 }  // namespace spillway::txn
