@@ -125,6 +125,8 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |
 | A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
+| A store that etcd lists as removed and succeeded is started | It waits for the keepers to tell whether that was in this history, which may take a primary. A stop takes 15 s meanwhile |
+| A store that is down has two names | It is drained by its address, which bars both there. Orders have one more field |
 | A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |
 | A statement begins or ends | The monotonic clock is read beside the wall clock |
 | An old transaction writes many rows | Its cache of changed keys takes 8 bytes more for each, within the same 16 MiB |

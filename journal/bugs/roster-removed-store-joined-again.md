@@ -22,7 +22,7 @@ would not do: the order would have to know it, and of a store that is down it ma
 - The address is barred until a store registers there that was born later and has another name. The former names leave the list with the store.
 - After that, the removed directory refuses to start (OB7), since the placement would take it for its successor.
 - A repeated drain moves the order's position on, so that it covers whatever directory is there now. The random test found that need.
-- A store without shards does not take its name from a younger one elsewhere. For where that cannot help, the primary refuses to repeat a
+- A store without shards does not take its name from one elsewhere [if it was removed](roster-drained-machine-booted-empty.md). For where that cannot help, the primary refuses to repeat a
   removal while a member has no name, or that name. `drain-storage` takes an address, and says which one has left.
 
 The removed name stays barred at its address, also with an empty directory. Otherwise a machine whose directory was deleted would join at its next boot.

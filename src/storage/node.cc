@@ -128,9 +128,12 @@ bool Node::lacks_a_led_keeper() const {
          io::run_task(environment_, store_worker, [&] { return parts_->remote->lacks_a_led_keeper(); });
 }
 
-Result<Lsn> Node::find_end_of_log() {
+Result<log::TimelinePoint> Node::find_end_of_log() {
   if (!parts_->remote) return error(Code::invalid_argument, "this node keeps the log itself");
-  return io::run_task(environment_, store_worker, [&] { return parts_->remote->find_end(); });
+  return io::run_task(environment_, store_worker, [&]() -> Result<log::TimelinePoint> {
+    ASSIGN_OR_RETURN(const Lsn end, parts_->remote->find_end());
+    return parts_->remote->provenance().lineage().point_at(end);
+  });
 }
 
 void Node::try_keepers(const std::vector<io::Address>& candidates) {

@@ -16,6 +16,7 @@
 #include "io/channel/channel_server.h"
 #include "io/environment.h"
 #include "log/keeper/options.h"
+#include "log/protocol/lineage.h"
 #include "storage/common/store_options.h"
 #include "storage/store/store_figures.h"
 
@@ -82,7 +83,7 @@ class Node {
   // For a node without a log. None of the keepers that it knows has lately had a primary.
   bool lacks_a_led_keeper() const;
   // Likewise. It suspends, and asks the keepers.
-  Result<Lsn> find_end_of_log();
+  Result<log::TimelinePoint> find_end_of_log();
   // Suspends. It takes up those that turn out to be keepers of its log, so nobody need vouch for them.
   void try_keepers(const std::vector<io::Address>& candidates);
   // For drills: what a stalled disk does to the flusher.

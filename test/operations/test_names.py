@@ -179,9 +179,10 @@ def test_one_of_two_names_of_a_store_that_is_away_does_not_drain_it_and_says_so(
     start_store(machines, 4, "--name", "renamed")
     wait_until_known(machines, "renamed", 4)
     machines.kill(4)
-    struck = machines.operate("drain-storage", first, check=False)
-    assert "no longer listed" in struck.stdout
-    assert struck.returncode != 0 and f"also listed as {second}" in struck.stderr
+    refused = machines.operate("drain-storage", first, check=False)
+    assert refused.returncode != 0 and f"also listed as {second}" in refused.stderr
+    status = machines.status()
+    assert not status["orders"] and {first, second} <= {node["name"] for node in status["nodes"]}
 
 
 @pytest.mark.parametrize("still_runs", [False, True])

@@ -67,17 +67,48 @@ def test_a_renamed_store_that_is_drained_stays_out_and_takes_its_former_name_alo
     machines.wait_until_healthy_with(4)
 
 
-def test_a_store_that_is_drained_by_its_former_name_while_it_is_frozen_stays_out(machines):
+def test_a_store_with_two_names_that_is_drained_while_it_is_frozen_stays_out(machines):
     create_cluster(machines)
     join(machines, 4, "former")
     rename(machines, 4, "present")
     machines.processes[4].send_signal(signal.SIGSTOP)
     assert "also listed as former" in machines.operate("drain-storage", "present", check=False).stderr
-    assert DELETABLE in machines.operate("drain-storage", "former").stdout
-    eventually(lambda: "present" not in roster_of(machines))
+    assert DELETABLE in machines.operate("drain-storage", machines.address(4)).stdout
     machines.processes[4].send_signal(signal.SIGCONT)
-    eventually(lambda: "present" in roster_of(machines))
     assert_stays_out(machines, 4)
+    machines.wait_until_healthy_with(4)
+
+
+@pytest.mark.parametrize("has_a_former_name", [False, True])
+def test_a_machine_that_was_drained_by_its_address_stays_out_when_it_boots_without_its_directory(machines, has_a_former_name):
+    create_cluster(machines)
+    join(machines, 4, "former" if has_a_former_name else "present")
+    rename(machines, 4, "present")
+    machines.kill(4)
+    if has_a_former_name:
+        assert machines.operate("drain-storage", "present", check=False).returncode != 0
+    assert DELETABLE in machines.operate("drain-storage", machines.address(4)).stdout
+    shutil.rmtree(machines.disk(4))
+    start_store(machines, 4, "--name", "present")
+    eventually(lambda: machines.metrics(4), tolerate=OSError)
+    wait_until_born(machines, 4)
+    assert_stays_out(machines, 4)
+    rename(machines, 4, "another")
+
+
+def test_a_drained_machine_that_boots_without_its_directory_leaves_the_name_to_its_successor(machines):
+    create_cluster(machines)
+    join(machines, 4, "store-d")
+    machines.operate("drain-storage", "store-d")
+    machines.kill(4)
+    shutil.rmtree(machines.disk(4))
+    join(machines, 5, "store-d")
+    machines.kill(5)
+    start_store(machines, 4, "--name", "store-d")
+    assert_stays_out(machines, 4)
+    wait_until_born(machines, 4)
+    assert_stays_out(machines, 4)
+    assert f"{machines.address(5)} has left the cluster" in machines.operate("drain-storage", "store-d").stdout
 
 
 def test_a_removed_directory_stays_out_under_a_new_name_and_a_new_primary_until_it_is_emptied(machines):
@@ -204,11 +235,14 @@ class Operator:
     def drain(self, number):
         """By its present name, or by its address if that did not do it. Another may have the same name."""
         for word in self.names[number], self.machines.address(number):
+            listed = [name for name, node in roster_of(self.machines).items() if node["address"] == self.machines.address(number)]
             done = self.machines.operate("drain-storage", word, check=False)
             print(word, done.stdout, done.stderr)
             if said := re.search(rf"127\.0\.2\.(\d+):\d+ has left the cluster, and {DELETABLE}", done.stdout):
                 self.deletable.add(int(said[1]))
                 self.removed_names |= {(int(said[1]), word), (int(said[1]), self.names[int(said[1])])}
+                if word == self.machines.address(number):
+                    self.removed_names |= {(number, name) for name in listed}
                 assert shards_of(self.machines, int(said[1])) == 0
             if shards_of(self.machines, number) == 0:
                 return

@@ -61,6 +61,12 @@ Result<NodeRecord> find_keeper(Target& target, const std::string& name) {
   return NodeRecord{.name = name, .kind = NodeKind::storage, .address = *address};
 }
 
+bool lists_page_store_at(const cluster::Survey& survey, const io::Address& address) {
+  return std::ranges::any_of(survey.nodes, [&](const cluster::Finding& node) {
+    return node.record.is_page_store() && node.record.address == address;
+  });
+}
+
 // The same for a drain. Of several names at that address, the one that answers is the present one.
 Result<NodeRecord> find_storage_node_at(const cluster::Survey& survey, const io::Address& address) {
   for (const cluster::Finding& node : survey.nodes) {
@@ -72,7 +78,8 @@ Result<NodeRecord> find_storage_node_at(const cluster::Survey& survey, const io:
   if (survey.primary() == nullptr)
     return error(Code::unavailable, "there is no primary; see `spillway status`");
   const cluster::NodeStatus& primary = survey.primary()->status;
-  if (std::ranges::count(primary.store_links, address, &cluster::StoreLink::address) == 0)
+  if (std::ranges::count(primary.store_links, address, &cluster::StoreLink::address) == 0 &&
+      !lists_page_store_at(survey, address))
     return error(Code::not_found, "no storage node at {} has a part in the pages", address);
   return NodeRecord{
       .name = address.to_string(),
@@ -84,6 +91,12 @@ Result<NodeRecord> find_storage_node_at(const cluster::Survey& survey, const io:
 bool is_listed_as_down(const cluster::Survey& survey, const NodeRecord& node) {
   const cluster::Finding* const found = survey.find(node.name);
   return found != nullptr && found->status.state == cluster::NodeState::down;
+}
+
+bool is_anybody_up_at(const cluster::Survey& survey, const io::Address& address) {
+  return std::ranges::any_of(survey.nodes, [&](const cluster::Finding& node) {
+    return node.record.address == address && node.status.state != cluster::NodeState::down;
+  });
 }
 
 // Then an order about this record could hit a node that the operator has not named, even if that is away just
@@ -100,14 +113,11 @@ const NodeRecord* find_other_name(const cluster::Survey& survey, const NodeRecor
 // its address, the shards there are that one's.
 bool is_unused_keeper(const cluster::Survey& survey, const NodeRecord& node) {
   const cluster::NodeStatus& primary = survey.primary()->status;
-  const auto has_its_address = [&](const cluster::Finding& other) {
-    return other.record.is_page_store() && other.record.address == node.address;
-  };
   const auto brings_it = [&](const Order& order) { return order.successor.address == node.address; };
   return node.keeps_log &&
          std::ranges::count(primary.log_links, node.address, &cluster::LogLink::address) == 0 &&
          (std::ranges::count(primary.store_links, node.address, &cluster::StoreLink::address) == 0 ||
-          std::ranges::any_of(survey.nodes, has_its_address)) &&
+          lists_page_store_at(survey, node.address)) &&
          std::ranges::none_of(primary.orders, brings_it);
 }
 
@@ -135,6 +145,13 @@ Status drain_storage_node(Target& target, const std::string& name) {
   ASSIGN_OR_RETURN(const NodeRecord node, found);
   const bool is_down = is_listed_as_down(survey, node);
   if (const NodeRecord* const other = is_down ? find_other_name(survey, node) : nullptr) {
+    // A store that kept its present name could join again with an empty directory, so all must be removed.
+    if (node.is_page_store() && target.local() == nullptr && !is_anybody_up_at(survey, node.address)) {
+      return error(
+          Code::unavailable,
+          "nothing was drained: {} is down, and is also listed as {}. Give that address to remove the node",
+          node.address, other->name);
+    }
     RETURN_IF_ERROR(target.strike_off(node));
     if (!is_listed_as_down(survey, *other)) return {};
     // Nothing tells which of the two is its present name.

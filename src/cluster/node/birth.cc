@@ -22,9 +22,9 @@ Result<Birth> Birth::open(io::Environment& environment, const storage::NodeOptio
 
 Status Birth::learn_from(storage::Node& node) {
   if (!is_pending()) return {};
-  ASSIGN_OR_RETURN(const Lsn end, node.find_end_of_log());
-  if (end == Lsn{}) return {Code::unavailable, "the log has not begun"};
-  return save({.cluster = note_.cluster, .position = end});
+  ASSIGN_OR_RETURN(const log::TimelinePoint end, node.find_end_of_log());
+  if (end.position == Lsn{}) return {Code::unavailable, "the log has not begun"};
+  return save({.cluster = note_.cluster, .moment = Moment::at(end)});
 }
 
 Status Birth::save(const Note& note) {

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "cluster/json.h"
+#include "cluster/registry/node_record.h"
 #include "storage/node.h"
 
 namespace spillway::cluster {
@@ -15,9 +15,9 @@ class Birth {
   // Before the store starts, since afterwards no directory looks new.
   static Result<Birth> open(io::Environment& environment, const storage::NodeOptions& options);
 
-  // Until the keepers have told the position, which is zero meanwhile.
+  // Until the keepers have told the moment, which is zero meanwhile.
   bool is_pending() const { return note_.is_pending; }
-  Lsn position() const { return note_.position; }
+  Moment moment() const { return note_.moment; }
   // Asks once, if it is pending.
   Status learn_from(storage::Node& node);
 
@@ -25,9 +25,9 @@ class Birth {
   struct Note {
     ClusterId cluster{};
     bool is_pending = false;
-    Lsn position{};
+    Moment moment;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Note, cluster, is_pending, position)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Note, cluster, is_pending, moment)
   };
 
   Birth(io::Environment& environment, std::string path) : environment_(environment), path_(std::move(path)) {}

@@ -34,7 +34,7 @@ class Role {
   virtual io::ChannelServer& server() const = 0;
 
   // Of a storage node without a log. See Birth; none while that is pending.
-  virtual std::optional<Lsn> born_at() const { return Lsn{}; }
+  virtual std::optional<Moment> birth() const { return Moment(); }
   // False if it is such a node, and does not know that it holds shards.
   virtual bool is_in_use() const { return true; }
 

@@ -8,12 +8,14 @@
 #include "cluster/node/birth.h"
 #include "cluster/registry/registry.h"
 #include "memory/node.h"
+#include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration time_between_searches = std::chrono::seconds(2);
 constexpr io::Duration time_between_questions_on_birth = std::chrono::milliseconds(100);
+constexpr io::Duration longest_question = std::chrono::seconds(2);
 
 class MemoryRole final : public Role {
  public:
@@ -36,6 +38,17 @@ std::string trouble_of(const storage::Node& node) {
   return trouble_of_store(node.store_figures());
 }
 
+// None if etcd is away.
+std::vector<io::Address> registered_keepers(Registry& registry) {
+  const Result<Roster> roster = registry.read_roster();
+  if (!roster.ok()) return {};
+  std::vector<io::Address> keepers;
+  for (const NodeRecord& node : roster->nodes(NodeKind::storage)) {
+    if (node.is_keeper()) keepers.push_back(node.address);
+  }
+  return keepers;
+}
+
 class StorageRole final : public Role {
  public:
   StorageRole(io::Environment& environment, const NodeSettings& settings, std::unique_ptr<storage::Node> node,
@@ -55,9 +68,9 @@ class StorageRole final : public Role {
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   io::ChannelServer& server() const override { return node_->server(); }
-  std::optional<Lsn> born_at() const override {
-    if (!birth_) return Lsn{};
-    return birth_->is_pending() ? std::nullopt : std::optional(birth_->position());
+  std::optional<Moment> birth() const override {
+    if (!birth_) return Moment();
+    return birth_->is_pending() ? std::nullopt : std::optional(birth_->moment());
   }
   bool is_in_use() const override {
     const storage::StoreFigures store = node_->store_figures();
@@ -77,14 +90,7 @@ class StorageRole final : public Role {
   // Every keeper in the settings may have been replaced while this node was down, or before it lost its disk.
   void search_for_keepers() {
     while (io::sleep_for(time_between_searches).ok()) {
-      if (!node_->lacks_a_led_keeper()) continue;
-      const Result<Roster> roster = registry_.read_roster();
-      if (!roster.ok()) continue;
-      std::vector<io::Address> keepers;
-      for (const NodeRecord& node : roster->nodes(NodeKind::storage)) {
-        if (node.is_keeper()) keepers.push_back(node.address);
-      }
-      node_->try_keepers(keepers);
+      if (node_->lacks_a_led_keeper()) node_->try_keepers(registered_keepers(registry_));
     }
   }
 
@@ -94,16 +100,56 @@ class StorageRole final : public Role {
   io::TaskGroup tasks_;
 };
 
+// Whether the log includes any of `moments`. None if too few keepers can tell: one alone may have missed a
+// timeline, and without a primary a copy does not know that the rest of its last one is abandoned.
+std::optional<bool> ask_whether_any_has_happened(io::Environment& environment, Registry& registry,
+                                                 const storage::NodeOptions& options,
+                                                 const std::vector<Moment>& moments) {
+  std::vector<io::Address> keepers = options.keepers;
+  for (const io::Address& keeper : registered_keepers(registry)) {
+    if (std::ranges::count(keepers, keeper) == 0) keepers.push_back(keeper);
+  }
+  size_t denials = 0;
+  for (const io::Address& keeper : keepers) {
+    const Result<storage::RedoReply> reply =
+        storage::KeeperLink(environment, options.cluster, keeper).fetch_redo({}, io::after(longest_question));
+    if (!reply.ok() || !reply->is_admitted) continue;
+    const auto found = std::ranges::find_if(moments, [&](Moment each) { return each.is_in(reply->lineage); });
+    if (found == moments.end()) {
+      if (reply->is_led || ++denials == 2) return false;
+    } else if (reply->is_led || found->timeline != reply->lineage.current()) {
+      return true;
+    }
+  }
+  return std::nullopt;
+}
+
 // OB7. The placement goes by addresses, so it would be given its successor's shards. No store's start may
-// depend on etcd, and a directory that does not know its birth may be the successor.
-Status check_not_removed(io::Environment& environment, const NodeSettings& settings, Lsn born_at) {
-  if (born_at == Lsn{} || settings.etcd.empty()) return {};
-  const Result<std::vector<RemovedDirectories>> removed =
-      Registry(environment, settings.etcd, settings.cluster).read_removed_directories();
-  const auto is_ours = [&](const RemovedDirectories& directories) {
-    return directories.address == settings.self.address && born_at <= directories.born_by;
-  };
-  if (!removed.ok() || std::ranges::none_of(*removed, is_ours)) return {};
+// depend on etcd, and a directory that does not know its birth may be the successor. The removal may be of a
+// history that was abandoned for a copy, of which this directory is a part. Only the keepers can tell.
+Status check_not_removed(io::Environment& environment, const NodeSettings& settings,
+                         const storage::NodeOptions& options, Moment birth) {
+  if (birth == Moment() || settings.etcd.empty()) return {};
+  Registry registry(environment, settings.etcd, settings.cluster);
+  const Result<std::vector<RemovedDirectories>> list = registry.read_removed_directories();
+  if (!list.ok()) return {};
+  std::vector<Moment> removals;
+  for (const RemovedDirectories& removed : *list) {
+    if (removed.has_successor && removed.address == settings.self.address &&
+        birth.position <= removed.born_by.position) {
+      removals.push_back(removed.born_by);
+    }
+  }
+  if (removals.empty()) return {};
+  std::optional<bool> was_removed = ask_whether_any_has_happened(environment, registry, options, removals);
+  if (!was_removed)
+    spdlog::warn(
+        "waiting for the keepers to tell whether this directory was removed. That may take a primary");
+  while (!was_removed) {
+    RETURN_IF_ERROR(io::sleep_for(time_between_questions_on_birth));
+    was_removed = ask_whether_any_has_happened(environment, registry, options, removals);
+  }
+  if (!*was_removed) return {};
   return error(
       Code::invalid_argument,
       "this directory was removed from the cluster, and another has taken its place at {}. Start that "
@@ -160,7 +206,7 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   std::optional<Birth> birth;
   if (!options.keepers.empty()) {
     ASSIGN_OR_RETURN(Birth found, Birth::open(environment, options));
-    RETURN_IF_ERROR(check_not_removed(environment, settings, found.position()));
+    RETURN_IF_ERROR(check_not_removed(environment, settings, options, found.moment()));
     birth.emplace(std::move(found));
   }
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));

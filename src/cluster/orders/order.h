@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/json.h"
 
@@ -53,6 +54,8 @@ struct Order {
   // Only in an answer: the id of a later order about one of its nodes. Its outcome may then have been undone.
   uint64_t overtaken_by = 0;
   Lsn ended_at{};  // Where the log stood (OB6). Older versions did not note it.
+  // Of a nameless node: all that were listed at its address by then, since any may be the present one.
+  std::vector<std::string> listed_names;
 
   bool is_outstanding() const { return state == OrderState::running || state == OrderState::aborting; }
   bool is_about_storage() const { return kind != OrderKind::add_memory && kind != OrderKind::drain_memory; }
@@ -66,6 +69,6 @@ struct Order {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor, state, progress,
-                                                overtaken_by, ended_at)
+                                                overtaken_by, ended_at, listed_names)
 
 }  // namespace spillway::cluster

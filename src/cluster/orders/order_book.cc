@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/readings.h"
 #include "io/log_throttle.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
 namespace {
@@ -68,6 +69,7 @@ OrderBook::OrderBook(io::Environment& environment, ClusterId cluster, Database& 
       cluster_(cluster),
       database_(database),
       seal_(seal),
+      lineage_(txn::DatabaseParts::lineage_of(database)),
       known_memory_nodes_(memory_nodes),
       used_memory_nodes_(std::move(memory_nodes)),
       task_(environment) {}
@@ -85,6 +87,7 @@ Result<Order> OrderBook::give(Order order) {
   order.progress = "about to begin";
   order.overtaken_by = 0;
   order.ended_at = {};
+  order.listed_names.clear();
   RETURN_IF_ERROR(save(order));
   return order;
 }
@@ -138,12 +141,24 @@ bool OrderBook::has_another_node_at(const io::Address& address) const {
          });
 }
 
+// OB6.
+void OrderBook::note_end(Order& order) const {
+  order.ended_at = end_of_log(database_);
+  if (!order.node.is_nameless()) return;
+  for (const NodeRecord& node : known_storage_nodes_) {
+    if (node.is_page_store() && node.address == order.node.address &&
+        std::ranges::count(order.listed_names, node.name) == 0) {
+      order.listed_names.push_back(node.name);
+    }
+  }
+}
+
 // The operator is about to hear again that the directory may be deleted. It may be another by now, which has
 // not registered, so that one is removed as well (OB6).
 Result<Order> OrderBook::confirm_removal(Order order) {
   RETURN_IF_ERROR(check_name_is_unambiguous(order.node));
   if (order.node.keeps_log) return order;
-  order.ended_at = end_of_log(database_);
+  note_end(order);
   std::vector<Order> orders = orders_;
   *std::ranges::find(orders, order.id, &Order::id) = order;
   RETURN_IF_ERROR(write(std::move(orders)));
@@ -243,7 +258,7 @@ Status OrderBook::advance() {
     }
     changed.push_back(
         {order.id, order.kind, order.node, order.successor, outcome.state, std::move(outcome.progress)});
-    if (!changed.back().is_outstanding()) changed.back().ended_at = end_of_log(database_);
+    if (!changed.back().is_outstanding()) note_end(changed.back());
     order.progress = "waiting for the log to record its end";
   }
   for (const Order& order : changed) RETURN_IF_ERROR(save(order));
@@ -313,7 +328,8 @@ bool OrderBook::has_left(const NodeRecord& store) const {
 bool OrderBook::has_removed_name(const NodeRecord& store) const {
   return std::ranges::any_of(orders_, [&](const Order& order) {
     const std::optional<OrderedNode> removed = order.removed_node();
-    return removed && removed->name == store.name && removed->address == store.address;
+    return removed && removed->address == store.address &&
+           (removed->name == store.name || std::ranges::count(order.listed_names, store.name) > 0);
   });
 }
 
@@ -322,17 +338,21 @@ bool OrderBook::has_removed_directory(const NodeRecord& store) const {
   return std::ranges::any_of(orders_, [&](const Order& order) {
     const std::optional<OrderedNode> removed = order.removed_node();
     return removed && order.is_about_storage() && !removed->keeps_log && removed->address == store.address &&
-           store.born_at <= order.ended_at;
+           store.birth.position <= order.ended_at;
   });
 }
 
-std::vector<RemovedDirectories> OrderBook::unbarred_directories() const {
+std::vector<RemovedDirectories> OrderBook::removed_directories() const {
   std::vector<RemovedDirectories> directories;
   for (const Order& order : orders_) {
     const std::optional<OrderedNode> removed = order.removed_node();
     if (!removed || !order.is_about_storage() || removed->keeps_log) continue;
-    if (has_successor_at(removed->address) || has_page_store_at(removed->address))
-      directories.push_back({removed->address, order.ended_at});
+    directories.push_back(
+        {.address = removed->address,
+         .born_by = Moment::at(lineage_.point_at(order.ended_at)),
+         .names = order.listed_names,
+         .has_successor = has_successor_at(removed->address) || has_page_store_at(removed->address)});
+    directories.back().names.push_back(removed->name);
   }
   return directories;
 }
@@ -352,6 +372,9 @@ void OrderBook::set_memory_nodes(std::vector<memory::Member> known) {
 
 void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
   known_storage_nodes_ = std::move(known);
+  for (NodeRecord& node : known_storage_nodes_) {
+    if (node.birth != Moment() && !node.birth.is_in(lineage_)) node.birth = {};  // OB6.
+  }
   bar_stores();
 }
 

@@ -8,11 +8,12 @@
 //   OB4. An order that has ended keeps its outcome. One that removed a node is never forgotten.
 //   OB5. An order that has ended is history, and its nodes may have come or gone since. Once a later order
 //        is about one of them, it answers no repetition, and whoever asks for it is told so.
-//   OB6. An order that removes a page store removes its name at its address, and every directory that was at
-//        that address when it ended or was last repeated, under any name. The address is barred until a store
-//        that is neither has registered there.
-//   OB7. From then on the bar cannot keep those directories out, so they are listed in etcd, and refuse to
-//   start.
+//   OB6. An order that removes a page store removes its name at its address, or all names there if it was
+//        given the address. It also removes every directory that was there when it ended or was last
+//        repeated, under any name. The address is barred until a store that is neither has registered there.
+//        A birth that this log does not include counts as before all orders.
+//   OB7. From then on the bar cannot keep those directories out. So the removals are listed in etcd, and such
+//        a directory refuses to start, if the keepers' log includes its removal.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 
@@ -54,7 +55,7 @@ class OrderBook {
   // The last word of the orders on whether each node that they name belongs to the cluster.
   std::map<std::string, Intent> intents() const;
   // OB7.
-  std::vector<RemovedDirectories> unbarred_directories() const;
+  std::vector<RemovedDirectories> removed_directories() const;
 
   // Passes them on to the database, less those that were removed, and with those marked that are draining.
   void set_memory_nodes(std::vector<memory::Member> known);
@@ -69,6 +70,7 @@ class OrderBook {
   uint64_t overtaker_of(const Order& order) const;
   bool answers_a_repetition(const Order& order) const;
   bool has_another_node_at(const io::Address& address) const;
+  void note_end(Order& order) const;
   Result<Order> confirm_removal(Order order);
   Status check_name_is_unambiguous(const OrderedNode& removed) const;
   bool has_page_store_at(const io::Address& address) const;
@@ -92,6 +94,7 @@ class OrderBook {
   const ClusterId cluster_;
   Database& database_;
   sql::Seal& seal_;
+  const log::Lineage lineage_;
 
   io::Mutex changing_;  // Held from reading the orders until what follows from them is durable.
   std::vector<Order> orders_;

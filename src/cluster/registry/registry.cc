@@ -12,7 +12,7 @@ constexpr size_t max_record_bytes = 2 * KiB;
 // With its signature. Anybody may have written a value, so a longer one is not even parsed.
 constexpr size_t max_value_bytes = 2 * max_record_bytes;
 constexpr size_t max_seals_bytes = 400 * KiB + 90 * sql::SealMemory::max_keys;  // A thousand sealings, too.
-constexpr size_t max_removed_directories_bytes = 64 * KiB;
+constexpr size_t max_removed_directories_bytes = 256 * KiB;
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
 constexpr const char* withdrawn = "withdrawn";

@@ -1,7 +1,7 @@
 // One cluster's keys in etcd: who is there, and who should lead. Under /spillway/<cluster id>/:
 //   roster/nodes/<name>     a NodeRecord, which that node keeps putting back
 //   removed/<name>          a notice to a node that was removed, which only logs a warning
-//   removed-directories     those that must not start, since their address has a successor (OB7)
+//   removed-directories     what the orders have removed at the addresses of page stores (OB7)
 //   leader                  a Claim
 //   seals, keepers          a SealMemory and a KeeperMemory, which the database nodes keep putting back
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
