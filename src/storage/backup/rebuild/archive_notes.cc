@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "log/groups.h"
 #include "storage/backup/repository/location.h"
@@ -30,6 +31,7 @@ bool has_vote(const KeeperNote& note) { return std::ranges::count(note.voters, n
 struct Testimony {
   io::WallTime until;        // It held nothing beyond the position before then.
   bool has_reached = false;  // It has held the log up to there.
+  bool has_stopped_short = false;
 };
 
 // AN5. By the notes that name those voters.
@@ -50,7 +52,8 @@ Testimony testimony_of(const KeeperNotes& node, const std::vector<io::Address>& 
   }
   if (!counts) return said;
   const KeeperNote& last = node.notes.back();
-  if (last.is_stopping && last.held <= end) said.until = io::WallTime::max();
+  if (last.is_stopping && last.held == end) said.until = io::WallTime::max();
+  said.has_stopped_short = last.is_stopping && last.held < end;
   const std::optional<UnconfirmedLog>& more = node.unconfirmed;
   if (more && more->since && more->start <= end && !last.is_clock_unchecked) {
     const io::WallTime since = *more->since - std::chrono::seconds(greatest_error.ahead_seconds);
@@ -137,10 +140,17 @@ io::WallTime ArchiveNotes::last_time() const {
 std::map<std::string, Lsn> ArchiveNotes::archived_by_node() const {
   std::map<std::string, Lsn> ends;
   const auto raise = [&](const std::string& node, Lsn end) { ends[node] = std::max(ends[node], end); };
+  // It is named by the address that the keeper listens on, which its peers may spell otherwise.
+  const auto directory_of = [&](const io::Address& voter) {
+    if (nodes_.contains(voter.to_string())) return voter.to_string();
+    const auto found =
+        std::ranges::find(nodes_, voter, [](const auto& node) { return node.second.notes.back().self; });
+    return found == nodes_.end() ? voter.to_string() : found->first;
+  };
   for (const auto& [node, own] : nodes_) {
     raise(node, own.notes.back().archived);
     for (const KeeperNote::Peer& peer : own.notes.back().peers)
-      raise(peer.address.to_string(), peer.archived);
+      raise(directory_of(peer.address), peer.archived);
   }
   return ends;
 }
@@ -187,6 +197,11 @@ io::WallTime ArchiveNotes::complete_until(Lsn end, const std::vector<io::Address
   // Of four, two may commit without the others, as two of the three before or after a change.
   const size_t needed = voters.size() / 2 + 1;
   if (testimonies.size() < needed) return {};
+  if (std::cmp_less(std::ranges::count_if(testimonies, &Testimony::has_stopped_short), needed)) {  // AN6.
+    for (Testimony& said : testimonies) {
+      if (said.has_stopped_short) said.until = io::WallTime::max();
+    }
+  }
 
   std::ranges::sort(testimonies, std::greater(), &Testimony::until);
   const auto reached = std::ranges::find_if(testimonies, &Testimony::has_reached);  // AN6.

@@ -9,6 +9,7 @@
 //        as such. Its time counts less what its clock was ahead, and not at all if that was unchecked.
 //   AN6. A keeper whose last note is of its stop is taken to have stayed down. But one of any majority
 //        has held the log up to that position. If none of these has, the log has gone on without their notes.
+//        Likewise if a majority stopped short of it: one of them has run again.
 #pragma once
 
 #include <map>

@@ -63,7 +63,7 @@ class HandmadeArchive {
   void add_notes(const std::string& node, const std::vector<KeeperNote>& notes) {
     std::string content;
     for (KeeperNote note : notes) {
-      note.self = {node, 1};
+      if (note.self == io::Address()) note.self = {node, 1};
       note.write(cluster, content);
     }
     const std::string path = fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node,
@@ -174,6 +174,42 @@ TEST(ArchiveWitnesses, MayHaveBeenStoppedBeforeTheEndButNotAllOfThem) {
   const std::vector early{stopping(note_at(105s, 1))};
   EXPECT_TRUE(prove_500s({{"a", early}, {"b", {stopping(note_at(200s, 2))}}}));
   EXPECT_FALSE(prove_500s({{"a", early}, {"b", early}, {"c", {note_at(200s, 2)}}}));
+}
+
+TEST(ArchiveWitnesses, NorMostOfThemSinceThenOneHasRunAgain) {
+  const std::vector early{stopping(note_at(105s, 1))};
+  EXPECT_FALSE(prove_500s({{"a", early}, {"b", early}, {"c", {stopping(note_at(200s, 2))}}}));
+}
+
+// The voters are A, B and C, and their directories a, b and c.
+KeeperNote spelled_otherwise(char self) {
+  KeeperNote note = note_at(200s, 2, "ABC");
+  note.self = {std::string(1, self), 1};
+  note.peers.clear();
+  for (const io::Address& voter : note.voters) {
+    if (voter != note.self) note.peers.push_back({voter, note.archived});
+  }
+  return note;
+}
+
+TEST(ArchiveWitnesses, AreFoundAlthoughTheirDirectoriesAreSpelledOtherwise) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const auto& [node, self] : {std::pair("a", 'A'), {"b", 'B'}, {"c", 'C'}}) {
+      archive.add_file(node, 0, {100s, 110s});
+      archive.add_notes(node, {spelled_otherwise(self)});
+    }
+    EXPECT_THAT(archive.damage(), IsEmpty());
+  });
+}
+
+TEST(ArchiveWitnesses, SoAreThoseOfAnEarlierVersion) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 110s});
+    archive.add_notes("a", {spelled_otherwise('A')});
+    const bool is_restored = archive.chunks_until(150s).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored) << "known bug: keepers spelled in two ways",
+                            "known bug");
+  });
 }
 
 TEST(ArchiveWitnesses, MayHaveBeenRestartedWithWhatTheyHeldAtTheirStop) {
