@@ -24,3 +24,6 @@ addresses. Only signed memberships could tell them apart. That is the known issu
 
 ## Cost
 After a power cut, any storage node that the candidate asks can hold up the takeover with a false claim, and not only a voter. It has to be emptied, or stopped and the database node restarted.
+
+The tester of this fix found a further cost, which is not mended. A running standby keeps its doubt of what a retired keeper showed, and that counts as newer once a copy
+from before the replacement is put back. It then does not take over until it is restarted (`Election.ACopyFromBeforeOneReplacement*`, expected to fail).
