@@ -1,6 +1,7 @@
 #include "txn/locks/lock_manager.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -558,6 +559,67 @@ TEST_F(LocksWithACrowd, LargeSearchesTakeTurnsAndASmallOneDoesNotWaitForThem) {
     alice_.release();
     bob_.release();
   });
+}
+
+TEST_F(LocksWithACrowd, ARequestThatGivesUpDoesNotGoThroughTheQueueForEachReader) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::alter));
+    for (uint64_t index = 0; index < crowd; ++index) {
+      others.spawn([&] {
+        Client client(table_);
+        client.interrupt.begin_statement({.lock_timeout = 1s});
+        EXPECT_CODE(client.lock_tree(TreeMode::alter), Code::lock_unavailable);
+      });
+    }
+    let_others_run();
+    ASSERT_OK(alice_.lock_tree(TreeMode::exclusive));  // The last of all claims.
+    for (uint64_t index = 0; index < crowd; ++index) queue(others, other_tree_, table_.lock, TreeMode::read);
+    ASSERT_OK(io::sleep_for(2s));
+    alice_.release();
+  });
+  const bool is_cheap = table_.lock.admission_steps() < 5 * crowd * crowd;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_cheap) << "known bug: readers behind a queue", "known bug");
+}
+
+TEST_F(LocksWithACrowd, CyclesThatOneRequestClosesHaveOneVictim) {
+  int victims = 0;
+  const auto truncate = [&](Client& client, TreeLock& tree) {
+    victims += lock(client, tree, TreeMode::exclusive).is(Code::deadlock) ? 1 : 0;
+    client.release();
+  };
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::read));
+    for (uint64_t index = 0; index < 2 * crowd; ++index) {
+      others.spawn([&] {
+        Client client(table_);
+        EXPECT_OK(lock(client, other_tree_, TreeMode::read));
+        truncate(client, table_.lock);
+      });
+    }
+    ASSERT_OK(io::sleep_for(1ms));  // Their searches come before hers.
+    truncate(alice_, other_tree_);
+  });
+  EXPECT_GE(victims, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victims, 1) << "known bug: many victims", "known bug");
+}
+
+TEST_F(LocksWithACrowd, TheOrderOfAQueueAloneMakesNoDeadlock) {
+  int victims = 0;
+  const auto finish = [&](Client& client, const Status& status) {
+    victims += status.is(Code::deadlock) ? 1 : 0;
+    client.release();
+  };
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(lock(alice_, other_tree_, TreeMode::read));
+    ASSERT_OK(carol_.lock_row(1));
+    others.spawn([&] { finish(bob_, lock(bob_, other_tree_, TreeMode::exclusive)); });
+    let_others_run();
+    others.spawn(
+        [&] { finish(carol_, lock(carol_, other_tree_, TreeMode::alter)); });  // No holder is in her way.
+    let_others_run();
+    finish(alice_, alice_.lock_row(1));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victims, 0) << "known bug: a cycle of queue order", "known bug");
 }
 
 TEST_F(LocksWithABan, ThoseWhomItKeepsOutShareOneSearch) {

@@ -320,7 +320,7 @@ Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, L
   const bool may_be_in_the_way = !locker.trees.empty();
   {
     const std::lock_guard guard(latch_);
-    if (may_enter(lock, waiter)) {
+    if (may_enter(lock, lock.claims_, waiter)) {
       const std::lock_guard own(locker.latch);
       note_hold(locker, lock, mode);
       return {};
@@ -410,9 +410,10 @@ TreeLocks::Claim& TreeLocks::claim_of(TreeLock& lock, const Locker& locker, Tree
   return *found;
 }
 
-bool TreeLocks::may_enter(const TreeLock& lock, const Waiter& waiter) {
+bool TreeLocks::may_enter(TreeLock& lock, std::span<const Claim> claims, const Waiter& waiter) {
   const bool is_banned = waiter.locker->banned_from == &lock;
-  return std::ranges::none_of(lock.claims_, [&](const Claim& claim) {
+  return std::ranges::none_of(claims, [&](const Claim& claim) {
+    ++lock.admission_steps_;
     if (!conflict(claim.mode, waiter.mode)) return false;
     if (claim.stage == Stage::granted) return true;
     return (claim.stage == Stage::closed || is_banned) && !conflict(claim.mode, waiter.held);  // TL2.
@@ -429,7 +430,7 @@ void TreeLocks::admit_waiters(TreeLock& lock) {
   lock.closed_for_ = closed_for;
   for (Waiter* next = lock.waiters_.first(); next != nullptr;) {
     Waiter& waiter = *std::exchange(next, next->next);
-    if (!may_enter(lock, waiter)) continue;
+    if (!may_enter(lock, lock.claims_, waiter)) continue;
     lock.waiters_.erase(waiter);
     Locker& locker = *waiter.locker;
     {

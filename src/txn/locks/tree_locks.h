@@ -24,6 +24,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "base/latch.h"
@@ -43,6 +44,8 @@ class TreeLock {
   explicit TreeLock(TreeId tree) : tree_(tree) {}
 
   TreeId tree() const { return tree_; }
+  // How often a claim has been compared with a weak request. Ask only while nobody uses the lock.
+  uint64_t admission_steps() const { return admission_steps_; }
 
  private:
   friend class TreeLocks;
@@ -71,6 +74,7 @@ class TreeLock {
   std::atomic<TreeMode> closed_for_ = TreeMode::none;  // The strongest claim that is not open.
   std::vector<Claim> claims_;                          // In order of arrival.
   io::IntrusiveList<Waiter> waiters_;
+  uint64_t admission_steps_ = 0;
 };
 
 // What a strong request would rather wait for without its lock (TL7).
@@ -107,7 +111,7 @@ class TreeLocks {
   // These need the latch.
   const std::vector<Locker*>& recent_holders(const TreeLock& lock, const Claim& claim, Blockers& search);
   static Claim& claim_of(TreeLock& lock, const Locker& locker, TreeMode mode);
-  static bool may_enter(const TreeLock& lock, const Waiter& waiter);
+  static bool may_enter(TreeLock& lock, std::span<const Claim> claims, const Waiter& waiter);
   static void admit_waiters(TreeLock& lock);
   static void withdraw(TreeLock& lock, const Locker& locker, TreeMode mode);
 
