@@ -25,6 +25,9 @@ counts only up to the limit, or a larger one from an earlier version would leave
 
 A session's own schema now lies over the committed one. It holds the tables that the session has changed, and the ids of the hidden indexes.
 
+The tester of this fix found that its estimate was 1.4 times the true size, since it allowed for spare capacity. So plain schemas were refused that had fitted, and clients
+that had room before a failover had none after it. Loaded tables now have no spare capacity, and are counted with their names as they are.
+
 ## What remains
 
 Each committed change still makes a new list of all tables, and a session keeps the one that it last saw. These lists are counted, so
@@ -37,4 +40,4 @@ each change, the 640th got 53200. Its fixer found that. The lists would have to 
 
 ## Cost
 
-DDL fails with 54000 at a size that was allowed before. After a failover, a large schema shrinks the shares as it did before it.
+DDL fails with 54000 at a size that could be reached before. At the limit, so does the renaming of a column that makes a CHECK longer. After a failover, a large schema shrinks the shares as it did before it.

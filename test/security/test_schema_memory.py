@@ -47,6 +47,17 @@ def test_the_schema_still_counts_after_a_change_of_primary(start_cluster):
         assert budget_used(cluster) < 48 * MiB
 
 
+def test_it_counts_no_more_than_before(start_cluster):
+    cluster = start_cluster(standbys=1)
+    with cluster.connect() as session:
+        for n in range(100):
+            session.execute(f"CREATE TABLE t{n} ({', '.join(f'c{i} int' for i in range(1000))})")
+    before = budget_used(cluster)
+    cluster.run("switchover")
+    cluster.sql("SELECT 1")
+    assert budget_used(cluster) < 1.1 * before
+
+
 def test_open_transactions_cannot_pass_the_limit_together(start_cluster):
     cluster = start_cluster(standbys=0)
     with cluster.connect() as first, cluster.connect() as second:

@@ -50,7 +50,7 @@ Catalog::Catalog(Database& database, const io::Credentials& credentials, const S
   }
   transaction.commit().ignore();
 
-  for (const auto& [id, table] : tables) bytes_of_loaded_[id] = bytes_of_definition(*table);
+  for (const auto& [id, table] : tables) bytes_of_loaded_[id] = bytes_held_by(*table);
   make_current(std::move(tables));
 }
 

@@ -66,6 +66,7 @@ template <typename Get>
 auto get_list(Decoder& in, Get get) {
   std::vector<decltype(get(in))> items;
   for (auto count = in.get<uint32_t>(); count > 0 && in.ok(); --count) items.push_back(get(in));
+  items.shrink_to_fit();  // As bytes_of_definition() takes it to be.
   return items;
 }
 

@@ -10,6 +10,11 @@
 #include "sql/types/descriptor.h"
 
 namespace spillway::sql {
+namespace {
+
+constexpr size_t name_bytes = 64;
+
+}  // namespace
 
 std::optional<size_t> Table::find_column(std::string_view column_name) const {
   const auto found = std::ranges::find(columns, column_name, &Column::name);
@@ -72,10 +77,9 @@ bool has_kept_names(const Table& old, const Table& now) {
 }
 
 size_t bytes_of_definition(const Table& table) {
-  constexpr size_t name_bytes = 64;
   constexpr size_t entry_bytes = 128;
   const auto bytes_of_list = []<typename Item>(const std::vector<Item>& items) {
-    return items.size() * sizeof(Item) * 3 / 2;  // With its spare capacity.
+    return items.size() * sizeof(Item);
   };
   size_t bytes = sizeof(Table) + sizeof(Counter) + name_bytes + 2 * entry_bytes +
                  bytes_of_list(table.columns) + bytes_of_list(table.dropped_numbers) +
@@ -89,6 +93,11 @@ size_t bytes_of_definition(const Table& table) {
   for (const Check& check : table.checks)
     bytes += name_bytes + entry_bytes + with_rounding(check.text.size());
   return bytes;
+}
+
+size_t bytes_held_by(const Table& table) {
+  const auto is_inline = [](const Column& column) { return column.name.size() <= std::string().capacity(); };
+  return bytes_of_definition(table) - name_bytes * std::ranges::count_if(table.columns, is_inline);
 }
 
 Type type_of_sequence(const Column& column) {

@@ -133,6 +133,8 @@ bool has_kept_names(const Table& old, const Table& now);
 
 // Roughly what the definition and its entries in a Schema take of the heap. Every name counts the same.
 size_t bytes_of_definition(const Table& table);
+// The same without the room that its columns would need for longer names.
+size_t bytes_held_by(const Table& table);
 
 // That of a serial column stays what it was when the column gets another.
 Type type_of_sequence(const Column& column);
