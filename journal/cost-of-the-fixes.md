@@ -139,4 +139,4 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A `setval` goes back in a transaction whose schema change others have overtaken with numbers, or whose snapshot lacks their rows | It leaves a gap, or gets `40001` |
 | The definitions of all tables take 96 MiB | DDL that adds to them gets `54000`. After a failover too, they shrink every share of memory |
 | A node has fewer than 2,048 descriptors | Its monitoring port holds a sixteenth of that many connections, not 128 |
-| Thousands of transactions that hold locks queue for a table | Their searches for a deadlock take turns. A cycle through that crowd may be found seconds later, and another of its members may fail |
+| Thousands of transactions that hold locks queue for a table | Their searches for a deadlock take turns. A cycle through that crowd may be found seconds later, and another of its members may fail. If one request closes hundreds of cycles, hundreds may fail |

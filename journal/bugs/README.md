@@ -301,3 +301,4 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A keeper whose log-limit was smaller than one commit never caught up](log-commit-larger-than-a-keepers-limit.md) |
 |  | [The simulation demanded more of a cluster with a damaged disk than of a sound one](simulation-damage-raised-what-was-owed.md) |
 |  | [A crowd of waiting TRUNCATEs stopped the whole primary](txn-a-crowd-in-the-deadlock-search.md) |
+|  | [Schema changes that gave up in front of waiting readers stopped the whole primary](txn-readers-behind-a-queue.md) |

@@ -577,8 +577,7 @@ TEST_F(LocksWithACrowd, ARequestThatGivesUpDoesNotGoThroughTheQueueForEachReader
     ASSERT_OK(io::sleep_for(2s));
     alice_.release();
   });
-  const bool is_cheap = table_.lock.admission_steps() < 5 * crowd * crowd;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_cheap) << "known bug: readers behind a queue", "known bug");
+  EXPECT_LT(table_.lock.admission_steps(), 5 * crowd * crowd);
 }
 
 TEST_F(LocksWithACrowd, CyclesThatOneRequestClosesHaveOneVictim) {

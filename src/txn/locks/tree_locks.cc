@@ -1,5 +1,7 @@
 #include "txn/locks/tree_locks.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -424,13 +426,21 @@ bool TreeLocks::may_enter(TreeLock& lock, std::span<const Claim> claims, const W
 // outside.
 void TreeLocks::admit_waiters(TreeLock& lock) {
   TreeMode closed_for = TreeMode::none;
+  // TL5. Of the claims for one mode, the one at the latest stage keeps out all whom the others do.
+  absl::InlinedVector<Claim, 3> foremost;
   for (const Claim& claim : lock.claims_) {
     if (claim.stage != Stage::open) closed_for = std::max(closed_for, claim.mode);
+    const auto same = std::ranges::find(foremost, claim.mode, &Claim::mode);
+    if (same == foremost.end()) {
+      foremost.push_back(claim);
+    } else if (claim.stage > same->stage) {
+      *same = claim;
+    }
   }
   lock.closed_for_ = closed_for;
   for (Waiter* next = lock.waiters_.first(); next != nullptr;) {
     Waiter& waiter = *std::exchange(next, next->next);
-    if (!may_enter(lock, lock.claims_, waiter)) continue;
+    if (!may_enter(lock, foremost, waiter)) continue;
     lock.waiters_.erase(waiter);
     Locker& locker = *waiter.locker;
     {
