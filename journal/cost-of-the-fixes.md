@@ -43,6 +43,10 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A dropped user leaves a row with its name and 8 bytes, and each sealing notes the keepers | Nothing. It is one row for each name, and is never removed |
 | A database node's key may read the log | Nothing. It could already read every page |
 | Keepers write notes into the archive, about 15 MB a day each on up to three servers, and ask each other `read_archived` | Nothing. Earlier versions pass over the files, and refuse the request with a warning once a minute. Upgrade the backup servers too, or there are no notes |
+| The master secret is changed | The first primary commits one more small transaction. Each database node's `roster.json` holds a key for each secret that it has run under, so keep it private |
+| A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
+| A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
+| Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
 
 ## Availability
 
@@ -90,7 +94,6 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | A database node is started once with a wrong cluster id | It forgets its roster, and needs etcd at the next start |
 | `drain-storage` | It first asks all nodes how they are, which takes up to a second |
 | A database node that missed a whole secret leads first under the next, and no succession key has vouched for that secret | Users cannot log in, and `status` says so, until a node that knew that secret has started. The primary then takes over anew |
-| The master secret is changed | The first primary commits one more small transaction. Each database node's `roster.json` holds a key for each secret that it has run under, so keep it private |
 | A restore | It opens every image, which takes a little more of the processor |
 | `nextval` is called by name | It waits for a transaction that drops or restarts the sequence, as in PostgreSQL |
 | A page with users, orders, definitions or sequences is missed | It is read from storage, since no memory node is sent it. That fails while no page store has it |
@@ -122,9 +125,7 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 | The notes of most keepers are lost, and `--until` is after the last commit | It is refused. Leave it out, which gives the same data |
 | An archive on a local disk hangs | An idle keeper, too, cannot be stopped until the disk answers. `down` fails after 40 s |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
-| A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |
-| A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
 | A store that etcd lists as removed and succeeded is started | It waits for the keepers to tell whether that was in this history, which may take a primary. A stop takes 15 s meanwhile |
 | A store that is down has two names | It is drained by its address, which bars both there. Orders have one more field |
 | A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was left by the fix for [the same under READ COMMITTED](sql-unique-key-did-not-wait.md), and a known issue at `978031bf` (waits that are left out).
+Found by the tester of the core. It was left by the fix for [the same under READ COMMITTED](sql-unique-key-did-not-wait.md), and a known issue at `978031bf` (waits that are left out).
 A client took for a duplicate what was about to be deleted, and so did not try again.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was left by the fix for [the pauses](txn-pause-for-other-tables.md), and a known issue at `978031bf` (held for other tables).
+Found by a developer, by reading. It was left by the fix for [the pauses](txn-pause-for-other-tables.md), and a known issue at `978031bf` (held for other tables).
 
 ## Cause
 
