@@ -64,6 +64,9 @@ struct Order {
   bool shares_an_address_with(const Order& other) const;
   // The node that has left the cluster with the end of this order.
   std::optional<OrderedNode> removed_node() const;
+  // Whether that node is kept out. An older primary took the address of a nameless one for a name that nobody
+  // has.
+  bool keeps_its_node_out() const { return !node.is_nameless() || ended_at != no_lsn; }
   // As the operator wrote it, such as "drain-memory memory-3".
   std::string command() const;
 };
