@@ -26,7 +26,7 @@ counts only up to the limit, or a larger one from an earlier version would leave
 A session's own schema now lies over the committed one. It holds the tables that the session has changed, and the ids of the hidden indexes.
 
 The tester of this fix found that its estimate was 1.4 times the true size, since it allowed for spare capacity. So plain schemas were refused that had fitted, and clients
-that had room before a failover had none after it. Loaded tables now have no spare capacity, and are counted with their names as they are.
+that had room before a failover had none after it. No spare capacity is counted now, and the columns of loaded tables count with their names as they are.
 
 ## What remains
 
@@ -40,4 +40,5 @@ each change, the 640th got 53200. Its fixer found that. The lists would have to 
 
 ## Cost
 
-DDL fails with 54000 at a size that could be reached before. At the limit, so does the renaming of a column that makes a CHECK longer. After a failover, a large schema shrinks the shares as it did before it.
+DDL fails with 54000 at a size that could be reached before. At the limit, so does the renaming of a column that makes a CHECK longer. After a failover, a large schema shrinks the shares about as it did before it. But its CHECKs are still
+counted too high, as the tester of that estimate found: 71 MiB for a schema that had taken 58 (the known issue "checks after a failover").

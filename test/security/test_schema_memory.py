@@ -47,11 +47,13 @@ def test_the_schema_still_counts_after_a_change_of_primary(start_cluster):
         assert budget_used(cluster) < 48 * MiB
 
 
-def test_it_counts_no_more_than_before(start_cluster):
+@known_bug("checks after a failover", case="checks")
+@pytest.mark.parametrize("column", ["c{0} int", "c{0} int CHECK (c{0} > 0)"], ids=["plain", "checks"])
+def test_it_counts_no_more_than_before(start_cluster, column):
     cluster = start_cluster(standbys=1)
     with cluster.connect() as session:
         for n in range(100):
-            session.execute(f"CREATE TABLE t{n} ({', '.join(f'c{i} int' for i in range(1000))})")
+            session.execute(f"CREATE TABLE t{n} ({', '.join(map(column.format, range(1000)))})")
     before = budget_used(cluster)
     cluster.run("switchover")
     cluster.sql("SELECT 1")
