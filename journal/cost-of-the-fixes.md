@@ -29,6 +29,15 @@ The same, later:
 
 The median rate is 6% lower, and every run is below the slowest old one. The median load takes 42% longer.
 
+| | `8dac77e` | `22bcb8f` |
+|---|---|---|
+| Thousands of transactions a second | 204, 225, 232 | 218, 216, 164 |
+| p99, ms | 5.7, 4.9, 4.7 | 5.0, 4.9, 7.7 |
+| The primary's CPU for each transaction, us | 61, 57, 56 | 62, 62, 77 |
+| Loading, s | 45, 38, 37 | 49, 48, 48 |
+
+The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 and 35 s for their host.
+
 ## Formats and protocols
 
 | What changed | What an operator does |
