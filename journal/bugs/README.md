@@ -301,5 +301,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`status` said Healthy without having asked a keeper that had just died](status-unlisted-storage-node.md) |
 |  | [A keeper whose log-limit was smaller than one commit never caught up](log-commit-larger-than-a-keepers-limit.md) |
 |  | [The simulation demanded more of a cluster with a damaged disk than of a sound one](simulation-damage-raised-what-was-owed.md) |
+|  | [The simulation called a true 23505 wrong, because the server stopped just after it](simulation-fair-error-before-a-stop.md) |
+|  | [The simulation demanded steady service of a primary that had to give way](simulation-service-of-a-doomed-primary.md) |
 |  | [A crowd of waiting TRUNCATEs stopped the whole primary](txn-a-crowd-in-the-deadlock-search.md) |
 |  | [Schema changes that gave up in front of waiting readers stopped the whole primary](txn-readers-behind-a-queue.md) |

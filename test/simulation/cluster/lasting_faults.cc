@@ -119,6 +119,7 @@ Status Scenario::serve_through_lasting_faults() {
   Service owed{};
   const auto check_service_has_resumed = [&]() -> Status {
     if (bank_.leader() == nullptr) return error(Code::timed_out, "nobody leads");
+    if (truth_.is_takeover_owed()) return error(Code::timed_out, "no standby takes over");
     if (tally_["looks at balances"] < reads + 2) return error(Code::timed_out, "nothing is read");
     if (owed == Service::reads_and_writes && bank_.model().latest_acknowledged_begin() < settled_at)
       return error(Code::timed_out, "nothing commits");

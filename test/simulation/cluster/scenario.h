@@ -8,7 +8,7 @@
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 //   L4. Under several faults that last, whatever service the Truth says is owed resumes within 30 s, and then
-//       goes on as in L2.
+//       goes on as in L2. By then a primary without a majority has given way, if a standby has one.
 // All the while, the Inspector holds `status` against the Truth.
 #pragma once
 

@@ -16,12 +16,21 @@ bool has(const std::string& replies, std::string_view part) {
   return replies.find(part) != std::string::npos;
 }
 
+bool has_error(const std::string& replies, std::string_view start_of_code) {
+  return has(replies, fmt::format("E(ERROR {}", start_of_code));
+}
+
 std::string_view any_begin(io::Random& random) {
   return std::array{"BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ",
                     "BEGIN ISOLATION LEVEL SERIALIZABLE"}[random.below(4)];
 }
 
 }  // namespace
+
+bool is_wrong_error(const std::string& replies, std::string_view fair_error) {
+  return has(replies, " XX") || has_error(replies, "42") ||
+         (has_error(replies, "2") && !has_error(replies, fair_error));
+}
 
 SqlClients::SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank,
                        Tally& tally)
@@ -109,13 +118,12 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
   session.was_answered = is_connected && (session.was_answered || bank_.must_keep_serving());
   if (is_connected && !has(replies, "E(")) return replies;
 
-  if (is_connected && has(replies, fmt::format("E(ERROR {}", fair_error)))
-    return Status(Code::unavailable, replies);
+  if (is_connected && has_error(replies, fair_error)) return Status(Code::unavailable, replies);
 
   const bool is_due_to_rival =
       has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());
   const bool is_refused_write = has(replies, "E(ERROR 53") && !only_reads;
-  const bool is_wrong = has(replies, " XX") || has(replies, "E(ERROR 42") || has(replies, "E(ERROR 2");
+  const bool is_wrong = is_wrong_error(replies, fair_error);
   if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write)) {
     model_.violate(fmt::format("{}: \"{:.150}\" was answered with {}", is_wrong ? "P5" : "L2", statements,
                                replies.substr(replies.size() - std::min<size_t>(replies.size(), 40))));

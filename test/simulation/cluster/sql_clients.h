@@ -12,6 +12,10 @@
 
 namespace spillway::simulation {
 
+// P5. Whether the replies have an error that no fault explains. `fair_error` starts the codes that the
+// statement can earn by what it says.
+bool is_wrong_error(const std::string& replies, std::string_view fair_error);
+
 class SqlClients {
  public:
   SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank, Tally& tally);

@@ -104,6 +104,14 @@ Service Truth::owed_service() const {
   return std::min(least_service(), mended.least_service());
 }
 
+bool Truth::is_takeover_owed() const {
+  NodeMachine* const primary = cluster_.primary();
+  if (primary == nullptr) return false;
+  if (is_majority_of_keepers([&](NodeMachine& keeper) { return works_for(*primary, keeper); })) return false;
+  return std::ranges::any_of(cluster_.nodes(NodeKind::database),
+                             [&](NodeMachine* node) { return runs(*node) && meets_a5(*node, can_flush); });
+}
+
 Service Truth::least_service() const {
   std::optional<Service> least;
   for (NodeMachine* node : cluster_.nodes(NodeKind::database)) {

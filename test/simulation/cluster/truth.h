@@ -23,6 +23,8 @@ class Truth {
   // If nothing changes any more. Any database node that meets A5 may come to lead, so it is the least that
   // one of them can give. No order may be under way, and no disk may have filled before a keeper went away.
   Service owed_service() const;
+  // The primary can commit nothing, although it may still serve reads, and a standby could.
+  bool is_takeover_owed() const;
 
   // S1. A text stays the same for as long as its defect lasts, and no longer.
   Defects defects(const Cluster::Nodes& nodes) const;

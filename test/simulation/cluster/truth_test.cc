@@ -35,5 +35,30 @@ TEST(OwedService, DamageToADiskAddsNothingToIt) {
   });
 }
 
+TEST(OwedService, BeginsWithATakeoverIfOnlyAStandbyHasAMajority) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Random random(1);
+    simulation::Setup setup = simulation::Setup::draw(random);
+    setup.keepers = 3;
+    setup.page_stores = 0;
+    setup.database_nodes = 2;
+    Tally tally;
+    Bank bank(simulation, setup, tally);
+    Cluster cluster(simulation, setup, bank);
+    DiskFaults disks(cluster, setup, random);
+    const Truth truth(simulation.network(), setup, cluster, disks);
+    ASSERT_OK(io::sleep_for(3s));
+    const Cluster::Nodes keepers = cluster.keepers();
+
+    simulation.network().cut(cluster.primary()->name(), keepers[0]->name());
+    EXPECT_FALSE(truth.is_takeover_owed());
+    keepers[1]->machine().disk().set_hung(true);
+    EXPECT_TRUE(truth.is_takeover_owed());
+    keepers[2]->fill_disk();
+    EXPECT_FALSE(truth.is_takeover_owed());
+  });
+}
+
 }  // namespace
 }  // namespace spillway::simulation
