@@ -44,6 +44,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 |---|---|
 | The channels (format 4), the memory protocol (4), the log's messages, and the calls of backup servers | Stop all nodes and backup servers, upgrade them and the commands, and start them again |
 | The keepers' control file, the stores' manifest, a backup's label, and the names and chunks of the archive | Nothing: the old ones are read. `8dac77e` cannot read the new, so the way back is a backup from before |
+| A label has a second time, and backup servers have a call that seals a part with it | Nothing. Earlier versions read such a label, and their servers are sent the older call |
 | A file of the archive gets a trailer when the next one begins | Nothing |
 | A keeper refuses a directory that was made at another address | Start it empty, and not from a copy of another keeper |
 | `pg_collation` calls the default collation `C` | Import foreign tables again, by [the new recipe](../docs/moving-data.md#reports-in-postgresql) |
@@ -135,6 +136,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | An archive on a local disk hangs | An idle keeper, too, cannot be stopped until the disk answers. `down` fails after 40 s |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |
+| `expire-backups --keep-days`, if a backup had only two clocks, or an earlier version took it | The earlier clock counts, so more is kept while one is behind. Nothing expires until this version's command and one of its servers have taken a backup of that cluster |
 | A store that etcd lists as removed and succeeded is started | It waits for the keepers to tell whether that was in this history, which may take a primary. A stop takes 15 s meanwhile |
 | A store that is down has two names | It is drained by its address, which bars both there. Orders have one more field |
 | A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |

@@ -100,6 +100,7 @@ among the README's [known issues](../../README.md#known-issues).
 | backup 20 | [One damaged file stopped incremental backups and expiry, or was inherited](backup-20-one-damaged-file.md) |
 | backup 21 | [`verify` called a sound cluster unsound while pages moved](backup-21-verify-beside-moves.md) |
 |  | [One clock that was ahead made expiry remove what `--keep-days` needs](backup-a-clock-that-is-ahead.md) |
+| two clocks | [Of only two clocks, the one that was ahead still cut the days that expiry keeps](backup-two-clocks.md) |
 |  | [Keepers that had plainly run again vouched for an archive](backup-stopped-keepers-had-run-again.md) |
 
 ## The pool and the trees

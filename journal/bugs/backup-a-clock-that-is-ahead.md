@@ -15,8 +15,8 @@ The days are counted back from the newest kept backup, unless the command's cloc
 reached. The command's own counts only beside a lone keeper's.
 
 The tester of the fix broke its first form twice: a machine that also hosted a keeper counted as two clocks, and a lone keeper that was behind dated the backup by itself.
-The tester of the second form made the first count twice again, with one keeper down. With a lone keeper, or two that answer, there are only two clocks, and one date cannot tell which was wrong. The later is taken, as before, so one that is ahead still dates the backup there
-(the known issue "two clocks"). A label with both times would close that; it is a change of format, and was not tried.
+The tester of the second form made the first count twice again, with one keeper down. With a lone keeper, or two that answer, there are only two clocks, and one date cannot tell which was wrong. The later is taken, as before, so one that is ahead still dates the backup there.
+[A later fix](backup-two-clocks.md) puts both times in the label.
 
 ## Tests
 

@@ -76,19 +76,36 @@ def back_up(cluster, daily, name, run=run_spillway):
     run("backup", "--dir", cluster.directory, "--to", daily / name)
 
 
-@known_bug("two clocks", case="lone_keeper")
+@known_bug("the only clock", case="the_lone_keepers_machine")
 @pytest.mark.parametrize("seconds_behind, keepers, hosts_a_keeper", [
-    pytest.param(-MONTH, 3, False, id="own_machine"), pytest.param(-MONTH, 3, True, id="a_keepers_machine"), pytest.param(-MONTH, 1, False, id="lone_keeper")])
+    pytest.param(-MONTH, 3, False, id="own_machine"), pytest.param(-MONTH, 3, True, id="a_keepers_machine"), pytest.param(-MONTH, 1, False, id="lone_keeper"),
+    pytest.param(-MONTH, 1, True, id="the_lone_keepers_machine")])
 def test_a_clock_that_is_ahead_does_not_cut_the_days_that_are_kept(start_cluster, tmp_path, run_with_slow_clock, keepers, hosts_a_keeper):
     """The same machine takes the last backup, and runs the expiry."""
     cluster, daily = start_cluster(memory_nodes=0, standbys=0, storage_nodes=keepers), tmp_path / "daily"
     back_up(cluster, daily, "first")
     back_up(cluster, daily, "second")
     if hosts_a_keeper:
-        cluster.kill("storage-2")
+        cluster.kill(KEEPERS[keepers - 1])
         run_with_slow_clock("up", "--dir", cluster.directory)
         eventually(lambda: cluster.status()["health"] == "healthy")
     back_up(cluster, daily, "third", run_with_slow_clock)
+
+    run_with_slow_clock("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
+    run_spillway("check-backup", "--from", daily / "first")
+
+
+@pytest.mark.parametrize("seconds_behind", [-MONTH])
+def test_nor_if_it_is_one_of_two_that_answer(start_cluster, tmp_path, run_with_slow_clock):
+    cluster, daily = start_cluster(memory_nodes=0, standbys=0), tmp_path / "daily"
+    back_up(cluster, daily, "first")
+    back_up(cluster, daily, "second")
+    cluster.kill("storage-2")
+    run_with_slow_clock("up", "--dir", cluster.directory)
+    eventually(lambda: cluster.status()["health"] == "healthy")
+    cluster.kill("storage-0")
+    back_up(cluster, daily, "third", run_with_slow_clock)
+    back_up(cluster, daily, "fourth", run_with_slow_clock)
 
     run_with_slow_clock("expire-backups", "--in", daily, "--keep", "1", "--keep-days", "7")
     run_spillway("check-backup", "--from", daily / "first")

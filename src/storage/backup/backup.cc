@@ -197,13 +197,13 @@ class BackupCoordinator {
 
   Result<BackupSummary> seal_parts(Lsn position) {
     // Expiry goes by this date, so it must not rest on this machine's clock alone.
-    const Result<io::WallTime> keepers_time = read_keepers_clocks(environment_, plan_.cluster, live_keepers_);
+    const Result<TimeBounds> keepers_time = read_keepers_clocks(environment_, plan_.cluster, live_keepers_);
     if (!keepers_time.ok()) least_end_ = max_lsn;  // So that it looks for the keepers again.
     RETURN_IF_ERROR(keepers_time.status());
-    sealed_at_ = *keepers_time;
+    sealed_at_ = keepers_time->latest;
     RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
-      return destination_.repositories[part]->seal_part(destination_.path,
-                                                        {command_, states_[part].copy, position, sealed_at_});
+      return destination_.repositories[part]->seal_part(
+          destination_.path, {command_, states_[part].copy, position, sealed_at_, keepers_time->earliest});
     }));
     return summarize();
   }

@@ -196,7 +196,7 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
     Kept kept;  // Only a backup that continues this one takes its place.
     for (size_t later = backups.size(); --later > index;) {
       if (fates[later] == BackupFate::kept && backups[later].continues(backup))
-        kept = {kept.count + 1, times[later], std::max(kept.newest, times[later])};
+        kept = {kept.count + 1, times[later], std::max(kept.newest, backups[later].confirmed_time)};
     }
     const bool is_wanted = kept.count < std::max<size_t>(policy.keep_newest, 1) ||
                            (policy.keep_days.count() > 0 &&

@@ -10,9 +10,9 @@
 //        label. So either it fails, or it is seen to be complete.
 //   BE5. Only a backup that is in this directory, and has every file that it needs, takes the place of
 //        another.
-//   BE6. The days that are kept end at the newest backup's date, unless our clock is earlier. So a clock that
-//   is ahead
-//        removes nothing more.
+//   BE6. The days that are kept end at the latest time that two clocks have confirmed for a kept backup,
+//   unless
+//        our clock is earlier. So one clock that is ahead removes nothing more, even if it has dated backups.
 #pragma once
 
 #include <string>

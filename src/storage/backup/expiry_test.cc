@@ -18,7 +18,11 @@ io::WallTime day(int number) { return io::WallTime(std::chrono::days(number)); }
 CatalogEntry backup_of_day(int number, int base = 0, ClusterId cluster = ClusterId{7}) {
   const BackupPlan plan{
       .id = BackupId(number), .cluster = cluster, .base = BackupId(base), .base_name = std::to_string(base)};
-  return {.name = std::to_string(number), .plan = plan, .is_complete = true, .taken_at = day(number)};
+  return {.name = std::to_string(number),
+          .plan = plan,
+          .is_complete = true,
+          .taken_at = day(number),
+          .confirmed_time = day(number)};
 }
 
 CatalogEntry unfinished_backup(int number, int base) {
@@ -82,6 +86,25 @@ TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
 TEST(ExpiryPolicy, AClockThatIsAheadDoesNotEndTheWindow) {
   const std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(5), backup_of_day(7)};
   EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(37)),
+              ElementsAre(expired, kept, kept, kept));
+}
+
+TEST(ExpiryPolicy, NorIfItHasDatedSomeBackups) {
+  std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(5), backup_of_day(6),
+                      backup_of_day(7)};
+  for (const size_t index : {3, 4}) backups[index].taken_at += std::chrono::days(30);
+  const auto fates = [&] { return decide_fates(backups, {1, std::chrono::days(3)}, day(37)); };
+  EXPECT_THAT(fates(), ElementsAre(expired, kept, kept, kept, kept));
+  backups[4].taken_at = day(7);
+  EXPECT_THAT(fates(), ElementsAre(expired, kept, kept, kept, kept));
+}
+
+TEST(ExpiryPolicy, TheDateThatAnEarlierVersionGaveDoesNotEndTheWindow) {
+  std::vector backups{backup_of_day(1), backup_of_day(3), backup_of_day(37)};
+  for (CatalogEntry& backup : backups) backup.confirmed_time = {};
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(37)), ElementsAre(kept, kept, kept));
+  backups.push_back(backup_of_day(38));
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(3)}, day(38)),
               ElementsAre(expired, kept, kept, kept));
 }
 
@@ -202,6 +225,15 @@ TEST(Expiry, NorIsTheFirstBackupOfTheWindowDatedBeforeItByASlowClock) {
     ASSERT_THAT(report.fates, ElementsAre(kept, kept));
     EXPECT_GT(report.backups[1].taken_at, window);
   });
+}
+
+TEST(Expiry, ALabelHasTheConfirmedTimeOnThisMachineAndOnServers) {
+  for (const std::string& daily : {std::string("/daily"), BackupStory::on_servers("/daily")}) {
+    BackupStory::tell([&](BackupStory& story) {
+      const BackupSummary backup = must(story.back_up_at_rest({.location = daily + "/1"}));
+      EXPECT_EQ(must(expire(story, {daily})).backups.front().confirmed_time, backup.taken_at);
+    });
+  }
 }
 
 TEST(Expiry, ABackupThatIsMarkedWhileItRunsIsNotReportedComplete) {

@@ -52,8 +52,8 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   return end;
 }
 
-Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
-                                         const std::vector<io::Address>& keepers) {
+Result<TimeBounds> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
+                                       const std::vector<io::Address>& keepers) {
   std::vector<io::WallTime> times;
   for (const io::Address& keeper : keepers) {
     Result<PeerLink> link = PeerLink::connect(environment, keeper, cluster);
@@ -64,7 +64,7 @@ Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId
   if (times.size() < needed) return error(Code::unavailable, "too few of the keepers tell the time");
   if (times.size() == 1) times.push_back(io::wall_time());
   std::ranges::sort(times, std::greater());
-  return times[times.size() > 2 ? 1 : 0];
+  return TimeBounds{times[1], times[times.size() > 2 ? 1 : 0]};
 }
 
 }  // namespace spillway::storage

@@ -22,10 +22,15 @@ struct LogEnd {
 Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
                                const std::vector<io::Address>& keepers);
 
-// A time that two of the keepers' clocks have reached, so that no one wrong clock decides it. Of only two it
-// is the later, since a date that is late keeps more. Ours counts only beside a lone keeper's, as it may be
-// the same as one of theirs. It fails as unavailable unless two answer or there is only one.
-Result<io::WallTime> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
-                                         const std::vector<io::Address>& keepers);
+// The true time lies between these, unless two clocks are wrong. They differ only if two were all there was.
+struct TimeBounds {
+  io::WallTime earliest;  // Two clocks have reached it.
+  io::WallTime latest;
+};
+
+// Our clock counts only beside a lone keeper's, as it may be the same as one of theirs. It fails as
+// unavailable unless two answer or there is only one.
+Result<TimeBounds> read_keepers_clocks(io::Environment& environment, ClusterId cluster,
+                                       const std::vector<io::Address>& keepers);
 
 }  // namespace spillway::storage

@@ -138,7 +138,8 @@ Status PartWriter::seal(const PartEnd& end) {
   // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
   RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
   RETURN_IF_ERROR(check_has_not_expired());
-  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label)));
+  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label),
+                                   encode_fields(end.confirmed_time)));
   return check_has_not_expired();  // An expiry that marks it later will see the label (BE4).
 }
 

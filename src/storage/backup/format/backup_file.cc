@@ -45,10 +45,10 @@ Status BackupFileWriter::append(Bytes bytes) {
   return {};
 }
 
-Result<uint64_t> BackupFileWriter::finish() {
+Result<uint64_t> BackupFileWriter::finish(Bytes annex) {
   const uint64_t end_of_body = written_ + buffered_;
-  RETURN_IF_ERROR(
-      append(std::string(io::align_up(end_of_body + trailer_bytes) - end_of_body - trailer_bytes, 0)));
+  const uint64_t unpadded_bytes = end_of_body + annex.size() + trailer_bytes;
+  RETURN_IF_ERROR(append(std::string(annex) + std::string(io::align_up(unpadded_bytes) - unpadded_bytes, 0)));
   RETURN_IF_ERROR(append(bytes_of(end_of_body - backup_file_header_bytes)));
   RETURN_IF_ERROR(append(bytes_of(uint32_t{checksum_})));
   RETURN_IF_ERROR(write_buffer());
@@ -63,10 +63,11 @@ Status BackupFileWriter::write_buffer() {
   return {};
 }
 
-Status save_backup_file(io::Disk& disk, const std::string& directory, std::string_view name, Bytes body) {
+Status save_backup_file(io::Disk& disk, const std::string& directory, std::string_view name, Bytes body,
+                        Bytes annex) {
   ASSIGN_OR_RETURN(BackupFileWriter file, BackupFileWriter::create(disk, path_in(directory, name)));
   RETURN_IF_ERROR(file.append(body));
-  RETURN_IF_ERROR(file.finish().status());
+  RETURN_IF_ERROR(file.finish(annex).status());
   return disk.sync_directory(directory);
 }
 
@@ -87,6 +88,11 @@ Result<Bytes> body_of_backup_file(Bytes file) {
   const Bytes body = header.get_raw(load<uint64_t>(file.data() + file.size() - trailer_bytes));
   if (!header.ok()) return error(Code::corrupt, "it is damaged: it is shorter than it says");
   return body;
+}
+
+Bytes annex_of_backup_file(Bytes file, Bytes body) {
+  file.remove_suffix(trailer_bytes);
+  return file.substr(std::min(file.size(), backup_file_header_bytes + body.size()));
 }
 
 Status check_end_of_backup_file(io::File& file) {

@@ -108,6 +108,11 @@ Result<BackupLabel> BackupLabel::decode(Bytes file) {
     return error(Code::corrupt, "it is damaged: it contradicts itself");
   }
   label.taken_at = within_reason(label.taken_at);
+  if (const Bytes annex = annex_of_backup_file(file, body); annex.size() >= sizeof label.confirmed_time) {
+    Decoder in(annex);
+    read_field(in, label.confirmed_time);
+    label.confirmed_time = std::min(within_reason(label.confirmed_time), label.taken_at);
+  }
   return label;
 }
 

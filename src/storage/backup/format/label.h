@@ -90,6 +90,9 @@ struct BackupLabel {
   std::vector<PieceName> pieces;  // In the order of their extents.
   std::vector<SegmentName> segments;
   log::Lineage lineage;  // Labels from before there were timelines end without it.
+  // Two clocks had reached it, which need not be true of `taken_at`. It is in the file's annex, so it is zero
+  // if an earlier version had a hand in the backup.
+  io::WallTime confirmed_time;
 
   log::TimelinePoint point() const { return lineage.point_at(position); }
   const PieceName* find_piece(ExtentId extent) const;

@@ -60,7 +60,11 @@ class RemoteRepository final : public Repository {
     return ask<PartState>(RepositoryMessage::advance_part, directory, order);
   }
   Status seal_part(const std::string& directory, const PartEnd& end) override {
-    return tell(RepositoryMessage::seal_part, directory, end);
+    Status sealed = tell(RepositoryMessage::seal_part, directory, end);
+    if (!sealed.is(Code::invalid_argument))
+      return sealed;  // As an earlier version calls what it does not know.
+    return tell(RepositoryMessage::seal_part_with_one_time, directory, end.command, end.copy, end.position,
+                end.taken_at);
   }
   Result<ShardCheck> check_shard(const std::string& directory, Shard shard) override {
     return ask<ShardCheck>(RepositoryMessage::check_shard, directory, shard);

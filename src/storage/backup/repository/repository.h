@@ -53,8 +53,11 @@ struct PartEnd {
   uint64_t copy = 0;
   Lsn position{};
   io::WallTime taken_at;
+  io::WallTime confirmed_time;  // See BackupLabel.
 
-  static auto fields(auto& e) { return std::tie(e.command, e.copy, e.position, e.taken_at); }
+  static auto fields(auto& e) {
+    return std::tie(e.command, e.copy, e.position, e.taken_at, e.confirmed_time);
+  }
 };
 
 struct ShardCheck {
