@@ -235,6 +235,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A stranger at the port for nodes blocked `switchover`](security-strangers-push-out-handshakes.md) |
 |  | [A user held up its new password by keeping its own account locked](security-password-held-up.md) |
 |  | [The schema took the primary beyond its bound on memory](security-schema-beyond-the-bound.md) |
+|  | [Idle sessions used up the memory of a migration](schema-lists-of-idle-sessions.md) |
+|  | [After a failover, CHECKs counted for more memory than before](schema-checks-after-a-failover.md) |
 |  | [A limit on file sizes killed the primary, and the monitoring port took its descriptors](security-limits-of-the-process.md) |
 
 ## Found by checking the promises

@@ -28,11 +28,7 @@ A session's own schema now lies over the committed one. It holds the tables that
 The tester of this fix found that its estimate was 1.4 times the true size, since it allowed for spare capacity. So plain schemas were refused that had fitted, and clients
 that had room before a failover had none after it. No spare capacity is counted now, and the columns of loaded tables count with their names as they are.
 
-## What remains
-
-Each committed change still makes a new list of all tables, and a session keeps the one that it last saw. These lists are counted, so
-the bound holds, but they are charged to whoever made the change. Beside 10,000 constraints, with a reader's connection opened after
-each change, the 640th got 53200. Its fixer found that. The lists would have to share their parts.
+Its fixer found that [idle sessions kept whole lists of tables](schema-lists-of-idle-sessions.md).
 
 ## Tests
 
@@ -40,5 +36,6 @@ each change, the 640th got 53200. Its fixer found that. The lists would have to 
 
 ## Cost
 
-DDL fails with 54000 at a size that could be reached before. At the limit, so does the renaming of a column that makes a CHECK longer. After a failover, a large schema shrinks the shares about as it did before it. But its CHECKs are still
-counted too high, as the tester of that estimate found: 71 MiB for a schema that had taken 58 (the known issue "checks after a failover").
+DDL fails with 54000 at a size that could be reached before. At the limit, so does the renaming of a column that makes a CHECK longer. That is the limit at work: a CHECK is held as text, and
+such renames could make the schema many times larger (`test_at_the_limit_only_a_rename_that_adds_text_is_refused`). After a failover, a large schema shrinks the shares about as it did before it.
+Its [CHECKs were counted too high](schema-checks-after-a-failover.md) at first.

@@ -47,7 +47,6 @@ def test_the_schema_still_counts_after_a_change_of_primary(start_cluster):
         assert budget_used(cluster) < 48 * MiB
 
 
-@known_bug("checks after a failover", case="checks")
 @pytest.mark.parametrize("column", ["c{0} int", "c{0} int CHECK (c{0} > 0)"], ids=["plain", "checks"])
 def test_it_counts_no_more_than_before(start_cluster, column):
     cluster = start_cluster(standbys=1)
@@ -58,6 +57,21 @@ def test_it_counts_no_more_than_before(start_cluster, column):
     cluster.run("switchover")
     cluster.sql("SELECT 1")
     assert budget_used(cluster) < 1.1 * before
+
+
+def test_at_the_limit_only_a_rename_that_adds_text_is_refused(start_cluster):
+    """The CHECKs would grow by 5 MB, so renames that were let through could take the schema to many times its limit."""
+    cluster = start_cluster(standbys=0)
+    longest = "n" * 63
+    check = f"CHECK (0 IN ({', '.join(['aa'] * 10_000)}))"
+    with cluster.connect() as session:
+        session.execute(f"CREATE TABLE named (aa int, b int, {', '.join([check] * 8)})")
+        fill_the_schema(session)
+        with pytest.raises(ProgramLimitExceeded):
+            session.execute(f"ALTER TABLE named RENAME aa TO {longest}")
+        session.execute(f"ALTER TABLE named RENAME b TO {longest[1:]}; ALTER TABLE named RENAME aa TO a")
+        session.execute("DROP TABLE t0, t1")
+        session.execute(f"ALTER TABLE named RENAME a TO {longest}")
 
 
 def test_open_transactions_cannot_pass_the_limit_together(start_cluster):
@@ -89,7 +103,6 @@ def test_a_session_does_not_copy_the_schema(start_cluster, own_change):
         assert budget_used(cluster) - before < 12 * MiB
 
 
-@known_bug("old schemas of idle sessions")
 def test_idle_sessions_do_not_use_up_the_share_of_a_migration(start_cluster):
     cluster = start_cluster(standbys=0)
     create_many_objects(cluster)
@@ -97,5 +110,17 @@ def test_idle_sessions_do_not_use_up_the_share_of_a_migration(start_cluster):
         before = budget_used(cluster)
         for n in range(100):
             migration.execute(f"ALTER TABLE t{n} RENAME TO renamed{n}")
+            idle.enter_context(cluster.connect())
+        assert budget_used(cluster) - before < 12 * MiB
+
+
+@known_bug("old tables of idle sessions")
+def test_nor_if_it_changes_one_wide_table_again_and_again(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql(f"CREATE TABLE wide ({COLUMNS})")
+    with cluster.connect() as migration, contextlib.ExitStack() as idle:
+        before = budget_used(cluster)
+        for n in range(100):
+            migration.execute(f"ALTER TABLE wide RENAME c{n} TO renamed{n}")
             idle.enter_context(cluster.connect())
         assert budget_used(cluster) - before < 12 * MiB

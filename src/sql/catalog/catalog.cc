@@ -51,7 +51,7 @@ Catalog::Catalog(Database& database, const io::Credentials& credentials, const S
   transaction.commit().ignore();
 
   for (const auto& [id, table] : tables) bytes_of_loaded_[id] = bytes_held_by(*table);
-  make_current(std::move(tables));
+  make_current(Schema(), tables);
 }
 
 std::shared_ptr<const Schema> Catalog::current() const {
@@ -68,18 +68,8 @@ std::shared_ptr<const Schema> Catalog::overlay(std::shared_ptr<const Schema> com
 
 void Catalog::publish(const TableChanges& changes) {
   const std::lock_guard held(mutex_);
-  Tables tables;
-  for (const Table* table : current_->tables())
-    tables.emplace_hint(tables.end(), table->id, current_->table(table->id));
-  for (const auto& [id, table] : changes) {
-    bytes_of_loaded_.erase(id);
-    if (table) {
-      tables[id] = table;
-    } else {
-      tables.erase(id);
-    }
-  }
-  make_current(std::move(tables));
+  for (const auto& [id, table] : changes) bytes_of_loaded_.erase(id);
+  make_current(*current_, changes);
 }
 
 ObjectId Catalog::new_id() {
@@ -92,8 +82,8 @@ std::shared_ptr<Counter> Catalog::new_counter(int64_t first) {
   return std::make_shared<Counter>(database_, new_id(), first);
 }
 
-void Catalog::make_current(Tables tables) {
-  current_ = std::make_shared<Schema>(SchemaVersion{++schemas_made_}, std::move(tables));
+void Catalog::make_current(const Schema& previous, const TableChanges& changes) {
+  current_ = std::make_shared<Schema>(SchemaVersion{++schemas_made_}, previous, changes);
   version_.store(current_->version(), std::memory_order_release);
   committed_room_.resize(current_->bytes());
   count_loaded();

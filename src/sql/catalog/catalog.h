@@ -48,7 +48,7 @@ class Catalog {
   Database& database() { return database_; }
 
  private:
-  void make_current(Tables tables);
+  void make_current(const Schema& previous, const TableChanges& changes);
   void count_loaded();
 
   Database& database_;

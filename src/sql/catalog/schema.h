@@ -4,6 +4,7 @@
 //       its session's schema has the version that the plan was made for.
 //   S3. A session's own schema lies over the committed one, and holds only what differs. Thousands of
 //       sessions may need one at once, and none can be refused (V5 in catalog_view.h).
+//   S4. A committed schema shares most of its lists with the one before. Each idle session may keep another.
 #pragma once
 
 #include <cstdint>
@@ -12,8 +13,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/shared_map.h"
 #include "sql/catalog/table.h"
-#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -26,8 +27,10 @@ enum class SchemaVersion : uint64_t {};
 
 class Schema {
  public:
-  Schema(SchemaVersion version, Tables tables);
-  Schema(SchemaVersion version, std::shared_ptr<const Schema> committed, TableChanges changes,
+  Schema() = default;
+  // A committed one.
+  Schema(SchemaVersion version, const Schema& previous, const TableChanges& changes);
+  Schema(SchemaVersion version, std::shared_ptr<const Schema> committed, const TableChanges& changes,
          std::vector<ObjectId> hidden_indexes);
 
   SchemaVersion version() const { return version_; }
@@ -49,13 +52,16 @@ class Schema {
   template <typename Key>
   const Table* unchanged_owner_of(Key key) const;
 
-  SchemaVersion version_;
-  std::shared_ptr<const Schema> committed_;  // Null if this is a committed one.
-  TableChanges tables_;
-  std::vector<ObjectId> hidden_indexes_;  // Ascending.
+  void add(const std::shared_ptr<const Table>& table);
+  void forget(const Table& old, const Table* successor);
+
+  SchemaVersion version_{};
+  std::shared_ptr<const Schema> committed_;                   // Null if this is a committed one.
+  SharedMap<ObjectId, std::shared_ptr<const Table>> tables_;  // Null for one of committed_ that was dropped.
+  std::vector<ObjectId> hidden_indexes_;                      // Ascending.
   size_t bytes_ = 0;
-  HashMap<std::string_view, const Table*> owners_;
-  HashMap<ObjectId, const Table*> owners_by_id_;
+  SharedMap<std::string_view, const Table*> owners_;
+  SharedMap<ObjectId, ObjectId> owners_by_id_;  // Not pointers, which each change of a table would replace.
 };
 
 }  // namespace spillway::sql

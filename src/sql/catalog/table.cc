@@ -13,6 +13,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t name_bytes = 64;
+constexpr size_t entry_bytes = 128;
 
 }  // namespace
 
@@ -77,7 +78,6 @@ bool has_kept_names(const Table& old, const Table& now) {
 }
 
 size_t bytes_of_definition(const Table& table) {
-  constexpr size_t entry_bytes = 128;
   const auto bytes_of_list = []<typename Item>(const std::vector<Item>& items) {
     return items.size() * sizeof(Item);
   };
@@ -96,8 +96,16 @@ size_t bytes_of_definition(const Table& table) {
 }
 
 size_t bytes_held_by(const Table& table) {
-  const auto is_inline = [](const Column& column) { return column.name.size() <= std::string().capacity(); };
-  return bytes_of_definition(table) - name_bytes * std::ranges::count_if(table.columns, is_inline);
+  constexpr size_t entry_of_check_bytes = 16;  // Only its id is listed.
+  const auto is_inline = [](const std::string& text) { return text.size() <= std::string().capacity(); };
+  size_t bytes = bytes_of_definition(table);
+  bytes -= name_bytes * std::ranges::count_if(table.columns, is_inline, &Column::name);
+  for (const Check& check : table.checks) {
+    bytes -= entry_bytes - entry_of_check_bytes;
+    if (is_inline(check.name)) bytes -= name_bytes;
+    if (is_inline(check.text)) bytes -= with_rounding(check.text.size());
+  }
+  return bytes;
 }
 
 Type type_of_sequence(const Column& column) {

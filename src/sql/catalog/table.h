@@ -133,7 +133,7 @@ bool has_kept_names(const Table& old, const Table& now);
 
 // Roughly what the definition and its entries in a Schema take of the heap. Every name counts the same.
 size_t bytes_of_definition(const Table& table);
-// The same without the room that its columns would need for longer names.
+// The same without the room that its columns and checks would need for longer names, or have to spare.
 size_t bytes_held_by(const Table& table);
 
 // That of a serial column stays what it was when the column gets another.
