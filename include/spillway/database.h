@@ -107,8 +107,9 @@ class Database {
   // Moves its pages to the others. After a timeout the move goes on, and the call may be repeated.
   Status drain_page_store(const io::Address& store, io::Deadline deadline);
   void cancel_page_store_drain(const io::Address& store);
-  // Nodes without a log at these addresses do not join. It replaces the earlier list.
-  void bar_page_stores(std::vector<io::Address> stores);
+  // Nodes without a log at these addresses do not join. It replaces the earlier list. At the addresses of
+  // `births`, a directory that was begun before that position does not serve.
+  void bar_page_stores(std::vector<io::Address> stores, storage::EarliestBirths births);
 
   // Walks every tree and checks every page. Fails as corrupt, naming the first damaged one. A primary
   // that has been deposed gives no verdict.

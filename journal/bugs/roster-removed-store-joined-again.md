@@ -30,8 +30,7 @@ The removed name stays barred at its address, also with an empty directory. Othe
 Found by its fixer, by reading: the name of an unused newcomer drained the store that had its address later, and two orders could run for two
 names of one address.
 
-**Still open:** OB7 goes through etcd. To do without that, the reports and the placement would have to carry the birth, and an older node refuses
-any such message or record.
+OB7 at first went only through etcd. [The placement now says it too](roster-removed-directory-in-a-successors-place.md).
 
 ## Tests
 

@@ -29,6 +29,7 @@ StoreOptions store_options(const NodeOptions& options) {
           .directory = Node::pages_directory(options.directory),
           .self = {options.keepers.empty() ? StoreRole::beside_keeper : StoreRole::pages_only, options.listen,
                    options.zone},
+          .birth = options.birth,
           .log_limit_bytes = options.log_limit_bytes,
           .buffer_bytes = options.store_buffer_bytes,
           .slow_pages_per_second = options.slow_pages_per_second,

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct NodeOptions {
 
   // If not empty, this node keeps no log. It holds a share of the pages, and gets their redo from these.
   std::vector<io::Address> keepers;
+  std::optional<Lsn> birth;  // Of such a node's directory: see StoreOptions.
   // The copies of a page go to different zones, once there are nodes without a log.
   std::string zone;
   // If not empty, the log is also copied to this Location, which gains restoring to a chosen time. It is off

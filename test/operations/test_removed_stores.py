@@ -13,7 +13,6 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, add_rows, create_cluster
-from harness.marks import known_bug
 
 from operations.test_names import machines, roster_of, shards_of, start_store, wait_until_known  # noqa: F401
 
@@ -190,9 +189,8 @@ def test_a_store_that_is_renamed_while_it_is_drained_gets_no_second_order(machin
     assert "order 1 (drain-storage former) has not ended" in said
 
 
-@known_bug("removed directory in a successor's place", case="without-etcd")
-@pytest.mark.parametrize("etcd", [ETCD, NOBODY], ids=["with-etcd", "without-etcd"])
-def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_does_not_start(machines, etcd):
+@pytest.mark.parametrize("etcd, is_of_an_older_version", [(ETCD, False), (NOBODY, False), (ETCD, True)], ids=["with-etcd", "without-etcd", "older"])
+def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_does_not_start(machines, etcd, is_of_an_older_version):
     create_cluster(machines)
     join(machines, 4, "first")
     machines.operate("drain-storage", "first")
@@ -203,9 +201,37 @@ def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_does_not_
     machines.kill(4)
     shutil.rmtree(machines.disk(4))
     removed.rename(machines.disk(4))
+    if is_of_an_older_version:
+        (machines.disk(4) / "birth.json").unlink()
     start_store(machines, 4, "--name", "second", "--etcd", machines.address(etcd))
     eventually(lambda: machines.processes[4].poll() is not None or machines.metrics(4), tolerate=OSError)
     assert machines.processes[4].poll() is not None
+
+
+def test_a_removed_directory_that_has_started_unseen_stops_and_leaves_the_place_to_its_successor(machines, capfd):
+    create_cluster(machines)
+    add_rows(machines, 0, 100)
+    join(machines, 4, "first")
+    machines.operate("drain-storage", "first")
+    machines.kill(4)
+    removed = machines.disk(4).rename(machines.directory / "removed")
+    join(machines, 4, "second")
+    machines.kill(4, *KEEPERS)
+    successor = machines.disk(4).rename(machines.directory / "successor")
+    removed.rename(machines.disk(4))
+    start_store(machines, 4, "--name", "second", "--etcd", machines.address(NOBODY))
+    eventually(lambda: machines.metrics(4), tolerate=OSError)
+    for number in KEEPERS:
+        machines.start("storage", number)
+    eventually(lambda: machines.processes[4].poll() is not None)
+    assert "stopping at once: invalid argument: this directory was removed" in capfd.readouterr().err
+
+    shutil.rmtree(machines.disk(4))
+    successor.rename(machines.disk(4))
+    (machines.disk(4) / "birth.json").write_text("damaged")  # That must not take it out of the cluster.
+    start_store(machines, 4, "--name", "second")
+    machines.wait_until_healthy_with(5)
+    assert shards_of(machines, 4) > 0
 
 
 class Operator:

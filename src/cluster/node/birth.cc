@@ -16,8 +16,16 @@ Result<Birth> Birth::open(io::Environment& environment, const storage::NodeOptio
   // If it is damaged the directory counts as old, which takes no store out of the cluster.
   const Result<std::string> text = disk.read_file(birth.path_);
   const Result<Note> note = parse_json<Note>(text.ok() ? *text : "", birth.path_);
-  if (note.ok() && note->cluster == options.cluster) birth.note_ = *note;
+  if (note.ok() && note->cluster == options.cluster) {
+    birth.note_ = *note;
+  } else {
+    birth.is_in_doubt_ = !text.status().is(Code::not_found);
+  }
   return birth;
+}
+
+std::optional<Lsn> Birth::known_position() const {
+  return is_pending() || is_in_doubt_ ? std::nullopt : std::optional(note_.moment.position);
 }
 
 Status Birth::learn_from(storage::Node& node) {

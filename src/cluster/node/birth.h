@@ -3,6 +3,7 @@
 // It is kept in the directory. One that an older version or a restore has made counts as born at zero.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cluster/registry/node_record.h"
@@ -18,6 +19,9 @@ class Birth {
   // Until the keepers have told the moment, which is zero meanwhile.
   bool is_pending() const { return note_.is_pending; }
   Moment moment() const { return note_.moment; }
+  // None while it is pending, or if the note is damaged or another cluster's: the directory may then be
+  // young.
+  std::optional<Lsn> known_position() const;
   // Asks once, if it is pending.
   Status learn_from(storage::Node& node);
 
@@ -36,6 +40,7 @@ class Birth {
   io::Environment& environment_;
   std::string path_;
   Note note_;
+  bool is_in_doubt_ = false;
 };
 
 }  // namespace spillway::cluster

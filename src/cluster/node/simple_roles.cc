@@ -7,6 +7,7 @@
 #include "base/readings.h"
 #include "cluster/node/birth.h"
 #include "cluster/registry/registry.h"
+#include "io/tasks/signal.h"
 #include "memory/node.h"
 #include "storage/fleet/fleet_protocol.h"
 
@@ -16,6 +17,7 @@ namespace {
 constexpr io::Duration time_between_searches = std::chrono::seconds(2);
 constexpr io::Duration time_between_questions_on_birth = std::chrono::milliseconds(100);
 constexpr io::Duration longest_question = std::chrono::seconds(2);
+constexpr io::Duration longest_look_at_placement = std::chrono::milliseconds(750);
 
 class MemoryRole final : public Role {
  public:
@@ -124,7 +126,7 @@ std::optional<bool> ask_whether_any_has_happened(io::Environment& environment, R
   return std::nullopt;
 }
 
-// OB7. The placement goes by addresses, so it would be given its successor's shards. No store's start may
+// OB7, for while the placement does not say so, as under an older primary. No store's start may
 // depend on etcd, and a directory that does not know its birth may be the successor. The removal may be of a
 // history that was abandoned for a copy, of which this directory is a part. Only the keepers can tell.
 Status check_not_removed(io::Environment& environment, const NodeSettings& settings,
@@ -155,6 +157,41 @@ Status check_not_removed(io::Environment& environment, const NodeSettings& setti
       "this directory was removed from the cluster, and another has taken its place at {}. Start that "
       "one, or an empty one",
       settings.self.address);
+}
+
+// L5. The store would stop by itself, but only after it had reported. If it were started again and again, its
+// address would then never count as lost, and nobody would make the successor's copies again. The first
+// answer will do, unless it refuses and its keeper has no primary: that one may be of an abandoned history.
+Status check_against_placement(io::Environment& environment, const storage::NodeOptions& options) {
+  if (!options.birth) return {};
+  Status verdict;
+  const io::Deadline deadline = io::after(longest_look_at_placement);
+  io::Signal answered;
+  size_t unanswered = options.keepers.size();
+  bool is_decided = false;
+  io::TaskGroup questions(environment);
+  const auto ask = [&](const io::Address& keeper) {
+    storage::KeeperLink link(environment, options.cluster, keeper);
+    const Result<storage::FleetView> view = link.describe(deadline);
+    if (!view.ok() || !view->placement) return false;
+    Status allowed = view->placement->check_directory(options.listen, *options.birth);
+    if (allowed.ok()) return true;
+    const Result<storage::RedoReply> reply = link.fetch_redo({}, deadline);
+    if (!reply.ok() || !reply->is_led) return false;
+    verdict = std::move(allowed);
+    return true;
+  };
+  for (const io::Address& keeper : options.keepers) {
+    questions.spawn([&] {
+      if (ask(keeper)) is_decided = true;
+      --unanswered;
+      answered.notify();
+    });
+  }
+  answered.wait_until(deadline, [&] { return is_decided || unanswered == 0; }).ignore();
+  questions.cancel();
+  questions.join();
+  return verdict;
 }
 
 }  // namespace
@@ -204,12 +241,15 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
   std::optional<Birth> birth;
+  storage::NodeOptions with_birth = options;
   if (!options.keepers.empty()) {
     ASSIGN_OR_RETURN(Birth found, Birth::open(environment, options));
     RETURN_IF_ERROR(check_not_removed(environment, settings, options, found.moment()));
+    with_birth.birth = found.known_position();
+    RETURN_IF_ERROR(check_against_placement(environment, with_birth));
     birth.emplace(std::move(found));
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, options));
+  ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, with_birth));
   return std::make_unique<StorageRole>(environment, settings, std::move(node), std::move(birth));
 }
 

@@ -382,12 +382,18 @@ void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
 void OrderBook::bar_stores() {
   if (are_hidden_) return;  // So all stay barred, as they are at first.
   std::vector<io::Address> barred;
+  storage::EarliestBirths births;
   for (const Order& order : orders_) {
     if (drains_page_store(order)) barred.push_back(order.node.address);
     const std::optional<OrderedNode> removed = order.removed_node();
-    if (removed && !has_successor_at(removed->address)) barred.push_back(removed->address);
+    if (!removed) continue;
+    if (!has_successor_at(removed->address)) {
+      barred.push_back(removed->address);
+    } else if (order.is_about_storage() && !removed->keeps_log) {
+      births[removed->address] = std::max(births[removed->address], order.ended_at + 1);  // OB7.
+    }
   }
-  database_.bar_page_stores(std::move(barred));
+  database_.bar_page_stores(std::move(barred), std::move(births));
 }
 
 void OrderBook::apply_memory_nodes() {

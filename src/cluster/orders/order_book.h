@@ -12,8 +12,9 @@
 //        given the address. It also removes every directory that was there when it ended or was last
 //        repeated, under any name. The address is barred until a store that is neither has registered there.
 //        A birth that this log does not include counts as before all orders.
-//   OB7. From then on the bar cannot keep those directories out. So the removals are listed in etcd, and such
-//        a directory refuses to start, if the keepers' log includes its removal.
+//   OB7. From then on the bar cannot keep those directories out. So the placement excludes them (L5). An
+//        older primary drops that, so the removals are also listed in etcd, and such a directory refuses to
+//        start if the keepers' log includes its removal.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -19,6 +20,7 @@ struct StoreOptions {
   ClusterId cluster{};
   std::string directory;
   StoreIdentity self;
+  std::optional<Lsn> birth;  // Of the directory (L5). If it is not known, no placement excludes it.
 
   // The flusher keeps the checkpoint within half of this of the end of the log.
   uint64_t log_limit_bytes = 4 * GiB;

@@ -133,6 +133,7 @@ void ExtentTable::raise_target(Lsn position) {
 
 void ExtentTable::learn_placement(Placement placement) {
   if (placement_ && placement.version <= placement_->version) return;
+  if (on_placement) on_placement(placement);
   placement_ = std::make_shared<const Placement>(std::move(placement));
   const ShardSet held_before = std::exchange(held_, shards_to_hold(held_));
   listed_ = listed_ & held_;

@@ -10,6 +10,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <unordered_map>
@@ -93,6 +94,9 @@ class ExtentTable {
   // A page whose buffered redo is too long to be replayed at each read.
   std::optional<PageId> take_hot_page();
   bool has_hot_pages() const { return !hot_pages_.empty(); }
+
+  // Is shown each new placement before anything follows from it.
+  std::function<void(const Placement&)> on_placement;
 
   io::Signal log_applied;
   io::Signal reader_waiting;

@@ -120,6 +120,7 @@ Status Balancer::step() {
     ASSIGN_OR_RETURN(next, first_placement());
   }
   admit_stores(next);
+  raise_earliest_births(next);
   retire_stores(next);
   const std::vector<StoreState> states = states_of(next);
   next = plan_moves(std::move(next), states);
@@ -160,6 +161,15 @@ void Balancer::admit_stores(Placement& placement) const {
         placement.stores.push_back({identity});
       }
     }
+  }
+}
+
+// After the admissions: the birth comes with the word that lifts a bar, so no store joins without it.
+void Balancer::raise_earliest_births(Placement& placement) const {
+  const std::lock_guard lock(latch_);
+  for (const auto& [address, birth] : earliest_births_) {
+    if (const std::optional<size_t> index = placement.index_of(address))
+      placement.stores[*index].earliest_birth = std::max(placement.stores[*index].earliest_birth, birth);
   }
 }
 
@@ -303,10 +313,11 @@ void Balancer::cancel_drain(const io::Address& store) {
   drains_[store] = false;
 }
 
-void Balancer::bar_stores(std::vector<io::Address> stores) {
+void Balancer::bar_stores(std::vector<io::Address> stores, EarliestBirths births) {
   const std::lock_guard lock(latch_);
   has_new_bars_ |= barred_ != stores;
   barred_ = std::move(stores);
+  earliest_births_ = std::move(births);
 }
 
 Status Balancer::replace_keeper(const io::Address& leaving, const io::Address& joining,

@@ -49,8 +49,8 @@ class Balancer {
 
   // Stops a drain. The store then gets its share of the pages again.
   void cancel_drain(const io::Address& store);
-  // B4. It replaces the earlier list.
-  void bar_stores(std::vector<io::Address> stores);
+  // B4. It replaces the earlier list. The births go into the placement, where they never fall (L5).
+  void bar_stores(std::vector<io::Address> stores, EarliestBirths births = {});
   // See Writer::replace_node, and B3.
   Status replace_keeper(const io::Address& leaving, const io::Address& joining, io::Deadline deadline);
   std::optional<ReplacementStatus> replacement() const;
@@ -76,6 +76,7 @@ class Balancer {
   Status step();
   Result<Placement> first_placement() const;
   void admit_stores(Placement& placement) const;
+  void raise_earliest_births(Placement& placement) const;
   void retire_stores(Placement& placement);
   io::Duration silence_of(const io::Address& store) const;
   Health health_of(const io::Address& store) const;
@@ -99,6 +100,7 @@ class Balancer {
   SharedPlacement placement_;  // Null until it has been learnt.
   std::vector<StoreStatus> stores_;
   std::optional<std::vector<io::Address>> barred_;
+  EarliestBirths earliest_births_;
   bool has_new_bars_ = false;  // A step that began before them may have let a store in that stores_ lacks.
   std::atomic<bool> knows_stores_ = false;
   std::atomic<size_t> learners_sound_shards_ = 0;

@@ -297,6 +297,28 @@ TEST(Spreading, TheNextStoreAtTheAddressOfADrainedOneGetsItsShare) {
   });
 }
 
+TEST(Spreading, ADirectoryThatIsOlderThanThePlacementAllowsStopsAlsoIfTheLogHasLeftItBehind) {
+  for (const size_t groups : {10, 10'000}) {
+    with_fleet([&](io::Simulation&, SimulatedFleet& fleet) {
+      spread_over_six(fleet);
+      fleet.options(3).birth = Lsn{799};
+      fleet.options(4).birth = Lsn{800};
+      for (const size_t node : {3, 4}) fleet.crash(node);
+      ASSERT_OK(fleet.start(4));
+      fleet.balancer().bar_stores({}, {{fleet.address(3), Lsn{800}}, {fleet.address(4), Lsn{800}}});
+      pass(1s);
+      fleet.fail_over();
+      ASSERT_OK(fleet.write(groups));
+      fleet.start(3).ignore();
+      pass(5s);
+      EXPECT_FALSE(fleet.machine(3).is_up());
+      EXPECT_TRUE(fleet.machine(4).is_up());
+      EXPECT_TRUE(fleet.settle_on(5));
+      EXPECT_OK(fleet.check_all_pages());
+    });
+  }
+}
+
 TEST(Spreading, AKeeperThatWasDrainedAndReplacedGetsItsShareWhenItComesBack) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/testing/status_matchers.h"
+#include "log/protocol/encoding.h"
 #include "storage/fleet/fleet_tracker.h"
 
 namespace spillway::storage {
@@ -237,7 +238,20 @@ TEST_F(Planning, ALostStoreIsNotDroppedWithoutAReplacement) {
 
 TEST_F(Planning, TheLargestPlacementFitsItsPage) {
   add_stores(std::vector(max_stores, std::string(Placement::max_name_bytes - 8, 'z')));
+  for (Placement::Store& store : placement_.stores) store.earliest_birth = Lsn{800};
   EXPECT_TRUE(plan());
+}
+
+TEST_F(Planning, AnEarliestBirthPassesThroughAVersionThatTakesItForAPartOfTheZone) {
+  add_stores({"", "rack-2", std::string(9, '\0')});
+  Placement as_older_sees_it = placement_;
+  as_older_sees_it.stores[1].identity.zone += std::string("\0\x20\x03\0\0\0\0\0\0", 9);
+  const size_t plain_bytes = placement_.encode().size();
+  placement_.stores[1].earliest_birth = Lsn{800};
+  const std::string bytes = placement_.encode();
+  EXPECT_EQ(bytes.size(), plain_bytes + 9);
+  EXPECT_NE(bytes.find(log::encode(as_older_sees_it.stores[1])), std::string::npos);
+  EXPECT_EQ(must(Placement::decode(bytes)), placement_);
 }
 
 }  // namespace

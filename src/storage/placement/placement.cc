@@ -9,6 +9,31 @@ namespace {
 
 constexpr size_t entry_bytes = page::max_entry_bytes - 1;
 
+// Older versions refuse a placement with one more field, but pass any zone on as it is. So the earliest birth
+// follows the zone, after a zero byte, which no flag can contain.
+constexpr size_t birth_suffix_bytes = 1 + sizeof(Lsn);
+
+bool has_birth_suffix(const std::string& zone) {
+  return zone.size() >= birth_suffix_bytes && zone[zone.size() - birth_suffix_bytes] == '\0';
+}
+
+void write_store(Encoder& out, Placement::Store store) {
+  std::string& zone = store.identity.zone;
+  if (store.earliest_birth != Lsn{} || has_birth_suffix(zone))
+    zone.append(1, '\0').append(bytes_of(store.earliest_birth));
+  log::encoding::write(out, store);
+}
+
+Placement::Store read_store(Decoder& in) {
+  Placement::Store store;
+  log::encoding::read(in, store);
+  if (std::string& zone = store.identity.zone; has_birth_suffix(zone)) {
+    store.earliest_birth = Decoder(Bytes(zone).substr(zone.size() - sizeof(Lsn))).get<Lsn>();
+    zone.resize(zone.size() - birth_suffix_bytes);
+  }
+  return store;
+}
+
 bool is_valid(const Placement& placement) {
   if (!placement.is_spread()) return placement.stores.empty();
   StoreSet named;
@@ -60,6 +85,16 @@ bool Placement::awaits(const StoreIdentity& store) const {
   return index && stores[*index].is_awaited;
 }
 
+Status Placement::check_directory(const io::Address& address, Lsn birth) const {
+  const std::optional<size_t> index = index_of(address);
+  if (!index || birth >= stores[*index].earliest_birth) return {};
+  return error(
+      Code::invalid_argument,
+      "this directory was removed from the cluster, and another has taken its place at {}. Start that "
+      "one, or an empty one",
+      address);
+}
+
 Lsn Placement::latest_joint_state() const {
   return is_spread() ? std::ranges::max(shards, {}, &Holders::joint_since).joint_since : no_lsn;
 }
@@ -68,7 +103,7 @@ std::string Placement::encode() const {
   std::string bytes;
   Encoder out(bytes);
   out.put(version).put(restored_at).put(extent_pages).put_vector(shards);
-  for (const Store& store : stores) log::encoding::write(out, store);
+  for (const Store& store : stores) write_store(out, store);
   return bytes;
 }
 
@@ -77,9 +112,7 @@ Result<Placement> Placement::decode(Bytes bytes) {
   Placement placement{
       .version = in.get<Lsn>(), .restored_at = in.get<Lsn>(), .extent_pages = in.get<uint32_t>()};
   placement.shards = in.get_vector<Holders>();
-  while (!in.at_end() && placement.stores.size() < max_stores) {
-    log::encoding::read(in, placement.stores.emplace_back());
-  }
+  while (!in.at_end() && placement.stores.size() < max_stores) placement.stores.push_back(read_store(in));
   if (!is_valid(placement)) in.fail();
   RETURN_IF_ERROR(in.finish("placement of pages"));
   return placement;

@@ -8,8 +8,11 @@
 //   L4. A store that is lost is awaited. When it comes back it keeps the shards that have been moved away
 //       meanwhile, and brings them up to date, until a placement either gives them back or ends the wait.
 //       They count for nothing until then.
+//   L5. A store is an address and the earliest birth of a directory that may serve there. An older directory
+//       has been removed, and stops when it learns such a placement, before it takes any shard from it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,6 +46,9 @@ struct StoreIdentity {
   bool operator==(const StoreIdentity&) const = default;
 };
 
+// L5, by address. A directory's birth is where the log stood when it was first used.
+using EarliestBirths = std::map<io::Address, Lsn>;
+
 struct Placement {
   // Far beyond any page that is allocated.
   static constexpr PageId page_id{uint64_t{1} << 48};
@@ -53,6 +59,7 @@ struct Placement {
     StoreIdentity identity;
     bool is_draining = false;
     bool is_awaited = false;  // L4.
+    Lsn earliest_birth{};     // L5. It is encoded within the zone, so it is not among the fields.
 
     bool is_vacant() const { return identity.address.host.empty(); }
     static auto fields(auto& s) { return std::tie(s.identity, s.is_draining, s.is_awaited); }
@@ -81,6 +88,8 @@ struct Placement {
   std::vector<io::Address> addresses(const StoreSet& members) const;
   ShardSet shards_of(const StoreIdentity& store) const;
   bool awaits(const StoreIdentity& store) const;
+  // L5. Fails if the directory at that address has been removed.
+  Status check_directory(const io::Address& address, Lsn birth) const;
   // The moves that are under way end once the stores have checkpointed beyond this.
   Lsn latest_joint_state() const;
   Shard shard_of_page(PageId page) const { return shard_of(ExtentId{raw(page) / extent_pages}); }

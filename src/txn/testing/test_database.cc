@@ -32,7 +32,7 @@ class InProcessBackend final : public Backend {
   std::optional<storage::ReplacementStatus> replacement() const override { return std::nullopt; }
   void cancel_replacement(const io::Address&) override {}
   bool knows_page_stores() const override { return true; }
-  void bar_stores(std::vector<io::Address>) override {}
+  void bar_stores(std::vector<io::Address>, storage::EarliestBirths) override {}
   void cancel_drain(const io::Address&) override {}
   std::vector<storage::StoreStatus> page_stores() const override { return {}; }
   Status drain_page_store(const io::Address& store, io::Deadline) override {
