@@ -12,7 +12,7 @@ void Overtakers::note(ObjectId counter, Int128 first, Int128 end) {
 void Overtakers::hand_on(ObjectId from, ObjectId to) {
   // The old counter keeps its own, for the sake of ROLLBACK TO.
   for (size_t index = 0, count = spans_.size(); index < count; ++index) {
-    if (const Span span = spans_[index]; span.counter == from) note(to, span.first, span.end);
+    if (const Span span = spans_[index]; span.counter == from) spans_.push_back({to, span.first, span.end});
   }
 }
 

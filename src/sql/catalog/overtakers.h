@@ -2,8 +2,7 @@
 // PostgreSQL would have made those others wait, so a migration may well end with a setval that does not
 // reckon with them.
 //   OV1. Such a setval takes none of these numbers back. It counts as having come before them, or gets 40001
-//   if it would have
-//        gone back then too.
+//        if it would have gone back then too, or if that is not known.
 #pragma once
 
 #include <vector>
@@ -17,6 +16,9 @@ class Overtakers {
  public:
   // The counter went from `first` to `end`.
   void note(ObjectId counter, Int128 first, Int128 end);
+  // Another transaction made the counter during the wait, as TRUNCATE RESTART IDENTITY does. So any number
+  // before `end` may be one of these.
+  void note_unwatched(ObjectId counter, Int128 end) { spans_.push_back({counter, end, end}); }
   // For a sequence that gets a new counter, and goes on with its numbers.
   void hand_on(ObjectId from, ObjectId to);
   void forget() { spans_.clear(); }

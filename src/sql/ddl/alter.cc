@@ -83,21 +83,21 @@ class Alterer {
 void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   SequenceWatch watch(session, statement.table.name);
-  std::shared_ptr<const Table> table =
+  const std::shared_ptr<const Table> table =
       lock_table(session, statement.table, LockMode::alter, statement.if_exists);
   if (!table) {
     return session.notice(NoticeLevel::notice, sqlstate::successful_completion,
                           fmt::format(R"(relation "{}" does not exist, skipping)", statement.table.name));
   }
   if (!statement.actions.front().is<ast::Rename>()) require_no_open_query(session, *table);
-  TableDraft draft(execution, std::move(table));
+  TableDraft draft(execution, table);
   for (const Pass pass : {Pass::drops, Pass::types, Pass::columns, Pass::others}) {
     for (const ast::AlterAction& action : statement.actions) {
       if (pass_of(action) == pass) action.visit(Alterer(draft, session));
     }
   }
   draft.alter("ALTER TABLE", LockMode::exclusive);
-  watch.note_overtakers();
+  watch.note_overtakers(*table);
 }
 
 void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& execution) {
@@ -124,7 +124,7 @@ void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& executio
          "giving an identity's sequence another type than its column");
   reject(declared_size(to) < declared_size(from), "narrowing a sequence");
   fit_sequence(*column->sequence, from, to);
-  watch.note_overtakers();
+  watch.note_overtakers(*owner);
   session.catalog.store(std::move(table));
 }
 

@@ -48,7 +48,9 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   check_storage_options(statement.storage_options);
 
   SequenceWatch watch(execution.session(), statement.table.name);
-  TableDraft draft(execution, lock_table(execution.session(), statement.table, LockMode::alter));
+  const std::shared_ptr<const Table> table =
+      lock_table(execution.session(), statement.table, LockMode::alter);
+  TableDraft draft(execution, table);
   require_no_open_query(execution.session(), draft.table());
   std::vector<IndexColumn> columns;
   for (const ast::IndexItem& item : statement.columns) {
@@ -60,7 +62,7 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
                   std::move(columns));
   // Readers need not leave, since their plans stay right.
   draft.alter(statement.concurrently ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX", LockMode::sole_writer);
-  watch.note_overtakers();
+  watch.note_overtakers(*table);
 }
 
 }  // namespace spillway::sql

@@ -24,7 +24,7 @@ void drop_each(const ast::DropStmt& statement, SessionState& session, std::strin
             lock_owner(session, schema, name, LockMode::exclusive, sequences)) {
       require_no_open_query(session, *owner);
       drop(*owner, name);
-      watch.note_overtakers();
+      watch.note_overtakers(*owner);
       dropped.insert(name);
     } else if (statement.if_exists) {
       session.notice(NoticeLevel::notice, sqlstate::successful_completion,

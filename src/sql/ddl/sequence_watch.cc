@@ -1,5 +1,7 @@
 #include "sql/ddl/sequence_watch.h"
 
+#include <algorithm>
+
 namespace spillway::sql {
 
 SequenceWatch::SequenceWatch(SessionState& session, std::string_view relation) : session_(session) {
@@ -12,11 +14,20 @@ SequenceWatch::SequenceWatch(SessionState& session, std::string_view relation) :
   }
 }
 
-void SequenceWatch::note_overtakers() {
-  for (const auto& [counter, position, own_number] : watched_) {
-    if (own_number_of(*counter) != own_number)
+void SequenceWatch::note_overtakers(const Table& table) {
+  Overtakers& overtakers = session_.catalog.overtakers();
+  for (const Column& column : table.columns) {
+    if (!column.sequence) continue;
+    const std::shared_ptr<Counter>& counter = column.sequence->counter;
+    const auto watched = std::ranges::find(watched_, counter, &Watched::counter);
+    const bool is_new = watched == watched_.end();
+    if (own_number_of(*counter) != (is_new ? std::nullopt : watched->own_number))
       continue;  // The change itself has drawn, to number the rows anew.
-    session_.catalog.overtakers().note(counter->id(), position, counter->peek());
+    if (is_new) {
+      overtakers.note_unwatched(counter->id(), counter->peek());
+    } else {
+      overtakers.note(counter->id(), watched->position, counter->peek());
+    }
   }
 }
 

@@ -16,8 +16,8 @@ class SequenceWatch {
   // Before the change waits for anything. `relation` is any name of the table's.
   SequenceWatch(SessionState& session, std::string_view relation);
 
-  // Once it has locked out the writers.
-  void note_overtakers();
+  // Once it has locked out the writers. `table` is as the change found it when it got its first lock.
+  void note_overtakers(const Table& table);
 
  private:
   struct Watched {
