@@ -250,7 +250,8 @@ Status Transaction::lock_tree_before_dropping(TreeId tree, LockMode mode, std::s
 
 Status Transaction::lock_key(TreeId tree, Bytes key, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
-  RETURN_IF_ERROR(session_->make_room(tree, key));
+  // Other tasks may be reading our rows through a feed, so a spill is left to the next write.
+  if (!session_->context().has_feed()) RETURN_IF_ERROR(session_->make_room(tree, key));
   return answer(*session_, session_->writer().lock_key(tree, key, wait));
 }
 

@@ -77,6 +77,7 @@ class Context {
   FeedNumber open_feed(TreeId tree);
   void close_feed(FeedNumber feed);
   FeedNumber last_feed() const { return FeedNumber{feeds_opened_}; }
+  bool has_feed() const { return !feeds_.empty(); }
   bool has_feed_after(FeedNumber feed) const { return !feeds_.empty() && feeds_.back().number > feed; }
   Status check_unfollowed(TreeId tree) const {
     if (std::ranges::find(feeds_, tree, &Feed::tree) == feeds_.end()) [[likely]] {

@@ -24,6 +24,7 @@ Result<std::span<const Cursor::Row>> FeedScan::next_batch() {
   Context& context = follower_.context();
   const uint64_t most_lag_bytes = context.engine().tail().capacity_bytes() / 16;
   rows_.clear();
+  if (stack_ && spill_count_ != context.writes().spill_count()) start_again_after_a_spill();
   while (rows_.empty() && !is_finished_) {
     RETURN_IF_ERROR(io::preemption_point(steps_for_a_batch));
     RETURN_IF_ERROR(context.interrupt().check());
@@ -40,8 +41,17 @@ Result<std::span<const Cursor::Row>> FeedScan::next_batch() {
   return std::span<const Cursor::Row>(rows_);
 }
 
+// The transaction's own rows have moved from memory to a layer that the stack lacks. A write to any tree can
+// do that, and even one that is refused.
+void FeedScan::start_again_after_a_spill() {
+  if (!entries_.empty()) lower_.assign(entries_.front().key);
+  entries_ = {};
+  stack_.reset();
+}
+
 Status FeedScan::move_to_latest_position() {
   stack_.reset();
+  spill_count_ = follower_.context().writes().spill_count();
   if (const std::optional<Lsn> earlier = std::exchange(position_, follower_.pin())) follower_.unpin(*earlier);
   ASSIGN_OR_RETURN(stack_, follower_.stack_at(*position_));
   merger_.start(follower_.context().engine().forest(), *stack_, {lower_, upper_}, btree::Order::ascending);

@@ -22,6 +22,7 @@ class FeedScan {
   Result<std::span<const Cursor::Row>> next_batch();
 
  private:
+  void start_again_after_a_spill();
   Status move_to_latest_position();
   Status take_rows();
 
@@ -32,6 +33,7 @@ class FeedScan {
 
   std::optional<Lsn> position_;
   std::optional<Stack> stack_;
+  uint64_t spill_count_ = 0;  // Of the transaction's writes, when the stack was made.
   Merger merger_;
   PastRows past_chunks_;
   std::span<const page::Entry> entries_;  // From the merger, and not yet taken.

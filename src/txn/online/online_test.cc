@@ -406,5 +406,46 @@ TEST_F(Online, TheOwnerCannotChangeAFollowedTreeSinceNoStepWouldTell) {
   });
 }
 
+TEST_F(Online, AScanKeepsTheOwnersRowsIfTheySpillUnderIt) {
+  for (const bool is_refused : {true, false}) {
+    tell({.limits = {.write_set_bytes = 1 * MiB}}, [&] {
+      const TreeId tree = commit_new_tree();
+      Client owner = client();
+      Rows own = numbered_rows(0, 3000, 10);
+      own[key_of(5)] = own[key_of(9)] = std::string(20'000, 'x');  // Each ends a batch.
+      ASSERT_OK(owner.start().put_all(own, tree));
+      ChangeFeed feed = must(owner.follow_tree(tree));
+      ChangeFeed::Scan scan = feed.scan({});
+      ASSERT_OK(owner.put(first_tree, "filler", std::string(1 * MiB, 'x')));
+
+      Rows seen;
+      for (auto batch = must(scan.next_batch()); !batch.empty(); batch = must(scan.next_batch())) {
+        if (seen.empty()) {
+          ASSERT_EQ(database().metric("write_set_spills_total"), 0);
+          EXPECT_EQ(owner.put(is_refused ? tree : first_tree, "a", "1").ok(), !is_refused);
+          ASSERT_EQ(database().metric("write_set_spills_total"), 1);
+        }
+        for (const Cursor::Row& row : batch) EXPECT_TRUE(seen.emplace(row.key, row.value).second);
+      }
+      EXPECT_TRUE(seen == own) << seen.size() << " rows";
+    });
+  }
+}
+
+TEST_F(Online, ALockSpillsNothingWhileOtherTasksMayBeReadingTheOwnersRows) {
+  tell({.limits = {.write_set_bytes = 1 * MiB}}, [&] {
+    const TreeId tree = commit_new_tree();
+    Client owner = client();
+    ASSERT_OK(owner.start().put(tree, "own", std::string(1 * MiB, 'x')));
+    {
+      const ChangeFeed feed = must(owner.follow_tree(tree));
+      ASSERT_OK(owner.lock_key(first_tree, "a"));
+      EXPECT_EQ(database().metric("write_set_spills_total"), 0);
+    }
+    ASSERT_OK(owner.lock_key(first_tree, "b"));
+    EXPECT_EQ(database().metric("write_set_spills_total"), 1);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn
