@@ -98,6 +98,25 @@ TEST_F(Lag, SuchAKeeperStandsInForAnotherThatDiesBeforeThatCheckpoint) {
   });
 }
 
+TEST_F(Lag, AGroupThatOnlyJustFitsIsNotJudgedTogetherWithThoseBehindIt) {
+  run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    keepers.node(2).limit_bytes = 384 * KiB;
+    keepers.node(2).checkpoints = true;
+    SimulatedPrimary& first = keepers.elect();
+    ASSERT_OK(first.commit_bytes(20'000));
+    pass(1s);
+    keepers.crash(2);
+    ASSERT_OK(first.commit(std::string(340 * KiB, 'x')));
+    const Lsn end_of_group = first.writer().tail().end();
+    ASSERT_OK(first.commit_bytes(100'000));
+    first.crash();
+    keepers.elect();  // It has none of that log in memory, so the keeper must fetch it.
+    keepers.start(2);
+    pass(5s);
+    EXPECT_GE(keepers.survey(2).report.synced, end_of_group);
+  });
+}
+
 TEST_F(Lag, AKeeperOnALongLinkFetchesSeveralPiecesAtOnce) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

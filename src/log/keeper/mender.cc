@@ -98,8 +98,10 @@ Status Mender::catch_up() {
         return appended == began_at ? do_without(piece.from, piece.answer) : Status();
       }
       bytes += piece.answer.bytes;
-      ASSIGN_OR_RETURN(const size_t whole, checked_groups_size(bytes));
+      ASSIGN_OR_RETURN(size_t whole, checked_groups_size(bytes));
       if (whole == 0) continue;
+      // A large group may fit, although not together with those that came with its last piece.
+      if (!housekeeper_.can_hold(appended, appended + whole)) whole = first_group_size(bytes);
       if (!housekeeper_.can_hold(appended, appended + whole)) return skip_large_group(epoch, appended);
       fetched_bytes_.add(whole);
       RETURN_IF_ERROR(
