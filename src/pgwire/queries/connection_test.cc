@@ -67,6 +67,42 @@ TEST(ExtendedQuery, APortalResumesUntilItsTransactionEnds) {
   });
 }
 
+TEST(ExtendedQuery, APortalOrACursorIsNotSaidToBeMissingWhereOnlyTheOtherKindWillDo) {
+  with_table([](TestServer&, TestClient& client) {
+    const auto answer = [&](const std::string& messages) {
+      client.send(messages + sync);
+      return client.replies();
+    };
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id");
+    answer(parse_message("s", "SELECT id FROM t ORDER BY id") + bind_message("p", "s"));
+    client.query("SAVEPOINT a");
+    for (const std::string_view text : {"MOVE FORWARD 1 p", "MOVE BACKWARD ALL p", "FETCH p", "CLOSE p"}) {
+      EXPECT_EQ(client.query(text), "E(ERROR 0A000) Z(E)") << text;
+      client.query("ROLLBACK TO a");
+    }
+    EXPECT_EQ(answer(execute_message("c")), "E(ERROR 0A000) Z(E)");
+    EXPECT_EQ(client.query("ROLLBACK TO a; DECLARE p CURSOR FOR SELECT 1"),
+              "C(ROLLBACK) E(ERROR 42P03) Z(E)");
+    client.query("ROLLBACK TO a");
+    EXPECT_EQ(answer(bind_message("c", "s")), "E(ERROR 42P03) Z(E)");
+    EXPECT_EQ(client.query("ROLLBACK TO a; FETCH c"), "C(ROLLBACK) T D(1) C(FETCH 1) Z(T)");
+    EXPECT_EQ(answer(execute_message("p", 1)), "D(1) s Z(T)");
+    EXPECT_EQ(client.query("COMMIT; MOVE p"), "C(COMMIT) E(ERROR 34000) Z(I)");
+  });
+}
+
+TEST(ExtendedQuery, ACloseMessageEndsACursorAndCloseAllEndsPortals) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t");
+    client.send(frame('C', "Pc\0"sv) + parse_message("s", "SELECT id FROM t") + bind_message("p", "s") +
+                sync);
+    EXPECT_EQ(client.replies(), "3 1 2 Z(T)");
+    EXPECT_EQ(client.query("DECLARE c CURSOR FOR SELECT 1"), "C(DECLARE CURSOR) Z(T)");
+    client.send(run_message("CLOSE ALL") + execute_message("p") + sync);
+    EXPECT_EQ(client.replies(), "1 2 C(CLOSE CURSOR ALL) E(ERROR 34000) Z(E)");
+  });
+}
+
 TEST(ExtendedQuery, ARollbackEndsThePortalsThatAreNewerThanItsSavepoint) {
   with_table([](TestServer&, TestClient& client) {
     const auto answer = [&](const std::string& messages) {

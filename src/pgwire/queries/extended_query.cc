@@ -101,7 +101,7 @@ sql::Failure ExtendedQuery::check_bindable(const sql::Statement& statement) {
                    bind_.parameters.size(), bind_.statement, statement.parameter_types().size());
   }
   if (bind_.portal.empty()) return nullptr;
-  if (live_portal(bind_.portal) != nullptr) {
+  if (live_portal(bind_.portal) != nullptr || session_.cursor_columns(bind_.portal) != nullptr) {
     return failure(sqlstate::duplicate_cursor, R"(portal "{}" already exists)", bind_.portal);
   }
   return check_room_for_a_name(prepared_, statement);
@@ -140,6 +140,9 @@ void ExtendedQuery::describe_rows(const sql::ResultColumns& columns, const Forma
 sql::Failure ExtendedQuery::execute(Bytes body) {
   ExecuteRequest request;
   if (!request.decode(body)) return malformed("Execute");
+  if (!request.portal.empty() && session_.cursor_columns(request.portal) != nullptr) {
+    return failure(sqlstate::feature_not_supported, "Execute on a cursor that DECLARE made is not supported");
+  }
   BoundPortal* portal = prepared_.portal(request.portal);
   if (portal == nullptr) return no_such_portal(request.portal);
 
@@ -161,6 +164,7 @@ sql::Failure ExtendedQuery::close(Bytes body) {
   if (!request.decode(body)) return malformed("Close");
   if (request.is_portal) {
     prepared_.close_portal(request.name);
+    session_.close_cursor(request.name);
   } else {
     prepared_.close_statement(request.name);
   }

@@ -169,6 +169,11 @@ bool Responder::deallocate(std::string_view statement_name) {
   return true;
 }
 
+bool Responder::has_portal(std::string_view name) const {
+  const BoundPortal* portal = prepared_.portal(name);
+  return portal != nullptr && portal->portal.is_live();
+}
+
 void Responder::begin_copy_in(size_t columns, bool binary) {
   replies_.begin_copy(CopyDirection::in, columns, binary);
   flush_or_throw();

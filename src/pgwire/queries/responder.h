@@ -44,6 +44,7 @@ class Responder final : public sql::Client {
   bool awaits_answer() const override;
   void notice(sql::NoticeLevel level, const sql::SqlError& notice) override;
   bool deallocate(std::string_view statement_name) override;
+  bool has_portal(std::string_view name) const override;
   void begin_copy_in(size_t columns, bool binary) override;
   std::optional<Bytes> read_copy_data() override;
   void begin_copy_out(size_t columns, bool binary) override;

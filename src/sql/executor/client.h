@@ -51,6 +51,9 @@ class Client : public RowSink {
   // For DEALLOCATE and DISCARD. An empty name means all. False if there is no such statement.
   virtual bool deallocate(std::string_view statement_name) = 0;
 
+  // Whether a portal that Bind has made is live. Portals and cursors share their names.
+  virtual bool has_portal(std::string_view name) const = 0;
+
   virtual void begin_copy_in(size_t columns, bool binary) = 0;
   // Valid until the next call. Empty if no data came for a while; nothing at its end.
   virtual std::optional<Bytes> read_copy_data() = 0;

@@ -334,4 +334,8 @@ const ResultColumns* Session::cursor_columns(std::string_view name) const {
   return cursor == nullptr ? nullptr : &cursor->columns();
 }
 
+void Session::close_cursor(std::string_view name) {
+  if (state_->cursors.find(name) != nullptr) state_->cursors.close(name);
+}
+
 }  // namespace spillway::sql

@@ -133,6 +133,8 @@ class Session {
   TransactionStatus status() const;
   // Null if no cursor has been declared with this name.
   const ResultColumns* cursor_columns(std::string_view name) const;
+  // It does nothing if there is none.
+  void close_cursor(std::string_view name);
 
  private:
   template <typename Action>

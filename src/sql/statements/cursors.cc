@@ -11,12 +11,17 @@ struct Discard final : RowSink {
   void row(std::span<const Value> /*values*/) override {}
 };
 
+void reject_portal(const SessionState& session, std::string_view name) {
+  reject(session.client.has_portal(name), "FETCH, MOVE or CLOSE on a portal that Bind made");
+}
+
 class Fetch final : public Command {
  public:
   Fetch(const ast::FetchStmt& statement, ResultColumns columns)
       : Command(std::move(columns)), statement_(statement) {}
 
   Completion run(Execution& execution, RowSink& rows) const override {
+    reject_portal(execution.session(), statement_.cursor);
     Run& cursor = execution.session().cursors.get(statement_.cursor);
     if (statement_.rewinds) return {"MOVE", cursor.rewind()};
     Discard discard;
@@ -38,6 +43,9 @@ std::unique_ptr<Command> plan_declare(const ast::DeclareStmt& statement, Planner
                      [&statement, query = plan_select(*statement.query, planner)](Execution& execution) {
                        SessionState& session = execution.session();
                        session.block.require_block("DECLARE CURSOR");
+                       if (session.client.has_portal(statement.cursor)) {
+                         fail(sqlstate::duplicate_cursor, R"(cursor "{}" already exists)", statement.cursor);
+                       }
                        auto run = std::make_unique<Run>(session);
                        for (const Value parameter : execution.parameters()) {
                          run->add_parameter(parameter.copy_to(run->parameter_arena()));
@@ -58,11 +66,15 @@ std::unique_ptr<Command> plan_fetch(const ast::FetchStmt& statement, Planner& pl
 std::unique_ptr<Command> plan_close(const ast::CloseStmt& statement) {
   const std::string_view name = statement.cursor;
   if (name.empty()) {
-    return make_action("CLOSE CURSOR ALL",
-                       [](Execution& execution) { execution.session().cursors.close_all(); });
+    return make_action("CLOSE CURSOR ALL", [](Execution& execution) {
+      execution.session().cursors.close_all();
+      execution.session().block.portals().end_all();
+    });
   }
-  return make_action("CLOSE CURSOR",
-                     [name](Execution& execution) { execution.session().cursors.close(name); });
+  return make_action("CLOSE CURSOR", [name](Execution& execution) {
+    reject_portal(execution.session(), name);
+    execution.session().cursors.close(name);
+  });
 }
 
 }  // namespace spillway::sql

@@ -12,6 +12,7 @@ class SilentClient : public Client {
   void complete(const Completion& /*completion*/) override {}
   void notice(NoticeLevel /*level*/, const SqlError& /*notice*/) override {}
   bool deallocate(std::string_view /*name*/) override { return false; }
+  bool has_portal(std::string_view /*name*/) const override { return false; }
   void begin_copy_in(size_t /*columns*/, bool /*binary*/) override {}
   std::optional<Bytes> read_copy_data() override { return std::nullopt; }
   void begin_copy_out(size_t /*columns*/, bool /*binary*/) override {}
