@@ -153,3 +153,6 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | The definitions of all tables take 96 MiB | DDL that adds to them gets `54000`. After a failover too, they shrink every share of memory |
 | A node has fewer than 2,048 descriptors | Its monitoring port holds a sixteenth of that many connections, not 128 |
 | Thousands of transactions that hold locks queue for a table | Their searches for a deadlock take turns. A cycle through that crowd may be found seconds later, and another of its members may fail. If one request closes hundreds of cycles, hundreds may fail |
+| A `setval` goes back behind a schema change that waited while another transaction restarted or replaced the sequence | It gets `40001` |
+| A program calls `lock_key` while it follows a tree | Those locks do not spill until its next write, or its next lock after the feed's end |
+| A cursor and a portal get the same name | The second gets `42P03`, as in PostgreSQL |

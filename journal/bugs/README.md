@@ -31,6 +31,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
 |  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |
 |  | [A drain by address said "may be deleted" although an older primary could not keep the store out](log-drain-by-address-under-an-older-primary.md) |
+|  | [A keeper took a commit that only just fitted for too large](log-groups-judged-together.md) |
 
 ## Damaged and old disks
 
@@ -147,6 +148,8 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A setval outlived the rolled-back ALTER that it needed, and an identity could be narrowed below its counter](txn-setval-behind-an-alter.md) |
 |  | [A setval behind an ALTER handed out numbers a second time](txn-setval-repeated-numbers.md) |
 |  | [Numbers still came twice behind an ALTER of a sequence](txn-setval-behind-a-stale-snapshot.md) |
+|  | [Numbers came twice if a sequence got a new counter while a migration waited](txn-counter-replaced-during-a-wait.md) |
+|  | [A scan of a change feed lost its transaction's own rows when they spilled](txn-spill-under-a-feeds-scan.md) |
 
 ## SQL
 
@@ -197,6 +200,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A change feed missed its own transaction's writes](txn-own-write-in-no-step.md) |
 |  | [After DROP COLUMN, JDBC wrote to another column](sql-column-number-named-another.md) |
 |  | [COPY with HEADER MATCH accepted empty input, and other small differences](sql-copy-without-its-header.md) |
+|  | [MOVE said that a portal did not exist](clients-portal-said-to-be-missing.md) |
 
 ## Security
 

@@ -15,10 +15,6 @@ was still in the middle of that row. The second part of an OR then judged by the
 
 `ScannedVersions` keeps the scanned columns, and puts them back before the input is asked for its next row (LR4), for FOR UPDATE, UPDATE and DELETE.
 
-The tester also saw that a subquery is evaluated anew for the changed row, where PostgreSQL tries only the inner row that the old version had
-matched. That is left as it is, and docs/sql.md now says so: ours is the answer that the statement gives without the wait, while PostgreSQL's depends on its
-plan, and changes a row that fails the NOT EXISTS.
-
 ## Tests
 
 `test/sql/test_joins_after_a_wait.py`.
@@ -26,3 +22,22 @@ plan, and changes a row that fails the NOT EXISTS.
 ## Cost
 
 Two copies of a row's values in memory for each row that a scan locks. It was not measured.
+
+## What remains
+
+The tester also saw that a subquery is evaluated anew for the changed row. That difference was not listed at `8dac77e`, so it breaks Q1, and is the known
+issue "subquery after a wait". These are the rows that an UPDATE changed after it had waited for a change of `t.src`:
+
+| Its condition | The new version | Spillway | PostgreSQL 15 |
+|---|---|---|---|
+| `src IN (SELECT id FROM a)`, or the same with EXISTS | Matches another inner row | 1 | 0 |
+| That EXISTS with `OFFSET 0` | Matches another inner row | 1 | 1 |
+| NOT EXISTS | Fails the condition | 0 | 1 |
+| NOT IN | Fails the condition | 0 | 0 |
+| `EXISTS (SELECT FROM a WHERE t.src BETWEEN lo AND hi)` | Matches one of the two inner rows that the old one matched | 1 | 0 or 1 |
+
+In the last case PostgreSQL's answer changed with its plan, and also with an update of `a` that changed no value but moved a row in the heap. So no fix can
+give its answer in general. The first and third cases could be imitated, and were not: that would pass over a row that matches before and after, and change one that
+fails the condition, against I3. A `40001` would refuse statements on which both agree today.
+
+`test/differential/test_subqueries_after_a_wait.py` has the expected failures.

@@ -38,3 +38,10 @@ taken out, one search of the first test takes 182,914 where 3,000 are allowed. `
 
 A deadlock whose search leads through hundreds of sessions is found only in its turn, which may take seconds if thousands wait for theirs. The one that
 fails may then be another than the one that closed the cycle. A loan of priority through such a crowd is as late.
+
+## What remains
+
+Two known issues were looked at again, and left without an attempt, since each ends in a `40P01` that can be retried and no small fix was found.
+For "many victims", a search would have to fail another waiter than its own. Giving the newest search the first turn would be simpler, but could starve an old one,
+and so leave a cycle unfound. For "a cycle of queue order", a request would have to pass one that is ahead of it. The searches' coverage (B1), the wake-ups and the bans all
+rest on the order of the tickets.
