@@ -30,6 +30,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Spare room was granted although no keeper had a file for it](log-spare-room-beyond-the-files.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
 |  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |
+|  | [`status` said Healthy of a standby that could not have taken over](status-standby-stuck-in-a-takeover.md) |
 |  | [A drain by address said "may be deleted" although an older primary could not keep the store out](log-drain-by-address-under-an-older-primary.md) |
 |  | [A keeper took a commit that only just fitted for too large](log-groups-judged-together.md) |
 

@@ -12,16 +12,30 @@ using namespace std::chrono_literals;
 constexpr io::Duration poll_interval = 100ms;
 constexpr io::Duration question_time_limit = 700ms;
 constexpr io::Duration longest_isolation = 1s;
+constexpr io::Duration patience_with_a_takeover = 2s;
 
 }  // namespace
 
 Status Election::wait_for_turn() {
+  RETURN_IF_ERROR(poll_until_turn());
+  unproved_since_ = io::now();
+  return {};
+}
+
+std::string_view Election::trouble() const {
+  if (last_poll_ != Code::ok) return "cannot reach the storage nodes";
+  const bool is_stuck = unproved_since_ && io::now() - *unproved_since_ > patience_with_a_takeover;
+  return is_stuck ? "is still trying to take over" : "";
+}
+
+Status Election::poll_until_turn() {
   io::Random random(environment_.random());
   Candidate candidate(options_.name, random);
   appointed_.reset();
   isolated_since_.reset();
   while (true) {
     const Result<log::Tenancy> tenancy = ask_for_tenancy();
+    unproved_since_.reset();
     const Code outcome = tenancy.status().code();
     if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());

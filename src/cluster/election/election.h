@@ -37,11 +37,14 @@ class Election {
   log::KnownKeepers known_keepers() const;
   // For a primary, which calls it several times a second.
   void remember_keepers(const Database& database);
-  // Whether a majority of the keepers answer. The first asks them now; the second is as a standby last found.
+  // Asks whether a majority of the keepers answer.
   Status check_reaches_storage() { return ask_for_tenancy().status(); }
-  bool reaches_storage() const { return last_poll_ == Code::ok; }
+  // Why a node that does not lead may be of no use as a standby. Empty if it has just reached that majority.
+  std::string_view trouble() const;
+  void note_takeover() { unproved_since_.reset(); }
 
  private:
+  Status poll_until_turn();
   Result<log::Tenancy> ask_for_tenancy();
   bool wins_turn(Candidate& candidate, log::Tenancy tenancy);
 
@@ -52,6 +55,7 @@ class Election {
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
+  std::optional<io::Instant> unproved_since_;  // The keepers are not polled during a takeover.
   const std::shared_ptr<log::Doubts> doubts_ = std::make_shared<log::Doubts>();
   bool has_led_ = false;
 };

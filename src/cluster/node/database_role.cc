@@ -49,7 +49,7 @@ class DatabaseRole final : public Role {
 
   NodeStatus status() const override {
     NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
-    if (!primary_ && !election_.reaches_storage()) status.trouble = "cannot reach the storage nodes";
+    if (!primary_) status.trouble = election_.trouble();
     status.removed_nodes = watcher_.roster().removed_names();
     for (const auto& [name, forgotten_at] : watcher_.roster().forgotten) status.forgotten_nodes.insert(name);
     status.roster_size = watcher_.roster().nodes().size();
@@ -115,6 +115,7 @@ class DatabaseRole final : public Role {
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
                                    trust, watcher_.roster().seal_memory, watcher_.roster().succession_keys,
                                    start + take_over_time_limit));
+    election_.note_takeover();
     election_.remember_keepers(primary_->database());
     exchange_with_seal();
     exchange_with_orders();

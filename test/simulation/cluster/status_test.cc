@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "cluster.h"
 #include "cluster/monitor/survey.h"
+#include "cluster/node/control.h"
 #include "operator.h"
 
 namespace spillway::simulation {
@@ -25,6 +26,7 @@ class Health : public testing::Test {
       setup.keepers = 3;
       setup.page_stores = 1;
       setup.memory_nodes = 2;
+      setup.database_nodes = database_nodes_;
       setup.log_limit_bytes = 256 * MiB;  // So that no commit is slowed, which `status` would report too.
       Tally tally;
       Bank bank(simulation_, setup, tally);
@@ -46,6 +48,7 @@ class Health : public testing::Test {
   }
 
   io::Simulation simulation_{1};
+  size_t database_nodes_ = 1;
   std::unique_ptr<Operator> operator_;
 };
 
@@ -72,6 +75,25 @@ TEST_F(Health, APrimaryWhoseLinksFlapIsNamed) {
       pass(200ms);
       if (flap >= 4) EXPECT_THAT(complaint(), HasSubstr(primary + " is up has kept statements waiting"));
     }
+    await_health();
+  });
+}
+
+TEST_F(Health, AStandbyThatTriesInVainToTakeOverIsNamed) {
+  database_nodes_ = 2;
+  run([&](Cluster& cluster) {
+    const Cluster::Nodes nodes = cluster.nodes(NodeKind::database);
+    const NodeMachine& standby = *nodes[nodes[0] == cluster.primary() ? 1 : 0];
+    for (NodeMachine* node : cluster.keepers()) simulation_.network().cut(standby.name(), node->name());
+    const auto channel =
+        cluster::open_control(simulation_.environment(), cluster.access().cluster, standby.record().address);
+    ASSERT_OK(channel.status());
+    const cluster::ControlRequest request{.kind = cluster::ControlKind::take_over};
+    cluster::send_request(**channel, request, io::after(0ms)).status().ignore();
+    pass(4s);
+    for (const io::Deadline end = io::after(12s); io::now() < end; pass(100ms))
+      ASSERT_THAT(complaint(), HasSubstr(standby.name() + " is up"));
+    simulation_.network().heal();
     await_health();
   });
 }
