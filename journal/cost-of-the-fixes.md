@@ -57,6 +57,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
 | The placement notes which directories have been removed at an address that is in use again | Nothing. Older versions take it for a part of the zone. A store's start waits up to 0.75 s if no keeper answers |
+| A primary of `978031b` or earlier has drained a store | Nothing. The first new primary repeats the order, in one commit. A successor that has not joined by then may have to be emptied |
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
 
 ## Availability

@@ -13,11 +13,11 @@ The old primary takes the address for a name, and bars only that.
 
 Such an order ends without a position. The command then fails, and says what to do.
 
-A store that an older primary has drained by name may be listed again after the upgrade. That is not mended (the known issue "drained before the upgrade").
+What becomes of such an order after the upgrade is [another bug](roster-drained-under-an-older-primary.md).
 
 ## Tests
 
-`Order.OfAnOlderPrimaryKeepsNoNamelessNodeOut`. The whole story takes the older program, so it was run by hand, with `978031b`.
+`Order.OfAnOlderPrimaryKeepsNoNamelessNodeOut`, which fails if every order is taken to keep its node out. The whole story takes the older program, so it was run by hand, with `978031b`.
 
 ## Cost
 

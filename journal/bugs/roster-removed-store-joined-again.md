@@ -46,5 +46,5 @@ A file in a store's directory, a field in its record and in an order, and a key 
   emptied if it is ever given up as lost.
 - The birth is what the keepers' stores have applied. If they all lag behind the order's end, a new store at that address is taken for the
   old one, warns, and must be emptied once more.
-- An order that an older primary has ended or rewritten has no position, and covers directories of this version only once it is repeated.
+- An order that an older primary has ended or rewritten has no position, so [a new primary has to find one](roster-drained-under-an-older-primary.md).
 - To repeat a finished `drain-storage` takes a commit. A store's start reads etcd once, and waits up to 0.75 s if that is silent.

@@ -50,6 +50,11 @@ bool drains_page_store(const Order& order) {
          (order.kind == OrderKind::add_storage && order.state == OrderState::aborting);
 }
 
+bool has_removed_page_store(const Order& order) {
+  const std::optional<OrderedNode> removed = order.removed_node();
+  return removed && order.is_about_storage() && !removed->keeps_log;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<OrderBook>> OrderBook::open(io::Environment& environment, ClusterId cluster,
@@ -153,6 +158,37 @@ void OrderBook::note_end(Order& order) const {
   }
 }
 
+// The latest birth that the removal covers (OB6), if that can be told (OB8). Without a younger directory, the
+// one that has the removed name may be a successor which was given it later.
+std::optional<Lsn> OrderBook::born_by(const Order& order) const {
+  if (order.ended_at != no_lsn) return order.ended_at;
+  std::optional<Lsn> named;
+  Lsn youngest{};
+  for (const NodeRecord& node : known_storage_nodes_) {
+    if (node.keeps_log || node.address != order.node.address) continue;
+    if (node.name == order.node.name) named = node.birth.position;
+    youngest = std::max(youngest, node.birth.position);
+  }
+  return named && *named < youngest ? named : std::nullopt;
+}
+
+// OB8.
+bool OrderBook::is_to_be_repeated(const Order& order) const {
+  return has_removed_page_store(order) && !born_by(order) && !has_page_store_at(order.node.address);
+}
+
+Status OrderBook::repeat_older_removals() {
+  if (!database_.knows_page_stores() || known_storage_nodes_.empty()) return {};
+  std::vector<Order> orders = orders_;
+  bool has_repeated = false;
+  for (Order& order : orders) {
+    if (!is_to_be_repeated(order)) continue;
+    note_end(order);
+    has_repeated = true;
+  }
+  return has_repeated ? write(std::move(orders)) : Status();
+}
+
 // The operator is about to hear again that the directory may be deleted. It may be another by now, which has
 // not registered, so that one is removed as well (OB6).
 Result<Order> OrderBook::confirm_removal(Order order) {
@@ -233,7 +269,10 @@ Status OrderBook::check(const Order& order) {
 void OrderBook::run() {
   io::LogThrottle complaints(complaint_interval);
   const auto has_work = [this] {
-    return is_in_doubt_ || row_is_of_another_cluster_ || std::ranges::any_of(orders_, &Order::is_outstanding);
+    const auto needs_work = [this](const Order& order) {
+      return order.is_outstanding() || is_to_be_repeated(order);
+    };
+    return is_in_doubt_ || row_is_of_another_cluster_ || std::ranges::any_of(orders_, needs_work);
   };
   // Unbounded: it waits for work.
   while (changed_.wait_until(io::no_deadline, has_work).ok()) {
@@ -262,7 +301,7 @@ Status OrderBook::advance() {
     order.progress = "waiting for the log to record its end";
   }
   for (const Order& order : changed) RETURN_IF_ERROR(save(order));
-  return {};
+  return repeat_older_removals();
 }
 
 StepOutcome OrderBook::step(const Order& order) {
@@ -336,20 +375,19 @@ bool OrderBook::has_removed_name(const NodeRecord& store) const {
 // OB6.
 bool OrderBook::has_removed_directory(const NodeRecord& store) const {
   return std::ranges::any_of(orders_, [&](const Order& order) {
-    const std::optional<OrderedNode> removed = order.removed_node();
-    return removed && order.is_about_storage() && !removed->keeps_log && removed->address == store.address &&
-           store.birth.position <= order.ended_at;
+    return has_removed_page_store(order) && order.removed_node()->address == store.address &&
+           store.birth.position <= born_by(order).value_or(Lsn{});
   });
 }
 
 std::vector<RemovedDirectories> OrderBook::removed_directories() const {
   std::vector<RemovedDirectories> directories;
   for (const Order& order : orders_) {
+    if (!has_removed_page_store(order)) continue;
     const std::optional<OrderedNode> removed = order.removed_node();
-    if (!removed || !order.is_about_storage() || removed->keeps_log) continue;
     directories.push_back(
         {.address = removed->address,
-         .born_by = Moment::at(lineage_.point_at(order.ended_at)),
+         .born_by = Moment::at(lineage_.point_at(born_by(order).value_or(Lsn{}))),
          .names = order.listed_names,
          .has_successor = has_successor_at(removed->address) || has_page_store_at(removed->address)});
     directories.back().names.push_back(removed->name);
@@ -376,6 +414,7 @@ void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) {
     if (node.birth != Moment() && !node.birth.is_in(lineage_)) node.birth = {};  // OB6.
   }
   bar_stores();
+  changed_.notify();  // OB8.
 }
 
 // A drain ends at once if its store has not joined yet, so that one must not join meanwhile either.
@@ -387,10 +426,11 @@ void OrderBook::bar_stores() {
     if (drains_page_store(order)) barred.push_back(order.node.address);
     const std::optional<OrderedNode> removed = order.removed_node();
     if (!removed) continue;
-    if (!has_successor_at(removed->address)) {
+    if (!has_successor_at(removed->address) || is_to_be_repeated(order)) {
       barred.push_back(removed->address);
-    } else if (order.is_about_storage() && !removed->keeps_log) {
-      births[removed->address] = std::max(births[removed->address], order.ended_at + 1);  // OB7.
+    } else if (has_removed_page_store(order)) {
+      births[removed->address] =
+          std::max(births[removed->address], born_by(order).value_or(Lsn{}) + 1);  // OB7.
     }
   }
   database_.bar_page_stores(std::move(barred), std::move(births));

@@ -15,6 +15,9 @@
 //   OB7. From then on the bar cannot keep those directories out. So the placement excludes them (L5). An
 //        older primary drops that, so the removals are also listed in etcd, and such a directory refuses to
 //        start if the keepers' log includes its removal.
+//   OB8. An older primary notes no position with such an order, and drops any that it finds. If a younger
+//        directory has come since, the order covers the one that is listed under the removed name. Otherwise
+//        it is repeated as soon as no store holds that address, which is barred until then.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 
@@ -72,6 +75,9 @@ class OrderBook {
   bool answers_a_repetition(const Order& order) const;
   bool has_another_node_at(const io::Address& address) const;
   void note_end(Order& order) const;
+  std::optional<Lsn> born_by(const Order& order) const;
+  bool is_to_be_repeated(const Order& order) const;
+  Status repeat_older_removals();
   Result<Order> confirm_removal(Order order);
   Status check_name_is_unambiguous(const OrderedNode& removed) const;
   bool has_page_store_at(const io::Address& address) const;

@@ -1,4 +1,4 @@
-// Orders about storage need storage nodes, so they are in test/operations and in the cluster's simulation.
+// Orders about storage need storage nodes, so most are in test/operations and in the cluster's simulation.
 #include "cluster/orders/order_book.h"
 
 #include <gmock/gmock.h>
@@ -168,6 +168,96 @@ TEST_F(Orders, OldOnesAreForgottenUnlessTheyRemovedANode) {
     fail_over();
     EXPECT_LT(book_->orders().size(), 40);
     EXPECT_THAT(memory_nodes(), ElementsAre("memory-1"));
+  });
+}
+
+// A primary of 978031b has drained a store, or has written the row again since. It noted no position.
+class OlderOrders : public Orders {
+ protected:
+  void upgrade_after_drain_of(const std::string& name) {
+    Json order =
+        Order{.id = 1, .kind = OrderKind::drain_storage, .node = {name, address_}, .state = OrderState::done};
+    order.erase("ended_at");
+    order.erase("listed_names");
+    {
+      Transaction transaction(**database_);
+      CHECK_OK(transaction.begin());
+      const Json row = {{"cluster", txn::test_cluster}, {"orders", Json::array({order})}};
+      CHECK_OK(seal_->put(transaction, OrderBook::keys.begin, to_text(row)));
+      CHECK_OK(transaction.commit());
+    }
+    fail_over();
+  }
+
+  // The name and the birth of each record at the address.
+  void list(const std::map<std::string, Lsn>& stores) {
+    std::vector<NodeRecord> records = {{.name = "keeper", .kind = NodeKind::storage}};
+    for (const auto& [name, birth] : stores) {
+      records.push_back({.name = name,
+                         .kind = NodeKind::storage,
+                         .address = address_,
+                         .keeps_log = false,
+                         .birth = {.position = birth}});
+    }
+    book_->set_storage_nodes(records);
+  }
+
+  void give_shards() { database_->fleet().stores = {{{storage::StoreRole::pages_only, address_}}}; }
+  bool is_barred() { return std::ranges::count(database_->fleet().barred, address_) > 0; }
+  bool is_listed(const std::string& name) { return book_->intents()[name] != Intent::remove; }
+
+  const io::Address address_{"10.0.0.4", 7000};
+};
+
+TEST_F(OlderOrders, TheDrainedStoreIsNotListedBesideItsSuccessor) {
+  run([&] {
+    give_shards();
+    upgrade_after_drain_of("first");
+    list({{"first", Lsn{10}}, {"second", Lsn{20}}});
+    ASSERT_OK(io::sleep_for(1s));
+    EXPECT_FALSE(is_listed("first"));
+    EXPECT_TRUE(is_listed("second"));
+    EXPECT_EQ(database_->fleet().births[address_], Lsn{11});
+  });
+}
+
+TEST_F(OlderOrders, ASuccessorThatWasGivenTheDrainedNameIsListedAndMayStart) {
+  run([&] {
+    give_shards();
+    upgrade_after_drain_of("first");
+    list({{"first", Lsn{20}}, {"second", Lsn{20}}});
+    ASSERT_OK(io::sleep_for(1s));
+    EXPECT_TRUE(is_listed("first"));
+    EXPECT_LE(database_->fleet().births[address_], Lsn{20});
+    EXPECT_LT(book_->removed_directories().at(0).born_by.position, Lsn{20});
+  });
+}
+
+TEST_F(OlderOrders, ASuccessorThatIsAboutToJoinStillDoes) {
+  run([&] {
+    upgrade_after_drain_of("first");
+    list({{"first", Lsn{10}}, {"second", Lsn{20}}});
+    ASSERT_OK(io::sleep_for(1s));
+    EXPECT_FALSE(is_barred());
+  });
+}
+
+TEST_F(OlderOrders, TheDrainedDirectoryStaysOutUnderAnotherNameAndALaterOneJoins) {
+  run([&] {
+    for (const std::string& drained : {std::string("first"), std::string("gone"), address_.to_string()}) {
+      SCOPED_TRACE(drained);
+      upgrade_after_drain_of(drained);
+      list({{"first", Lsn{10}}, {"renamed", Lsn{10}}});
+      EXPECT_TRUE(is_barred());
+      ASSERT_OK(io::sleep_for(1s));
+      fail_over();
+      list({{"first", Lsn{10}}, {"renamed", Lsn{10}}});
+      EXPECT_TRUE(is_barred());
+      EXPECT_FALSE(is_listed("renamed"));
+
+      list({{"first", Lsn{10}}, {"second", database_->storage().tail().end()}});
+      EXPECT_FALSE(is_barred());
+    }
   });
 }
 

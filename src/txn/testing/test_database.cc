@@ -9,7 +9,8 @@ namespace {
 
 class InProcessBackend final : public Backend {
  public:
-  InProcessBackend(log::InProcessStorage& storage, Epoch epoch) : storage_(storage), epoch_(epoch) {}
+  InProcessBackend(log::InProcessStorage& storage, TestDatabase::Fleet& fleet, Epoch epoch)
+      : storage_(storage), fleet_(fleet), epoch_(epoch) {}
 
   Epoch epoch() const override { return epoch_; }
   log::Lineage lineage() const override { return {}; }
@@ -32,17 +33,24 @@ class InProcessBackend final : public Backend {
   std::optional<storage::ReplacementStatus> replacement() const override { return std::nullopt; }
   void cancel_replacement(const io::Address&) override {}
   bool knows_page_stores() const override { return true; }
-  void bar_stores(std::vector<io::Address>, storage::EarliestBirths) override {}
+  void bar_stores(std::vector<io::Address> stores, storage::EarliestBirths births) override {
+    fleet_.barred = std::move(stores);
+    fleet_.births = std::move(births);
+  }
   void cancel_drain(const io::Address&) override {}
-  std::vector<storage::StoreStatus> page_stores() const override { return {}; }
+  std::vector<storage::StoreStatus> page_stores() const override { return fleet_.stores; }
   Status drain_page_store(const io::Address& store, io::Deadline) override {
     return error(Code::not_found, "{} is not a storage node", store.to_string());
   }
 
-  void report(MetricsVisitor& visitor) const override { storage_.tail().report(visitor); }
+  void report(MetricsVisitor& visitor) const override {
+    storage_.tail().report(visitor);
+    visitor.gauge("log_end_bytes", "As a writer reports it", static_cast<double>(raw(storage_.tail().end())));
+  }
 
  private:
   log::InProcessStorage& storage_;
+  TestDatabase::Fleet& fleet_;
   const Epoch epoch_;
 };
 
@@ -60,9 +68,9 @@ Status TestDatabase::open() {
                                 .memory_nodes = options_.memory_nodes,
                                 .local_cache_bytes = options_.frames * page::page_bytes};
   CHECK_OK(environment_.disk().create_directories(options.temporary_directory));
-  ASSIGN_OR_RETURN(database_,
-                   DatabaseParts::assemble(environment_, std::make_unique<InProcessBackend>(storage_, epoch_),
-                                           options, options_.limits, io::no_deadline));
+  ASSIGN_OR_RETURN(database_, DatabaseParts::assemble(
+                                  environment_, std::make_unique<InProcessBackend>(storage_, fleet_, epoch_),
+                                  options, options_.limits, io::no_deadline));
   return {};
 }
 

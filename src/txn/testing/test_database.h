@@ -30,6 +30,14 @@ class TestDatabase {
   Database* operator->() { return database_.get(); }
   log::InProcessStorage& storage() { return storage_; }
 
+  // It has no balancer. These are what it says of the page stores, and what it has been told.
+  struct Fleet {
+    std::vector<storage::StoreStatus> stores;
+    std::vector<io::Address> barred;
+    storage::EarliestBirths births;
+  };
+  Fleet& fleet() { return fleet_; }
+
   // As a crash of the primary does: nothing more becomes durable, and every wait for the log fails.
   void crash();
   // Opens a new Database on what is durable. All Transaction objects must be gone.
@@ -47,6 +55,7 @@ class TestDatabase {
   io::Environment& environment_;
   const TestOptions options_;
   log::InProcessStorage storage_;
+  Fleet fleet_;
   Epoch epoch_{0};
   std::unique_ptr<Database> database_;
 };
