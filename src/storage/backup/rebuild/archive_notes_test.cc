@@ -112,6 +112,28 @@ TEST(ArchiveNotes, LogThatOnlyOneKeeperHeldIsNot) {
   });
 }
 
+TEST(ArchiveNotes, NorIsLogThatOneKeeperAndALearnerHeld) {
+  with_noted_archive([](BackupStory& story) {
+    SimulatedFleet& fleet = story.fleet();
+    const size_t learner = fleet.add_keeper();
+    const Lsn acknowledged = fleet.model().end();
+    {
+      log::Tail& tail = fleet.writer().tail();
+      log::Tail::Reservation reservation = must(tail.reserve(page::page_bytes, io::after(1s)));
+      for (const size_t node : {1, 2}) fleet.crash(node);
+      fleet.balancer().replace_keeper(fleet.address(2), fleet.address(learner), io::now()).ignore();
+      tail.append(reservation, fleet.model().format(PageId{1}, 100));
+    }
+    pass(500ms);
+    ASSERT_GT(metric_of(fleet.node(learner), "log_end_bytes"), raw(acknowledged));
+    fleet.stop_primary();
+    pass(3s);
+    for (const size_t node : {1, 2}) ASSERT_OK(fleet.start(node));
+    pass(3s);
+    EXPECT_EQ(must(restore_until(story)), acknowledged);
+  });
+}
+
 TEST(ArchiveNotes, ATimeAfterAllKeepersDiedWithACommitIsRefused) {
   with_noted_archive([](BackupStory& story) {
     const Lsn archived = story.fleet().model().end();
