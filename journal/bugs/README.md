@@ -104,6 +104,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [One clock that was ahead made expiry remove what `--keep-days` needs](backup-a-clock-that-is-ahead.md) |
 | two clocks | [Of only two clocks, the one that was ahead still cut the days that expiry keeps](backup-two-clocks.md) |
 |  | [Keepers that had plainly run again vouched for an archive](backup-stopped-keepers-had-run-again.md) |
+| stop beside a hung archive | [An idle keeper could not be stopped while the disk of its archive hung](backup-stop-beside-a-hung-archive.md) |
 
 ## The pool and the trees
 

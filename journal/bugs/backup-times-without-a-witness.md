@@ -48,7 +48,7 @@ the two above, `OrOneThatJumpedAhead` and the one after it. `LogThatOnlyOneKeepe
 
 ## Cost
 Each keeper makes one small synced write a second on up to three servers, also when idle, and asks each other keeper two questions.
-Its stop takes up to 0.1 s longer, or 5 s if a server hangs. An archive on a local disk that hangs now holds up the stop of an idle keeper too. A restore lists the archive twice, and waits up to five seconds for a time that has only just passed.
+Its stop takes up to 0.1 s longer, or 5 s if a server hangs. An archive on a local disk that hangs held up the stop of an idle keeper too, until [a later fix](backup-stop-beside-a-hung-archive.md). A restore lists the archive twice, and waits up to five seconds for a time that has only just passed.
 
 A time in the future, or after the keepers were killed, is now refused even if nothing was committed since. The same restore works without `--until`.
 So is a time after the last commit if that was within 30 s of going back to an earlier version.

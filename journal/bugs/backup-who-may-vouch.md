@@ -37,12 +37,11 @@ And a clock within a second of another's is right.
 the keeper's end, but none after it, and was not built. Without `--until` the restore has the same data.
 
 **A stop beside a hung local disk.** The kernel keeps a process that waits for a write, and an idle keeper now writes too. Without those notes no idle time could be
-proven, and the note of the stop would hang as well. It would take a process of its own for the writes, which was not built.
+proven, and the note of the stop would hang as well. [A later fix](backup-stop-beside-a-hung-archive.md) gives them a process of their own.
 
 ## Tests
 `test/backup/test_who_may_vouch.py` has the first two cases. `ArchiveWitnesses` has each clause, and
-`AStampFromBeforeAPowerCutIsNotDoubtedBecauseItsKeeperCameBackAlone` the fourth case. `OneOfThreeIsEnoughIfNothingFollowed` and
-`test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs` are expected to fail.
+`AStampFromBeforeAPowerCutIsNotDoubtedBecauseItsKeeperCameBackAlone` the fourth case. `OneOfThreeIsEnoughIfNothingFollowed` is expected to fail.
 
 ## Cost
 A note of one of three keepers now has about 174 bytes, which makes 15 MB a day. No release has written the shorter one.

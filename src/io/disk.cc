@@ -10,6 +10,11 @@ namespace {
 // The largest that we write are those of an archive. A longer one is damaged or forged, and may be all holes.
 constexpr uint64_t max_whole_file_bytes = 384 * MiB;
 
+std::string directory_of(const std::string& path) {
+  const std::string directory = std::filesystem::path(path).parent_path();
+  return directory.empty() ? "." : directory;
+}
+
 }  // namespace
 
 Result<std::string> Disk::read_file(const std::string& path) {
@@ -28,8 +33,24 @@ Status Disk::replace_file(const std::string& path, Bytes content) {
   RETURN_IF_ERROR(draft->write(0, content));
   RETURN_IF_ERROR(draft->sync());
   RETURN_IF_ERROR(rename(draft_path, path));
-  const std::string directory = std::filesystem::path(path).parent_path();
-  return sync_directory(directory.empty() ? "." : directory);
+  return sync_directory(directory_of(path));
+}
+
+Status Disk::append(const std::string& path, uint64_t offset, Bytes bytes) {
+  if (offset == 0) RETURN_IF_ERROR(create_directories(directory_of(path)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open(path, {.create = offset == 0}));
+  ASSIGN_OR_RETURN(const uint64_t size, file->size());
+  if (size != offset && offset != wherever_it_ends)
+    return error(Code::already_exists, "{} has {} bytes, not {}", path, size, offset);
+  if (offset == 0) RETURN_IF_ERROR(sync_directory(directory_of(path)));
+
+  Status status = file->write(size, bytes);
+  if (status.ok()) status = file->sync();
+  // After a failed sync the bytes may read back and yet be lost, and a restarted node would trust them.
+  if (!status.ok()) file->truncate(size).ignore();
+  // A disk that is full is tried again every few seconds, each time under another name.
+  if (!status.ok() && offset == 0) remove(path).ignore();
+  return status;
 }
 
 }  // namespace spillway::io

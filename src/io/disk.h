@@ -89,6 +89,15 @@ class Disk {
   Result<std::string> read_file(const std::string& path);
   // Atomic and durable. It goes through `path` + ".new".
   Status replace_file(const std::string& path, Bytes content);
+
+  // Durably. It fails as already_exists unless the file ends at `offset`. At zero it makes the file, with any
+  // missing directories.
+  static constexpr uint64_t wherever_it_ends = UINT64_MAX;
+  Status append(const std::string& path, uint64_t offset, Bytes bytes);
+  // The same, but it may fail when the task is cancelled, and then still take effect.
+  virtual Status append_or_give_up(const std::string& path, uint64_t offset, Bytes bytes) {
+    return append(path, offset, bytes);
+  }
 };
 
 }  // namespace spillway::io

@@ -1,18 +1,21 @@
 """A backup server whose disk hangs is passed over. Nor is a directory on the machine itself waited for without a limit."""
 import contextlib
+import os
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from chaos.disks import Volume
-from harness import SPILLWAY, Cluster, eventually
+from harness import SPILLWAY, Cluster, eventually, run_spillway
 from harness.marks import known_bug, needs_root
 from storage.tools import command_of, start_by_hand
 
 from .tools import let_the_archive_catch_up
 
 pytestmark = needs_root
+KEEPERS = ["storage-0", "storage-1", "storage-2"]
 
 
 @pytest.fixture
@@ -50,13 +53,30 @@ def test_a_node_whose_start_waits_for_a_hung_disk_stops_when_it_is_told_to(disk)
         with contextlib.ExitStack() as after_the_thaw, disk.hung():
             node = after_the_thaw.enter_context(subprocess.Popen(command))
             after_the_thaw.callback(node.kill)
-            eventually(lambda: any(state_of(thread) == "D" for thread in Path(f"/proc/{node.pid}/task").iterdir()))
+            eventually(lambda: is_waiting_for_a_disk(node.pid))
             node.terminate()
             eventually(lambda: state_of(Path(f"/proc/{node.pid}")) == "Z", timeout_s=60)
 
 
-@known_bug("stop beside a hung archive")
-def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
+def appender_of(pid):
+    [child] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return int(child)
+
+
+def is_waiting_for_a_disk(pid):
+    return any(state_of(thread) == "D" for thread in Path(f"/proc/{pid}/task").iterdir())
+
+
+def make_idle(cluster):
+    """A primary writes a little by itself."""
+    let_the_archive_catch_up(cluster, "database-0", KEEPERS)
+    cluster.kill("database-0")
+    eventually(lambda: all(cluster.metrics(keeper)["spillway_archive_lag_bytes"] == 0 for keeper in KEEPERS))
+
+
+@known_bug("stop with log for a hung archive", case="busy")
+@pytest.mark.parametrize("is_busy", [pytest.param(False, id="idle"), pytest.param(True, id="busy")])
+def test_a_keeper_stops_while_the_disk_of_its_archive_hangs(disk, is_busy):
     """A node has 15 s to stop."""
     with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
         command = command_of(cluster, "storage-0")
@@ -66,6 +86,40 @@ def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
             after_the_thaw.callback(node.kill)
             eventually(lambda: cluster.status()["health"] == "healthy")
             let_the_archive_catch_up(cluster, "database-0", ["storage-0"])
+            if not is_busy:
+                make_idle(cluster)
             with disk.hung():
+                if is_busy:
+                    cluster.sql("CREATE TABLE entry (id int)")
+                    eventually(lambda: cluster.metrics("storage-0")["spillway_archive_lag_bytes"] > 0)
                 node.terminate()
                 node.wait(timeout=15)
+
+
+def test_an_idle_cluster_goes_down_and_up_meanwhile_and_its_archive_stays_whole(disk, tmp_path):
+    """The processes that still wait with a note must hold no lock, and spoil nothing when the disk answers."""
+    backup, archive = tmp_path / "backup", disk.data / "archive"
+    with Cluster(memory_nodes=0, standbys=0, archive=archive) as cluster:
+        cluster.run("backup", "--to", backup)
+        appenders = [appender_of(cluster.node(keeper)["pid"]) for keeper in KEEPERS]
+        make_idle(cluster)
+        with disk.hung():
+            eventually(lambda: all(map(is_waiting_for_a_disk, appenders)))
+            cluster.run("down")
+            cluster.up()
+            cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1)")
+        let_the_archive_catch_up(cluster, "database-0", KEEPERS)
+        eventually(lambda: all(state_of(Path(f"/proc/{pid}")) in (None, "Z") for pid in appenders))
+        run_spillway("check-backup", "--from", backup, "--from-archive", archive)
+
+
+@pytest.mark.parametrize("sent", [signal.SIGTERM, signal.SIGKILL])
+def test_the_notes_go_on_if_the_process_that_writes_them_is_signalled(tmp_path, sent):
+    def bytes_of_notes():
+        return sum(file.stat().st_size for file in tmp_path.rglob("*.notes"))
+
+    with Cluster(memory_nodes=0, standbys=0, storage_nodes=1, archive=tmp_path / "archive") as cluster:
+        os.kill(appender_of(cluster.node("storage-0")["pid"]), sent)
+        for _ in range(2):  # The first may have been under way.
+            before = bytes_of_notes()
+            eventually(lambda: bytes_of_notes() > before)

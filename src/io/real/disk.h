@@ -6,6 +6,9 @@
 
 namespace spillway::io {
 
-std::unique_ptr<Disk> make_file_system_disk();
+class AppendProcess;
+
+// `appender` may be null.
+std::unique_ptr<Disk> make_file_system_disk(std::shared_ptr<AppendProcess> appender);
 
 }  // namespace spillway::io

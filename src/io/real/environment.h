@@ -15,6 +15,7 @@
 
 namespace spillway::io {
 
+class AppendProcess;
 class Watchdog;
 class WorkerThread;
 
@@ -37,6 +38,7 @@ struct RealOptions {
   Duration watchdog_limit{};
   std::string thread_name = "worker";
   Credentials credentials;
+  std::shared_ptr<AppendProcess> appender;  // Without one, Disk::append_or_give_up() never gives up.
 };
 
 class RealEnvironment final : public Environment {

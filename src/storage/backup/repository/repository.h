@@ -84,7 +84,7 @@ class Repository {
   virtual Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) = 0;
 
   // Durably. It fails as already_exists unless the file ends at `offset`, so nothing is ever overwritten.
-  static constexpr uint64_t wherever_it_ends = UINT64_MAX;
+  static constexpr uint64_t wherever_it_ends = io::Disk::wherever_it_ends;
   virtual Status append_to_archive(const std::string& path, uint64_t offset, const std::string& chunks) = 0;
   virtual Status sync_archive(const std::string& path) = 0;
 

@@ -101,20 +101,9 @@ Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, co
 Status LocalRepository::append_to_archive(const std::string& path, uint64_t offset,
                                           const std::string& chunks) {
   RETURN_IF_ERROR(check_is_archive_file(path));
-  if (offset == 0) RETURN_IF_ERROR(disk_.create_directories(parent_of_path(path)));
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {.create = offset == 0}));
-  ASSIGN_OR_RETURN(const uint64_t size, file->size());
-  if (size != offset && offset != wherever_it_ends)
-    return error(Code::already_exists, "{} has {} bytes, not {}", path, size, offset);
-  if (offset == 0) RETURN_IF_ERROR(disk_.sync_directory(parent_of_path(path)));
-
-  Status status = file->write(size, chunks);
-  if (status.ok()) status = file->sync();
-  // After a failed sync the chunks may read back and yet be lost, and a restarted node would trust them.
-  if (!status.ok()) file->truncate(size).ignore();
-  // A server that is full is tried again every few seconds, each time under another name.
-  if (!status.ok() && offset == 0) disk_.remove(path).ignore();
-  return status;
+  // Even an idle keeper writes notes, and it must be able to stop without them (NT3).
+  const bool is_note = parse_name_of_notes(last_name_of_path(path)).has_value();
+  return is_note ? disk_.append_or_give_up(path, offset, chunks) : disk_.append(path, offset, chunks);
 }
 
 Status LocalRepository::sync_archive(const std::string& path) {
