@@ -135,6 +135,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | `--until` is in the future, or later than the keepers' last notes, as after they were killed | It is refused, also if nothing was committed since. Leave it out. A time that has only just passed is waited for, up to 5 s |
 | Only one keeper dated the log at the chosen time, and its clock differed from the others' or was unchecked | The restore is refused until that keeper's notes are moved away |
 | The notes of most keepers are lost, and `--until` is after the last commit | It is refused. Leave it out, which gives the same data |
+| Most keepers have no notes, and the directories of the archive are not named as the voters are | `restore --until` looks their names up, for up to 5 s each |
 | A keeper archives to a local disk | It has a child process for its notes. If that disk hangs, its stop takes 5 s, and the child stays until the disk answers |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |

@@ -105,6 +105,7 @@ among the README's [known issues](../../README.md#known-issues).
 | two clocks | [Of only two clocks, the one that was ahead still cut the days that expiry keeps](backup-two-clocks.md) |
 |  | [Keepers that had plainly run again vouched for an archive](backup-stopped-keepers-had-run-again.md) |
 | stop beside a hung archive | [An idle keeper could not be stopped while the disk of its archive hung](backup-stop-beside-a-hung-archive.md) |
+| keepers spelled in two ways | [In the middle of an upgrade, a restore took keepers whose addresses had two spellings for former ones](backup-keepers-spelled-in-two-ways.md) |
 
 ## The pool and the trees
 

@@ -17,7 +17,7 @@ A keeper's directory is named by `--listen`, and its peers' notes name it as `--
 
 If a majority stopped short of the end, none of them vouches beyond its stop (AN6). A peer's directory is found by the name that its own notes give it.
 
-A keeper of an earlier version has no notes to say that, so in the middle of an upgrade such a cluster still gets a needless refusal (the known issue "keepers spelled in two ways").
+A keeper of an earlier version has no notes to say that, so in the middle of an upgrade such a cluster still got a needless refusal, until [a later fix](backup-keepers-spelled-in-two-ways.md).
 
 ## Tests
 

@@ -14,6 +14,7 @@ namespace {
 constexpr io::Duration usual_lag_of_stamps = std::chrono::milliseconds(10);
 // Notes that end so long before the log are from before the keepers went back to an earlier version.
 constexpr io::Duration longest_lead_over_notes = std::chrono::seconds(30);
+constexpr io::Duration longest_look_up = std::chrono::seconds(5);
 
 struct Stamp {
   io::WallTime time;
@@ -252,6 +253,34 @@ Result<std::optional<io::WallTime>> last_dated_time(const ArchivedLog& log, Lsn 
   return end.time;
 }
 
+// Whether most voters have log there and no notes, as in the middle of an upgrade. Former keepers do not
+// count. A directory is named by the address that its keeper listens on, which the voters may spell
+// otherwise. Both spellings then stand for the same number, or the keeper would take no calls.
+bool do_most_voters_write_no_notes(io::Network& network, const ArchivedLog& log, Lsn position) {
+  const std::vector<io::Address> voters = log.notes.voters_without_notes();
+  if (voters.size() <= log.notes.minority()) return false;
+  std::set<io::Address> directories;
+  for (const ArchiveFile& file : log.files_around(position)) {
+    const Result<io::Address> address = io::Address::parse(file.node);
+    if (address.ok() && !log.notes.have_those_of(file.node)) directories.insert(*address);
+  }
+  const auto are_most_among = [&](const std::set<io::Address>& addresses, auto spell) {
+    const size_t found = std::ranges::count_if(
+        voters, [&](const io::Address& voter) { return addresses.contains(spell(voter)); });
+    return found > log.notes.minority();
+  };
+  if (directories.size() <= log.notes.minority()) return false;
+  if (are_most_among(directories, std::identity())) return true;
+
+  const auto number_of = [&](const io::Address& address) {
+    const Result<io::Address> number = network.look_up(address, io::after(longest_look_up));
+    return number.ok() ? *number : address;
+  };
+  std::set<io::Address> numbers;
+  for (const io::Address& directory : directories) numbers.insert(number_of(directory));
+  return are_most_among(numbers, number_of);
+}
+
 }  // namespace
 
 Result<ArchiveEnd> confirm_by_another_clock(const ArchivedLog& log, const ArchiveQuery& query,
@@ -339,14 +368,11 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
             : "restore the backup alone");
 }
 
-Status check_archive_reaches_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end) {
+Status check_archive_reaches_time(io::Network& network, const ArchivedLog& log, const ArchiveQuery& query,
+                                  const ArchiveEnd& end) {
   const ArchiveNotes& notes = log.notes;
-  std::set<std::string> without_notes;
-  for (const ArchiveFile& file : log.files_around(end.position)) {
-    if (notes.lack_those_of(file.node)) without_notes.insert(file.node);
-  }
-  if (notes.empty() || without_notes.size() > notes.minority() ||
-      (end.time && *end.time - notes.last_time() > longest_lead_over_notes))
+  if (notes.empty() || (end.time && *end.time - notes.last_time() > longest_lead_over_notes) ||
+      do_most_voters_write_no_notes(network, log, end.position))
     return {};  // AN4.
 
   ASSIGN_OR_RETURN(const std::optional<io::WallTime> dated, last_dated_time(log, query.from, end));

@@ -41,7 +41,8 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
 // For a restore that ends there because nothing follows. This fails unless the notes show that nothing was
 // committed from there until the query's time, or the keepers were of a version that wrote none. Example: the
 // archive has been out of reach since, or the keepers died with the last commits.
-Status check_archive_reaches_time(const ArchivedLog& log, const ArchiveQuery& query, const ArchiveEnd& end);
+Status check_archive_reaches_time(io::Network& network, const ArchivedLog& log, const ArchiveQuery& query,
+                                  const ArchiveEnd& end);
 
 // A backup is dated by the machine that ran the command. This fails if two nodes say that the log where the
 // query begins is later than its time.

@@ -124,11 +124,13 @@ Result<KeeperNotes> ArchiveNotes::read_file(const ArchiveFile& file) const {
   return read;
 }
 
-bool ArchiveNotes::lack_those_of(const std::string& node) const {
-  if (nodes_.empty() || nodes_.contains(node)) return nodes_.empty();
+std::vector<io::Address> ArchiveNotes::voters_without_notes() const {
+  if (nodes_.empty()) return {};
   const auto age = [](const auto& other) { return age_of(other.second.notes.back()); };
-  const KeeperNote& newest = std::ranges::max_element(nodes_, {}, age)->second.notes.back();
-  return std::ranges::count(newest.voters, node, &io::Address::to_string) > 0;
+  std::vector<io::Address> voters = std::ranges::max_element(nodes_, {}, age)->second.notes.back().voters;
+  std::erase_if(voters, [&](const io::Address& voter) { return have_those_of(voter.to_string()); });
+  for (const KeeperNotes& node : nodes_ | std::views::values) std::erase(voters, node.notes.back().self);
+  return voters;
 }
 
 io::WallTime ArchiveNotes::last_time() const {

@@ -25,8 +25,9 @@ class ArchiveNotes {
                                    const log::Lineage& lineage);
 
   bool empty() const { return nodes_.empty(); }
-  // Whether it has none, and may be a voter by the note that has come furthest.
-  bool lack_those_of(const std::string& node) const;
+  bool have_those_of(const std::string& node) const { return nodes_.contains(node); }
+  // By the note that has come furthest.
+  std::vector<io::Address> voters_without_notes() const;
   io::WallTime last_time() const;
   // How many keepers may be away while the rest commit.
   size_t minority() const { return minority_; }

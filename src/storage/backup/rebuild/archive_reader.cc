@@ -78,7 +78,8 @@ class ArchiveReader {
       RETURN_IF_ERROR(take_(excerpt.records));
       end_ = {excerpt.end, excerpt.seen_at, log_.continuation.lineage.current()};
     }
-    return query_.until == io::WallTime::max() ? Status() : check_archive_reaches_time(log_, query_, end_);
+    if (query_.until == io::WallTime::max()) return {};
+    return check_archive_reaches_time(environment_.network(), log_, query_, end_);
   }
 
   // AR2. What one node has that cannot be read is not missed, if another's last file can be, and ends here.

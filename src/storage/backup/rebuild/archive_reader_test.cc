@@ -156,6 +156,14 @@ TEST(ArchiveWitnesses, AreAskedAlthoughFormerKeepersWroteNoNotes) {
   });
 }
 
+TEST(ArchiveWitnesses, AlsoIfThoseHaveAllTheLogAndTheCopiesOfTwoVotersAreLost) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"x", "y", "c"}) archive.add_file(node, 0, {100s, 110s});
+    archive.add_notes("c", {note_at(200s, 2)});
+    EXPECT_CODE(archive.chunks_until(500s), Code::conflict);
+  });
+}
+
 TEST(ArchiveWitnesses, CountLessWhatTheirClocksWereAheadAndNotIfThoseWereUnchecked) {
   const auto prove_with = [](const KeeperNote& note) {
     return prove_500s({{"b", {stopping(note_at(200s, 2))}}, {"c", {note}}});
@@ -202,12 +210,13 @@ TEST(ArchiveWitnesses, AreFoundAlthoughTheirDirectoriesAreSpelledOtherwise) {
   });
 }
 
+// No name can be looked up here. These are also the files of two former keepers.
 TEST(ArchiveWitnesses, SoAreThoseOfAnEarlierVersion) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 110s});
     archive.add_notes("a", {spelled_otherwise('A')});
     const bool is_restored = archive.chunks_until(150s).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored) << "known bug: keepers spelled in two ways",
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored) << "known bug: spellings that cannot be looked up",
                             "known bug");
   });
 }
