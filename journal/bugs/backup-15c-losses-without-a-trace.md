@@ -20,7 +20,8 @@ nothing, and they are the same bytes, notes and all. A check needs no cluster, a
 that they reach noon, which is true. A restore to a later time is refused.
 
 The same goes for the last second or two of one node, which no note has yet, and for an archive of an earlier version.
-`ArchiveDamage.SoIsALossThatNoTrailerTellsOf` expects that to fail, before it adds a note.
+`ArchiveDamage.SoIsALossThatNoTrailerTellsOf` expects that to fail, before it adds a note, and so does the test after it.
+`ArchiveNotes.AnEndThatIsLostWithAllItsNotesIsMissedToo` expects both the check and the restore to fail, for an older copy and for an earlier version.
 
 ## Tests
 That test, and in `ArchiveNotes`: `ACheckNamesANodeThatHasLostTheEndOfItsLogOrAllItsFiles`, `ARestoreDoesNotEndEarlyBecauseAllCopiesDo` and the two after it.

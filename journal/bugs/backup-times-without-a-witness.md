@@ -39,6 +39,8 @@ Each pair leaves the same files, so a refusal of one would refuse the other, whi
 
 The first three are also what is left if the notes of that time have been lost, or could not be written before the keeper was restarted.
 `SoIsOneThatJumpedBackByLessThanHadPassedSince` and `NotEvenIfTwoOfThoseCopiesAreLost` expect the first two to fail, before they add the notes.
+So does `OrOneThatJumpedAhead` for a clock that is ahead. `TheLastCommitBeforeAFailoverIsNotLeftOutWithoutNotesEither` expects the third to fail,
+`AlsoIfTheKeepersWereStoppedBeforeItAndHaveRunAgain` the fourth, and `SoIsSuchATimeWithoutNotes` a power cut after which no keeper came back.
 
 ## Tests
 `test/backup/test_lone_clock.py` and `test/backup/test_no_primary_followed.py` fail on `978031b`. So, without notes, do these of `ArchiveNotes`:

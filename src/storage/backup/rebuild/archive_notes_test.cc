@@ -1,5 +1,6 @@
 // What the keepers' notes tell a restore or a check that the log alone cannot.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/backup/expiry.h"
 #include "storage/testing/backup_story.h"
@@ -63,6 +64,17 @@ void put_log_back(BackupStory& story, std::string_view text, const ArchivedFiles
     io::Disk& disk = story.server(server).disk();
     ASSERT_OK(former.contains(place) ? disk.replace_file(path, former.at(place)) : disk.remove(path));
   }
+}
+
+// As if an earlier version had written the archive.
+void remove_notes(BackupStory& story) {
+  for (const auto& [place, content] : files_with(story, ".notes"))
+    ASSERT_OK(story.server(place.first).disk().remove(place.second));
+}
+
+bool ends_early_without_a_word(BackupStory& story, io::WallTime time = io::WallTime::max()) {
+  const Result<Lsn> end = restore_until(story, time);
+  return end.ok() && *end < story.fleet().model().end();
 }
 
 // It dies before it has told the keepers that the commit is durable.
@@ -153,6 +165,17 @@ TEST(ArchiveNotes, ATimeAfterAllKeepersDiedWithACommitIsRefused) {
   });
 }
 
+TEST(ArchiveNotes, SoIsSuchATimeWithoutNotes) {
+  with_noted_archive([](BackupStory& story) {
+    story.change(PageId{1});
+    kill_keepers(story);
+    pass(3s);
+    remove_notes(story);
+    const bool lacks_commit = ends_early_without_a_word(story, io::wall_time());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
+  });
+}
+
 TEST(ArchiveNotes, SoIsATimeWithinAnOutageOfTheArchiveThatHasNotPassed) {
   with_noted_archive([](BackupStory& story) {
     for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).crash();
@@ -162,6 +185,21 @@ TEST(ArchiveNotes, SoIsATimeWithinAnOutageOfTheArchiveThatHasNotPassed) {
     kill_keepers(story);
     for (size_t server = 0; server < BackupStory::server_count; ++server) story.start_server(server);
     EXPECT_CODE(restore_until(story, time), Code::conflict);
+  });
+}
+
+TEST(ArchiveNotes, AlsoIfTheKeepersWereStoppedBeforeItAndHaveRunAgain) {
+  with_noted_archive([](BackupStory& story) {
+    for (const size_t node : {0, 1}) story.fleet().stop(node);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.server(server).crash();
+    for (const size_t node : {0, 1}) ASSERT_OK(story.fleet().start(node));
+    pass(3s);
+    story.write(5);
+    pass(3s);
+    kill_keepers(story);
+    for (size_t server = 0; server < BackupStory::server_count; ++server) story.start_server(server);
+    const bool lacks_commit = ends_early_without_a_word(story, io::wall_time());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
   });
 }
 
@@ -238,6 +276,30 @@ TEST(ArchiveNotes, ButTheLastMomentThatOnlyOneKeeperHadArchivedIsMissedOnlyByACh
     EXPECT_EQ(must(restore_until(story)), shared);
     EXPECT_THAT(find_damage(story), ElementsAre(HasSubstr(story.fleet().address(0).to_string())));
   });
+}
+
+// Either leaves the archive of a cluster that died then.
+TEST(ArchiveNotes, AnEndThatIsLostWithAllItsNotesIsMissedToo) {
+  for (const bool is_of_earlier_version : {false, true}) {
+    SCOPED_TRACE(is_of_earlier_version);
+    with_noted_archive([&](BackupStory& story) {
+      const ArchivedFiles older_copy = files_with(story, "/archive/");
+      story.write(5);
+      pass(3s);
+      kill_keepers(story);
+      pass(1s);
+      ASSERT_EQ(must(restore_until(story)), story.fleet().model().end());
+      remove_notes(story);
+      put_log_back(story, "/archive/", older_copy);
+      for (const auto& [place, content] : is_of_earlier_version ? ArchivedFiles() : older_copy)
+        ASSERT_OK(story.server(place.first).disk().replace_file(place.second, content));
+
+      const bool passes_check = find_damage(story).empty();
+      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes_check) << "known bug: backup 15c", "known bug");
+      const bool ends_early = ends_early_without_a_word(story);
+      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ends_early) << "known bug: backup 15c", "known bug");
+    });
+  }
 }
 
 TEST(ArchiveNotes, TheyExpireWithTheLogThatTheyTellOf) {

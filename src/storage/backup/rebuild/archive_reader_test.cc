@@ -456,6 +456,18 @@ TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
   });
 }
 
+// The second chunk was acknowledged at 101 s, and its primary died. An earlier version stamped it when the
+// next one came, and left neither notes nor marks. These are also the files of a cluster that was idle until
+// then.
+TEST(ArchiveClocks, TheLastCommitBeforeAFailoverIsNotLeftOutWithoutNotesEither) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s, 105s});
+    const Result<uint64_t> chunks = archive.chunks_until(103s);
+    const bool lacks_commit = chunks.ok() && *chunks == 1;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
+  });
+}
+
 // The second chunk was acknowledged just before the power failed, at 101 s, and found at the next start.
 TEST(ArchiveClocks, ATimeWithinAnOutageIsRefusedIfNobodyCanDateTheMomentBeforeIt) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
@@ -507,6 +519,10 @@ TEST(ArchiveClocks, OrOneThatJumpedAhead) {
     archive.add_file("jumps", 0, {100s, 200s});
     archive.add_file("away", 0, {100s});
     archive.add_file("away", 1, {800s}, Punctuality::doubtful);
+    const Result<uint64_t> without_notes = archive.chunks_until(150s);
+    const bool lacks_commit = without_notes.ok() && *without_notes == 1;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness", "known bug");
+
     archive.add_note("jumps", 201s, 2, {"away", "lost"}, ClockError{.ahead_seconds = 60});
     EXPECT_THAT(archive.chunks_until(150s).status().to_string(), HasSubstr("up to 60 s ahead"));
     EXPECT_EQ(must(archive.chunks_until(120s)), 1);
@@ -670,6 +686,18 @@ TEST(ArchiveDamage, SoIsALossThatNoTrailerTellsOf) {
       EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("c:1 had archived the log up to position")));
     });
   }
+}
+
+TEST(ArchiveDamage, SoIsTheLossOfWhatOneNodeArchivedAfterTheLastNotes) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b"}) archive.add_file(node, 0, {100s, 101s});
+    const std::string file = archive.add_file("c", 0, {100s, 101s});
+    for (const char* node : {"a", "b", "c"}) archive.add_notes(node, {note_at(100'500ms, 1)});
+    const std::string whole = must(archive.disk().read_file(file));
+    ASSERT_OK(archive.disk().replace_file(file, whole.substr(0, whole.size() / 2)));
+    const std::vector<std::string> damage = archive.damage();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damage.empty()) << "known bug: backup 15c", "known bug");
+  });
 }
 
 TEST(ArchiveDamage, AFileThatIsBegunDuringTheCheckIsNotMissed) {
