@@ -40,6 +40,7 @@ the keeper's end, but none after it, and was not built. Without `--until` the re
 proven, and the note of the stop would hang as well. [A later fix](backup-stop-beside-a-hung-archive.md) gives them a process of their own.
 
 ## Tests
+`AreAskedAlthoughFormerKeepersWroteNoNotes` was seen to fail when every directory without notes counted.
 `test/backup/test_who_may_vouch.py` has the first two cases. `ArchiveWitnesses` has each clause, and
 `AStampFromBeforeAPowerCutIsNotDoubtedBecauseItsKeeperCameBackAlone` the fourth case. `OneOfThreeIsEnoughIfNothingFollowed` is expected to fail.
 
