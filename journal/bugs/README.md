@@ -118,6 +118,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Races against storage kept a full link full, and failed reads](pool-races-keep-a-link-full.md) |
 |  | [A memory node that froze among slow ones stalled payments for 2 s](pool-frozen-among-slow-ones.md) |
 |  | [The refill passed over a page while a blank frame stood in its place](pool-refill-passed-over-a-blank-frame.md) |
+|  | [With no fault, an INSERT beside deletes failed with XX001](pool-split-meets-a-merge.md) |
 
 ## Transactions and schema changes
 

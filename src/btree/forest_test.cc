@@ -148,6 +148,26 @@ TEST(Forest, ErasingEverythingShrinksTheTreeAndThePagesAreUsedAgain) {
   });
 }
 
+// After a restart both wait for the map, and the split is then given the page that the merge has freed.
+TEST(Forest, ASplitWhoseLeafIsMergedAwayMeanwhileTriesAgain) {
+  for (io::Duration head_start = 0ms; head_start < 20ms; head_start += 2ms) {
+    with_forest(64, [&](TestForest& forest) {
+      const std::string large(4000, 'v');
+      for (uint64_t i = 0; i < 12; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, large)));
+      ASSERT_OK(io::sleep_for(1s));
+      forest.crash_and_recover();
+      ASSERT_OK(forest.read(first_root));
+      forest.storage().delay_answers(10ms);
+
+      ASSERT_OK(forest.apply(first_root, rows(6, 5, std::nullopt)));
+      ASSERT_OK(io::sleep_for(head_start));
+      ASSERT_OK(forest.apply(first_root, rows(12, 8, large)));
+      EXPECT_EQ(must(forest.read(first_root)).size(), 15);
+      EXPECT_OK(forest->verify(io::no_deadline));
+    });
+  }
+}
+
 TEST(Forest, ADestructionThatACrashInterruptsCanBeFinished) {
   io::Simulation simulation(1);
   simulation.run([&] {

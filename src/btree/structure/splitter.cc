@@ -39,6 +39,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
 
   ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
   const PageId right_id = claim.id();
+  if (right_id == id || right_id == *parent_id) return Overflow();  // A merge has freed it meanwhile.
   PageGroup group = workshop_.new_group(deadline);
   RETURN_IF_ERROR(prepare_to_add(right_id, {*parent_id, id}, group));
   const page::Page& parent = group[*parent_id];
