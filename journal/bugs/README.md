@@ -106,6 +106,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Keepers that had plainly run again vouched for an archive](backup-stopped-keepers-had-run-again.md) |
 | stop beside a hung archive | [An idle keeper could not be stopped while the disk of its archive hung](backup-stop-beside-a-hung-archive.md) |
 | keepers spelled in two ways | [In the middle of an upgrade, a restore took keepers whose addresses had two spellings for former ones](backup-keepers-spelled-in-two-ways.md) |
+|  | [A time just after a failover could not be restored once the keepers had been replaced](backup-successors-outvoted-witnesses.md) |
 
 ## The pool and the trees
 

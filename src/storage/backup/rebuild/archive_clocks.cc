@@ -338,6 +338,14 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
     }
   }
   if (count(stamps, Punctuality::on_time) > 0) return {};
+  // Keepers that saw it within a second of the log before were not away, however many have caught up since.
+  // Example: all stamps are doubtful just after a failover, and the keepers are replaced later.
+  const auto was_there = [&](const Stamp& stamp) {
+    return stamp.punctuality != Punctuality::caught_up && end.time &&
+           stamp.time - *end.time <= clocks_may_differ_by;
+  };
+  const size_t witnesses = std::ranges::count_if(stamps | std::views::values, was_there);
+  if (witnesses > std::max<size_t>(log.notes.minority(), 1)) return {};
   // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
   const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
   const size_t undated = count(stamps, Punctuality::caught_up);

@@ -448,6 +448,20 @@ TEST(ArchiveClocks, NorDoTwoKnowTheTimesThatTheThirdHasLost) {
   }
 }
 
+// In the second after a failover every stamp is doubtful. Later, all three keepers were replaced.
+TEST(ArchiveClocks, SuccessorsThatCaughtUpDoNotOutvoteKeepersThatWereThere) {
+  for (const io::Duration seen : {100'200ms, 800'000ms}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+      for (const char* node : {"b", "c"}) archive.add_file(node, 1, {seen}, Punctuality::doubtful);
+      for (const char* node : {"d", "e", "f"})
+        archive.add_file(node, 0, {900s, 900s}, Punctuality::caught_up);
+      const Result<uint64_t> chunks = archive.chunks_until(100'100ms);
+      EXPECT_EQ(chunks.ok() && *chunks == 1, seen < 101s) << chunks.status().to_string();
+    });
+  }
+}
+
 TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     for (const char* node : {"a", "b", "dead"}) archive.add_file(node, 0, {100s});
