@@ -34,7 +34,8 @@ And a clock within a second of another's is right.
 ## What remains
 **One copy of three.** A time after the last commit is refused. The files are also those of a keeper that the other two went on without, and there
 `978031b` exited with 0 and lacked their commits. Each note could repeat what the others hold. That would cover the times until a second or two before
-the keeper's end, but none after it, and was not built. Without `--until` the restore has the same data.
+the keeper's end, but none after it, and was not built. It would also be a new format of notes, which `22bcb8f` would take for damaged, and so restore
+without their checks. Without `--until` the restore has the same data.
 
 **A stop beside a hung local disk.** The kernel keeps a process that waits for a write, and an idle keeper now writes too. Without those notes no idle time could be
 proven, and the note of the stop would hang as well. [A later fix](backup-stop-beside-a-hung-archive.md) gives them a process of their own.
