@@ -40,7 +40,7 @@ No limit, workload or seed was changed.
 | Backup tests that slept 2 or 5 s for the archive | They wait until each keeper's metrics say that it has archived up to the primary's position or, in an outage, that it cannot |
 | `test_nodes_restored_differently.py` | It gave the stores 5 s to stop. Now it waits until they have, and nothing else passes |
 | `test_false_corruption.py` | It gave a restarted keeper 2 s before killing the next. Now it waits for its vote. The other pauses set the order of events, and stay |
-| `test_verify_hangs.py` | It looked for the call with `ss`, which took 0.57 s under load, of a check that took 1 s. Now it reads the primary's count of checked pages. A race remains, of one poll against the rest of the check. A relay cannot hold the verdict back, since nodes refuse relayed calls |
+| `test_verify_hangs.py` | It looked for the call with `ss`, which took 0.57 s under load, of a check that took 1 s. The primary's count of checked pages was no better, since the verdict could still come before the fault. Now a firewall rule holds the request back until the failover is over. So it needs root, and no data |
 | `test_overload_deposes_primary.py` | Nothing: see row 4 |
 | `test_commit_starves.py` | Nothing. If its 4 s are too short for the load to build up, it passes |
 | A multiple assignment ends within 2 s | Nothing. That is the limit that it checks. Under a load of 100 it took at most 0.48 s, even without a timeout |

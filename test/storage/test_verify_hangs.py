@@ -4,19 +4,35 @@ import subprocess
 
 import pytest
 
-from harness import SPILLWAY, eventually, load_cold_table, read_metrics
+from harness import SPILLWAY, Cluster, eventually
+from harness.marks import needs_root
+from harness.rig import private_network
+
+REQUEST, FRAME_HEADER_BYTES = b'{"kind":"verify"', 16
 
 
+def nft(commands):
+    return subprocess.run(["nft", "-f", "-"], input=commands, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+def hold_back_the_request():
+    """Within a private_network. TCP repeats it, so it arrives once the table is deleted."""
+    nft("table ip held {\nchain input { type filter hook input priority 0;\n"
+        f"meta l4proto tcp @ih,{8 * FRAME_HEADER_BYTES},{8 * len(REQUEST)} 0x{REQUEST.hex()} counter drop\n}}\n}}\n")
+
+
+@needs_root
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(signal.SIGSTOP, id="frozen")])
-def test_verify_ends_after_a_failover(start_cluster, fault):
-    cluster = start_cluster(memory_nodes=0)
-    load_cold_table(cluster, 150_000)  # So that the check takes a second or more.
-    primary = cluster.primary()
-    with subprocess.Popen([SPILLWAY, "verify", "--dir", cluster.directory], stderr=subprocess.PIPE, text=True) as verify:
-        try:
-            eventually(lambda: read_metrics(primary["metrics_url"])["spillway_outlined_pages_total"])  # Its check has begun.
-            cluster.signal(primary["name"], fault)
-            eventually(lambda: cluster.primary()["name"] != primary["name"])
-            assert verify.wait(timeout=75) == 1
-        finally:
-            verify.kill()
+def test_verify_ends_after_a_failover(fault):
+    with private_network(), Cluster(memory_nodes=0) as cluster:
+        primary = cluster.primary()
+        hold_back_the_request()  # Or the verdict could come before the fault.
+        with subprocess.Popen([SPILLWAY, "verify", "--dir", cluster.directory], stderr=subprocess.PIPE, text=True) as verify:
+            try:
+                eventually(lambda: "packets 0 " not in nft("list table ip held"))  # It has asked, and waits.
+                cluster.signal(primary["name"], fault)
+                eventually(lambda: cluster.primary()["name"] != primary["name"])
+                nft("delete table ip held")
+                assert verify.wait(timeout=75) == 1
+            finally:
+                verify.kill()
