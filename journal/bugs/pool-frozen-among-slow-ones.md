@@ -19,4 +19,4 @@ That fix is undone. Every fetch from a late node is raced again.
 
 ## Cost
 
-On a full link, the races keep it full again. That is part of the known issue "misses on a narrow link".
+On a full link, the races keep it full again. They [no longer fail reads](pool-races-keep-a-link-full.md#fix).

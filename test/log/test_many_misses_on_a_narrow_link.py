@@ -3,14 +3,13 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import SPILLWAY
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 KEEPERS, MEMORY, PRIMARY, CLIENTS, ROWS = [2, 3, 4], [21, 22], 11, 200, 60_000
 
 
 @needs_root
-@known_bug("misses on a narrow link", strict=False)
 def test_a_crowd_of_misses_waits_for_stores_that_answer():
     with private_network(), Rig() as rig:
         rig.add_keepers(KEEPERS)
@@ -29,7 +28,6 @@ def test_a_crowd_of_misses_waits_for_stores_that_answer():
 
 
 @needs_root
-@known_bug("misses on a narrow link", strict=False)
 def test_races_against_storage_fail_no_read_that_a_memory_node_can_serve():
     with private_network(), Rig() as rig:
         rig.add_keepers(KEEPERS)

@@ -39,6 +39,22 @@ constexpr io::Duration longest_silence = 3s;
 // none.
 constexpr io::Duration probe_interval = 1s;
 constexpr RequestId probe_id{0};
+constexpr RequestId echo_id{UINT64_MAX};
+
+// Then it is not the link that a call is waiting for.
+constexpr io::Duration longest_standstill_of_line = 1s;
+
+bool send_empty_request(io::Channel& channel, RequestId id) {
+  const std::string request = encode_request(id, bytes_of(VersionsRequest{}));
+  return channel.try_send({io::type_of(MessageKind::read_versions), request});
+}
+
+// Its answer does not end a store's silence, since the disk may hang.
+void send_echo_if_needed(Replica& replica, io::Instant now) {
+  if (replica.channel() == nullptr || !replica.window().needs_echo(now)) return;
+  if (send_empty_request(*replica.channel(), echo_id))
+    replica.window().on_echo_sent(replica.unanswered(), now);
+}
 
 }  // namespace
 
@@ -93,18 +109,22 @@ Status PageClient::read(PageId id, Lsn version, page::Page& out, page::ReadPrior
                         io::Deadline deadline) {
   size_t weight = 0;
   if (priority == page::ReadPriority::background) {
-    ASSIGN_OR_RETURN(weight, take_background_places(deadline));
+    // C5. In an outage, those who have the places give them up by their own deadlines.
+    const io::Instant came_at = io::now();
+    ASSIGN_OR_RETURN(weight, take_background_places(came_at + longest_call));
+    const std::lock_guard lock(latch_);
+    deadline = std::min(deadline, came_at + longest_call) + (last_arrival(id, came_at) - came_at);
   }
   const absl::Cleanup leave = [&] {
     if (weight > 0) background_places_.release(weight);
   };
 
   const io::Instant start = io::now();
-  const Status status =
-      call(id, MessageKind::read_page, bytes_of(PageRequest{id, version}), deadline, [&](Bytes image) {
-        RETURN_IF_ERROR(out.read_image(image));
-        return out.expect(id, version);
-      });
+  const Status status = call(id, MessageKind::read_page, bytes_of(PageRequest{id, version}), priority,
+                             deadline, [&](Bytes image) {
+                               RETURN_IF_ERROR(out.read_image(image));
+                               return out.expect(id, version);
+                             });
   if (!status.ok()) {
     return status.with_context(fmt::format("reading page {} at {} from storage", id, version));
   }
@@ -128,8 +148,9 @@ Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> o
   for (size_t done = 0; done < out.size();) {
     const VersionsRequest request{first + done, std::min(out.size() - done, VersionsRequest::max_count),
                                   settled_end};
-    const Status status =
-        call(request.first, MessageKind::read_versions, bytes_of(request), deadline, [&](Bytes data) {
+    const Status status = call(
+        request.first, MessageKind::read_versions, bytes_of(request), page::ReadPriority::demand, deadline,
+        [&](Bytes data) {
           if (data.empty() || data.size() % sizeof(Lsn) != 0 || data.size() / sizeof(Lsn) > request.count) {
             return error(Code::corrupt, "a list of versions has the wrong length");
           }
@@ -167,7 +188,8 @@ bool PageClient::reaches(const io::Address& store) {
   return replica.channel() != nullptr && replica.silence(io::now()) < longest_silence / 2;
 }
 
-Status PageClient::call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept) {
+Status PageClient::call(PageId page, MessageKind kind, Bytes request, page::ReadPriority priority,
+                        io::Deadline deadline, Accept accept) {
   const io::Instant start = io::now();
   deadline = std::min(deadline, start + longest_call);
   RETURN_IF_ERROR(places_.acquire(deadline));
@@ -176,20 +198,67 @@ Status PageClient::call(PageId page, MessageKind kind, Bytes request, io::Deadli
   std::unique_lock lock(latch_);
   const RequestId id{++serial_};
   const std::string payload = encode_request(id, request);
-  Call call{.page = page, .message = {io::type_of(kind), payload}, .start = start};
+  Call call{.page = page, .priority = priority, .message = {io::type_of(kind), payload}, .start = start};
   calls_.emplace(id, &call);
-  Status status = await_answer(call, lock, deadline, accept);
+  Status status;
+  if (kind == MessageKind::read_page && must_wait(call, io::now()))
+    status = wait_in_line(call, lock, deadline);
+  if (status.ok()) status = await_answer(call, lock, deadline, accept);
   calls_.erase(id);
   return status;
 }
 
+// C5. It returns when the call has been sent, or when there is no point in waiting any longer.
+Status PageClient::wait_in_line(Call& call, std::unique_lock<Latch>& lock, io::Deadline& deadline) {
+  const io::Deadline last_deadline = call.start + longest_call;
+  const auto place = line_.insert(line_.end(), &call);
+  const absl::Cleanup leave = [&] { line_.erase(place); };
+  while (true) {
+    const io::Deadline due = std::min(deadline, io::after(ReplyWindow::echo_interval));
+    const io::Instant fell_asleep = io::now();
+    if (Status waited = call.caller.wait(lock, due); waited.is(Code::cancelled)) return waited;
+    RETURN_IF_ERROR(io::check_for_interrupt());
+    const io::Instant now = io::now();
+    if (const io::Duration pause = now - std::max(due, fell_asleep); pause > shortest_pause) {
+      call.start = now;
+      deadline += pause;
+      return {};
+    }
+    const io::Instant moved_at = last_arrival(call.page, call.start);
+    deadline = std::min(deadline + (moved_at - call.start), last_deadline);
+    call.start = moved_at;
+    if (!must_wait(call, now) || now >= std::min(deadline, moved_at + longest_standstill_of_line)) return {};
+    holders_of(call.page).for_each([&](size_t store) { send_echo_if_needed(*replicas_[store], now); });
+  }
+}
+
+// From any store that holds this page, and no earlier than `since`.
+io::Instant PageClient::last_arrival(PageId page, io::Instant since) const {
+  holders_of(page).for_each(
+      [&](size_t store) { since = std::max(since, replicas_[store]->window().last_arrival()); });
+  return since;
+}
+
+// Only a first attempt waits, so a store that freezes holds up nobody (C2).
+bool PageClient::must_wait(Call& call, io::Instant now) {
+  const Replica* const next = call.attempts.empty() ? next_store_for(call, now) : nullptr;
+  return next != nullptr && !next->has_room(now, call.priority);
+}
+
+void PageClient::advance_line(const Replica& replica, io::Instant now) {
+  for (Call* const call : line_) {
+    if (!replica.has_room(now)) return;
+    if (call->attempts.empty() && !must_wait(*call, now) && send_to_another(*call)) call->caller.wake_one();
+  }
+}
+
 Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline,
                                 Accept accept) {
-  while (true) {
-    const bool sent = send_to_another(call);
+  // A call that has waited in line may have been sent, and even answered.
+  for (bool sent = !call.attempts.empty() || send_to_another(call);; sent = send_to_another(call)) {
     const io::Deadline due = std::min(deadline, io::after(patience()));
     const io::Instant fell_asleep = io::now();
-    const Status waited = call.caller.wait(lock, due);
+    const Status waited = call.answer ? Status() : call.caller.wait(lock, due);
     // Time in which nobody here could hear an answer says nothing about the stores.
     if (const io::Duration pause = io::now() - std::max(due, fell_asleep); pause > shortest_pause) {
       call.start = io::now();
@@ -222,14 +291,19 @@ Status PageClient::await_answer(Call& call, std::unique_lock<Latch>& lock, io::D
   }
 }
 
-bool PageClient::send_to_another(Call& call) {
-  const io::Instant now = io::now();
+Replica* PageClient::next_store_for(Call& call, io::Instant now) {
   Replica* best = nullptr;
   holders_of(call.page).for_each([&](size_t store) {
     Replica& replica = *replicas_[store];
     if (replica.channel() == nullptr || call.attempt_on(replica) != nullptr) return;
     if (best == nullptr || replica.rank(now, patience()) < best->rank(now, patience())) best = &replica;
   });
+  return best;
+}
+
+bool PageClient::send_to_another(Call& call) {
+  const io::Instant now = io::now();
+  Replica* const best = next_store_for(call, now);
   if (best == nullptr || !best->channel()->try_send(call.message)) return false;
   best->sent(now);
   if (!call.attempts.empty()) repeats_.add();
@@ -261,6 +335,7 @@ void PageClient::keep_connected(const io::Address& address, Replica& replica) {
     if (!channel.ok() || !check_history(address, **channel).ok()) continue;
     std::unique_lock lock(latch_);
     replica.connected(**channel, ++serial_);
+    send_echo_if_needed(replica, io::now());  // The round trip is best while no page is on its way.
     lock.unlock();
     receive_replies(**channel, replica).ignore();  // The log's writer reports on the nodes' health.
     lock.lock();
@@ -289,10 +364,7 @@ Status PageClient::receive_replies(io::Channel& channel, Replica& replica) {
     if (message.status().is(Code::timed_out)) {
       // TCP can take minutes to recover after a partition. A new connection is quicker.
       const std::lock_guard lock(latch_);
-      if (replica.is_idle()) {
-        const std::string probe = encode_request(probe_id, bytes_of(VersionsRequest{}));
-        if (channel.try_send({io::type_of(MessageKind::read_versions), probe})) replica.sent(io::now());
-      }
+      if (replica.is_idle() && send_empty_request(channel, probe_id)) replica.sent(io::now());
       if (replica.silence(io::now()) < longest_silence) continue;
     }
     RETURN_IF_ERROR(message.status());
@@ -305,8 +377,11 @@ void PageClient::deliver(const Reply& reply, Replica& replica) {
   std::string content(reply.content);
   const io::Instant now = io::now();
   const std::lock_guard lock(latch_);
+  const absl::Cleanup use_room = [&] { advance_line(replica, now); };
+  if (reply.id == echo_id) return replica.window().on_echo(now);
   replica.answered(now);
   if (reply.id == probe_id) return;
+  replica.window().on_reply(now, !reply.refusal.ok());
   last_reply_at_ = now;
   if (reply.refusal.is(Code::unavailable)) {
     replica.refused(now);
@@ -319,6 +394,7 @@ void PageClient::deliver(const Reply& reply, Replica& replica) {
   Call& call = *found->second;
   attempt->is_answered = true;
   if (reply.refusal.ok()) {
+    replica.window().on_latency(now - attempt->sent_at, now);
     const io::Duration latency = std::min(now - attempt->sent_at, longest_counted_latency);
     usual_latency_ += (latency - usual_latency_) / latency_smoothing;
     call.answer = std::move(content);

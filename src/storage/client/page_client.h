@@ -5,6 +5,9 @@
 //       late. So a dead, frozen or lagging store costs milliseconds.
 //   C3. The requests under way are bounded, and background ones get few of the places.
 //   C4. Given the lineage of its log, it uses and names no store whose pages are of another history (LI3).
+//   C5. Reads of pages wait in line while the link of their store is full (see ReplyWindow). That time does
+//   not
+//       count towards their deadline, as long as pages keep arriving from a store that could serve them.
 // It is made and destroyed in a task.
 #pragma once
 
@@ -12,6 +15,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -66,6 +70,7 @@ class PageClient final : public page::PageSource {
     Attempt* attempt_on(const Replica& replica);
 
     PageId page;
+    page::ReadPriority priority;
     io::Message message;
     io::Instant start;
     absl::InlinedVector<Attempt, 3> attempts;
@@ -76,8 +81,14 @@ class PageClient final : public page::PageSource {
   using Accept = absl::FunctionRef<Status(Bytes answer)>;
 
   Result<size_t> take_background_places(io::Deadline deadline);
-  Status call(PageId page, MessageKind kind, Bytes request, io::Deadline deadline, Accept accept);
+  Status call(PageId page, MessageKind kind, Bytes request, page::ReadPriority priority,
+              io::Deadline deadline, Accept accept);
+  Status wait_in_line(Call& call, std::unique_lock<Latch>& lock, io::Deadline& deadline);
+  io::Instant last_arrival(PageId page, io::Instant since) const;
+  bool must_wait(Call& call, io::Instant now);
+  void advance_line(const Replica& replica, io::Instant now);
   Status await_answer(Call& call, std::unique_lock<Latch>& lock, io::Deadline deadline, Accept accept);
+  Replica* next_store_for(Call& call, io::Instant now);
   bool send_to_another(Call& call);
   StoreSet holders_of(PageId page) const;
   io::Duration patience() const;
@@ -102,7 +113,8 @@ class PageClient final : public page::PageSource {
 
   Latch latch_;
   absl::flat_hash_map<RequestId, Call*> calls_;
-  uint64_t serial_ = 0;  // Numbers requests and connections.
+  std::list<Call*> line_;  // C5. The first to come is the first to be sent.
+  uint64_t serial_ = 0;    // Numbers requests and connections.
   io::Duration usual_latency_;
   io::Instant last_reply_at_;
   std::vector<io::Address> nodes_;

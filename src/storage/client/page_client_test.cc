@@ -136,6 +136,82 @@ TEST(PageClient, FollowsAChangeOfNodes) {
   });
 }
 
+TEST(PageClient, ACrowdWaitsItsTurnOnANarrowLinkAndLeavesItsQueueShort) {
+  with_stores([](SimulatedStores& stores) {
+    stores.append(stores.model().format(PageId{1}, 100));
+    pass(5ms);
+    const auto client = stores.connect();
+    EXPECT_OK(stores.check_page(*client, PageId{1}));
+    std::string image;
+    stores.model().pages().at(PageId{1}).write_image(image);
+    for (size_t node = 0; node < 3; ++node)
+      stores.simulation().network().limit_bandwidth(stores.address(node).host, 15 * image.size());
+    pass(1s);
+
+    const io::Instant start = io::now();
+    io::TaskGroup readers(stores.simulation().environment());
+    for (int reader = 0; reader < 360; ++reader)
+      readers.spawn([&] { EXPECT_OK(stores.check_page(*client, PageId{1}, 4s)); });
+    pass(4s);
+    EXPECT_LT(stores.metric(0, "store_pages_sent_total"), 4 * 15 + 8);
+    readers.join();
+    EXPECT_LT(io::now() - start, 10s) << "the links were not kept full";
+
+    for (int reader = 0; reader < 360; ++reader) {
+      readers.spawn([&] {
+        const auto page = std::make_unique<page::Page>();
+        EXPECT_OK(client->read(PageId{1}, stores.model().version(PageId{1}), *page,
+                               page::ReadPriority::background, io::after(4s)));
+      });
+    }
+    readers.join();
+  });
+}
+
+TEST(PageClient, ACrowdSoonKeepsSlowDisksAndLongLinksBusy) {
+  const std::vector<void (*)(SimulatedStores&, size_t)> delays = {
+      [](SimulatedStores& stores, size_t node) { stores.machine(node).disk().set_delay({250ms, 250ms}); },
+      [](SimulatedStores& stores, size_t node) {
+        stores.simulation().network().slow_down(stores.address(node).host, {100ms, 150ms});
+      },
+  };
+  for (const auto delay : delays) {
+    with_stores([&](SimulatedStores& stores) {
+      write_each_page(stores);
+      for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(stores.await_checkpoint(node));
+      for (size_t node = 0; node < 3; ++node) delay(stores, node);
+      const auto client = stores.connect();
+      pass(2s);
+      const Reads reads = read_for(stores, *client, 192, 5s);
+      EXPECT_GE(reads.shortest, 200ms);
+      EXPECT_GT(reads.count, 2500);
+    });
+  }
+}
+
+TEST(PageClient, ACrowdHearsOfAnOutageAsSoonAsOneCallerWould) {
+  with_stores([](SimulatedStores& stores) {
+    write_each_page(stores);
+    const auto client = stores.connect();
+    EXPECT_OK(stores.check_page(*client, PageId{1}));
+    for (size_t node = 0; node < 3; ++node) stores.machine(node).pause();
+    const io::Instant start = io::now();
+    io::TaskGroup readers(stores.simulation().environment());
+    for (int reader = 0; reader < 192; ++reader) {
+      readers.spawn([&] { EXPECT_CODE(stores.check_page(*client, PageId{1}), Code::unavailable); });
+      readers.spawn([&] {
+        const auto page = std::make_unique<page::Page>();
+        EXPECT_CODE(client->read(PageId{1}, stores.model().version(PageId{1}), *page,
+                                 page::ReadPriority::background, io::after(4s)),
+                    Code::timed_out);
+      });
+    }
+    readers.join();
+    EXPECT_LT(io::now() - start, 4100ms);
+    for (size_t node = 0; node < 3; ++node) stores.machine(node).resume();
+  });
+}
+
 TEST(SlowStorage, AddsThreeMillisecondsAndCapsTheRate) {
   with_stores(
       [](SimulatedStores& stores) {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "io/channel/channel.h"
+#include "storage/client/reply_window.h"
 
 namespace spillway::storage {
 
@@ -32,10 +33,16 @@ class Replica {
   bool is_idle() const { return unanswered_ == 0; }
   io::Duration silence(io::Instant now) const { return unanswered_ > 0 ? now - heard_at_ : io::Duration(); }
 
+  ReplyWindow& window() { return window_; }
+  size_t unanswered() const { return unanswered_; }
+  bool has_room(io::Instant now, page::ReadPriority priority = page::ReadPriority::demand) const {
+    return window_.has_room(unanswered_, priority, now);
+  }
+
   // Lower is better. Requests that others have answered meanwhile still count, so a slow store gets
   // few, and a frozen one none, with no need to probe it.
   auto rank(io::Instant now, io::Duration patience) const {
-    return std::tuple(silence(now) > patience, now < avoided_until_, unanswered_);
+    return std::tuple(silence(now) > patience, now < avoided_until_, !has_room(now), unanswered_);
   }
 
  private:
@@ -46,6 +53,7 @@ class Replica {
   size_t unanswered_ = 0;
   io::Instant heard_at_;
   io::Instant avoided_until_;
+  ReplyWindow window_;
 };
 
 }  // namespace spillway::storage
