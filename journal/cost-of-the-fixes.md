@@ -72,12 +72,12 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | A local disk does not answer a command about backups for two minutes | The command gives up. It used to wait |
 | A store starts | Healthy comes only after it has flushed and shown what it holds |
 | A store without a log has heard too few keepers for 5 s | It is catching up, until it has heard them again and flushed |
-| A commit of over 128 KiB follows a pause | It takes a further round trip to the keepers for each doubling of its size |
+| A commit of over 16 KiB follows a pause | It takes a further round trip to the keepers for each doubling of its size |
 | The round trip to a keeper rises beyond 0.18 s and stays there | Until it is connected anew, that keeper may be sent less: in a simulation at 0.25 s, 24 MiB took 5.6 s instead of 4.3 |
 | More than 12 misses, or 2 background reads, go to one store after a pause | The rest take a further round trip for each doubling of their number |
 | The round trip to a store rises beyond 0.15 s and stays there | Until it is connected anew, that store is asked for fewer pages at once |
 | One keeper of three is far behind, and another is short of room | Commits are slowed or refused until the first has caught up |
-| The lease ran out while log was on its way | For 15 s, a large commit that follows a pause takes up to three further round trips |
+| The lease ran out while log was on its way | For 25 s, a large commit that follows a pause takes up to five further round trips |
 | The lease was out for one second of the last five | `status` says Degraded |
 | A store cannot flush, and was restarted with a smaller `--buffer` | It may use three times the earlier size |
 | A store or a keeper is of another history | It is not used, until it is emptied or restored again |

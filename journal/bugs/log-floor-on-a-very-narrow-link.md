@@ -14,12 +14,20 @@ FW4 in `flight_window.h`. Once the lease has been out for 0.1 s, a link on which
 The floor doubles every 5 s. In one run each, the primary then stayed at 12, 8 and 5 Mbit/s. The UPDATE itself still ended in doubt, as it does at 20 Mbit/s:
 its log takes longer to send than a commit waits.
 
-Still open: at 2 Mbit/s the very first 128 KiB take so long that a standby takes over.
+At 2 Mbit/s a standby still took over, for three reasons:
+
+- The very first 128 KiB hid the writer for too long. Now the floor is no more than has lately arrived, or than 16 KiB (FW5).
+- A stretch of log counted in full when its echo came, however long it had taken. So the window grew on a link that was full. Now only a share of it counts.
+- At 1 Mbit/s, three times 16 KiB are a queue of 0.4 s. The lease stayed out, new connections timed out, and the primary stood down as if it were cut off.
+  After a lapse the floor is now 4 KiB, and the time is halved until the floor is back at 16 KiB.
+
+At 1 Mbit/s the primary then stayed in 30 runs of 30, at a load of about 90. Only the pace of sending has changed, and no rule of the log or of elections.
 
 ## Tests
 
-`Lease.IsSeldomLostOnALinkThatIsTooNarrowForTheUsualWindow`, and `test/log/test_large_group_on_a_slow_link.py`, which has the open case as an expected failure.
+`Lease.IsSeldomLostOnALinkThatIsTooNarrowForTheUsualWindow`, `Lease.AndTheFirstBytesAfterAPauseDoNotHideTheWriterFromItsKeepers`, and
+`test/log/test_large_group_on_a_slow_link.py`.
 
 ## Cost
 
-For 15 s after such a lapse, a large commit that follows a pause takes up to three further round trips.
+A commit of over 16 KiB that follows a pause takes up to two further round trips. For 25 s after a lapse, one of over 4 KiB takes up to five.

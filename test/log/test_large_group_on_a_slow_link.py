@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -46,7 +46,6 @@ def test_a_delete_does_not_stop_the_log_for_good():
 
 
 @needs_root
-@known_bug("commit on a very narrow link", case="1-mbit", strict=False)
 @pytest.mark.parametrize("megabits", [10, 1], ids=["10-mbit", "1-mbit"])
 def test_nor_does_one_that_is_too_large_to_be_waited_for_depose_the_primary(megabits):
     with private_network(), Rig() as rig:

@@ -4,8 +4,10 @@
 //   FW1. No more is in flight than has arrived in the last `longest_flight`, plus `least_bytes`.
 //   FW2. So with a shorter round trip it grows until the link is full, and doubles each time on a quick one.
 //   FW3. For a keeper so far away that no round trip is that short, the time is a quarter more than its best.
-//   FW4. On a very narrow link `least_bytes` alone is too long a queue. So it is an eighth as much once
-//        the lease has run out, and doubles again every few seconds.
+//   FW4. On a very narrow link `least_bytes` alone is too long a queue. So it is 4 KiB once the lease has run
+//        out, and doubles again every few seconds. Below 16 KiB, the time is halved too.
+//   FW5. Nor is it more than has lately arrived, or than 16 KiB. After a pause nothing is known of the link,
+//        and at 1 Mbit/s the first 128 KiB would hide the writer until a standby had taken over.
 #pragma once
 
 #include <deque>
@@ -37,6 +39,9 @@ class FlightWindow {
     io::Instant at;
     uint64_t bytes;
   };
+
+  io::Duration span() const;
+  uint64_t floor() const;
 
   uint64_t floor_bytes_ = least_bytes;  // FW4.
   io::Instant floor_changed_at_;

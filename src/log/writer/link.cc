@@ -91,7 +91,8 @@ bool Link::send_log() {
   for (;;) {
     if (!send_pieces() || !send_echo_if_needed()) return false;
     const size_t room = connection_.window.room(now);
-    if (room == 0 || !connection_.large_group.empty()) return true;
+    // The window may just have shrunk below what has been sent since the last Echo.
+    if (room == 0 || !connection_.large_group.empty()) return send_echo_if_needed();
     const bool is_backlog = connection_.next < durable;
     if (is_backlog && !backlog_pace_.allows_piece(now)) return true;
     const Bytes groups = next_groups(std::min(room, is_backlog ? BacklogPace::piece_bytes : batch_bytes));

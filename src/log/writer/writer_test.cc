@@ -231,6 +231,20 @@ TEST_F(Lease, IsSeldomLostOnALinkThatIsTooNarrowForTheUsualWindow) {
   });
 }
 
+TEST_F(Lease, AndTheFirstBytesAfterAPauseDoNotHideTheWriterFromItsKeepers) {
+  run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit(std::string(1 * MiB, 'w')));
+    network().limit_bandwidth(primary.machine().name(), 32 * KiB);
+    for (int commit = 0; commit < 2; ++commit) {
+      pass(20s);
+      const Lsn end = must(primary.append(std::string(1 * MiB, 'l')));
+      for (; primary.writer().tail().durable() < end; pass(50ms))
+        for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(keepers.survey(node).has_writer);
+    }
+  });
+}
+
 TEST_F(Lease, AndALinkThatIsOnlyLongIsFilledAllTheSame) {
   run({.limit_bytes = 256 * MiB, .tail_bytes = 128 * MiB}, [&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();
