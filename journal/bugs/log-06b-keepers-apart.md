@@ -25,6 +25,9 @@ The simulation found a second way there. With spread pages, each keeper works ou
 keeper gets no log, the other two each see only one current holder of the shards that all three hold. The same tunnel would carry those reports.
 `KeepersApart.CommitsGoOnAlthoughThePagesAreSpread` shows it, likewise.
 
+Neither was built. To pass on only the reports would be less work than the tunnel, but it is still a new message, on which the freeing of log would rest (R9).
+And it would leave the first case as it is.
+
 ## Tests
 
 `test/log/test_keepers_apart.py`, `Rejoin.AKeeperThatCannotReachItsPeerIsBroughtItsLogByTheWriter` and `Rejoin.AlsoIfItsPeerHasFreedWhatItLacks`.

@@ -18,6 +18,15 @@ since only the keeper knows its limit.
 Until that checkpoint, the commit is on the other keepers alone. If one of them dies in those seconds, writes wait until it is back, or until the
 small keeper is restarted with a larger limit (the known issue "small keeper").
 
+Four ways to close that gap were weighed against the code, and none was built:
+
+| Way | Why not |
+|---|---|
+| Let the keeper exceed its limit for that group | It breaks promise B3, and the limit may be all that its disk has |
+| Let it skip to the checkpoint of the one keeper that is left | It would vouch for a commit of which a single disk has a copy, and free log against R9 |
+| Refuse a commit that any keeper could not hold | It refuses what works today, as while the limit is raised on one keeper after another |
+| Let a keeper apply a group without storing it, and vote once its store has flushed it | That is a new way of being durable, which elections and the model would have to know |
+
 ## Tests
 
 `Lag.AKeeperSkipsAGroupThatIsLargerThanItsLimitOnceTheCheckpointHasPassedIt`.

@@ -27,3 +27,7 @@ After a power cut, any storage node that the candidate asks can hold up the take
 
 The tester of this fix found a further cost, which is not mended. A running standby keeps its doubt of what a retired keeper showed, and that counts as newer once a copy
 from before the replacement is put back. It then does not take over until it is restarted (`Election.ACopyFromBeforeOneReplacement*`, expected to fail).
+
+Two small changes were weighed, and not built. To drop a doubt once its membership has become credible would drop it just when it is most likely true, and former keepers could then elect.
+To pass over a change that leads to the remembered keepers would cover only a retired keeper that saw the joint step. One that stopped a step earlier shows the same voters as a later
+replacement would, by which its address had come back. The standby remembers who the keepers were, but not since when.
