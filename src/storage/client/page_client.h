@@ -6,8 +6,7 @@
 //   C3. The requests under way are bounded, and background ones get few of the places.
 //   C4. Given the lineage of its log, it uses and names no store whose pages are of another history (LI3).
 //   C5. Reads of pages wait in line while the link of their store is full (see ReplyWindow). That time does
-//   not
-//       count towards their deadline, as long as pages keep arriving from a store that could serve them.
+//       not count towards their deadline, as long as pages keep arriving from a store that could serve them.
 // It is made and destroyed in a task.
 #pragma once
 
