@@ -59,6 +59,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | The placement notes which directories have been removed at an address that is in use again | Nothing. Older versions take it for a part of the zone. A store's start waits up to 0.75 s if no keeper answers |
 | A primary of `978031b` or earlier has drained a store | Nothing. The first new primary repeats the order, in one commit. A successor that has not joined by then may have to be emptied |
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
+| The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them |
 
 ## Availability
 
@@ -154,6 +155,8 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | A storage node is not listed in etcd, as just after etcd was wiped, or if it runs without `--etcd` | `status` says Degraded, and names it |
 | A commit is larger than one keeper's `log-limit` | That keeper skips it, and copies the pages from its peers |
 | A `setval` goes back in a transaction whose schema change others have overtaken with numbers, or whose snapshot lacks their rows | It leaves a gap, or gets `40001` |
+| A user is changed or dropped, or an order changes | The answer waits for the primary's disk and for etcd: 25 ms if such changes follow each other, and up to 1 s while either hangs |
+| 2,000 more users have been changed, beyond the first 1,000 | The primary signs the others anew. A change of one of those above READ COMMITTED may get `40001` |
 | The definitions of all tables take 96 MiB | DDL that adds to them gets `54000`. After a failover too, they shrink every share of memory |
 | A node has fewer than 2,048 descriptors | Its monitoring port holds a sixteenth of that many connections, not 128 |
 | Thousands of transactions that hold locks queue for a table | Their searches for a deadlock take turns. A cycle through that crowd may be found seconds later, and another of its members may fail. If one request closes hundreds of cycles, hundreds may fail |

@@ -221,6 +221,8 @@ among the README's [known issues](../../README.md#known-issues).
 | security 9 | [A read-only user took all memory, and locked out the administrator](security-09-reader-takes-all-memory.md) |
 | security 10 | [A memory node that was taken over made itself a user, and gave orders](security-10-forged-users-and-orders.md) |
 |  | [A storage node could bring back a dropped user or an old order](security-replayed-seals.md) |
+|  | [A change of a user was answered before any database node remembered it](seals-answered-before-remembered.md) |
+|  | [A dropped user could be brought back once 4,000 others had been changed](seals-forgotten-floors.md) |
 |  | [Users vanished after a second restore, a copy that was put back, or a missed secret](users-vanish-after-going-back.md) |
 |  | [No primary started while a full log kept it from sealing users](no-primary-while-sealing-waits.md) |
 |  | [True users and orders stopped counting, in four rare ways](users-hidden-by-late-floors.md) |

@@ -27,18 +27,13 @@ still be forgotten when they are replaced. Surviving one liar without them takes
 The same argument covers the other cases in which the memory is gone. If all database nodes and etcd have been emptied, they are that successor. After a restore or a copy that is
 put back, the user is meant to be there again, and every node holds just what it would hold had the statement never been sent.
 
-Two cases are not of that kind, and could be closed. Neither has been:
-
-- The floor is saved up to a second after the client has its answer. The answer could wait for that, for a limited time. It would help only while etcd is up, or if the same node leads again, and
-  every change of a user would then wait for etcd.
-- Only 4,000 floors are kept. One floor for all older keys needs every true row signed anew first, those of open transactions and of a missed secret included, and each that is overlooked locks a user out.
-  The evicted floors could instead go into rows whose digests the database nodes remember. That locks out no true row, but a primary's memory and its takeover would grow with every name that was ever dropped.
+Two cases were not of that kind, and were mended later: [the second before a floor was saved](seals-answered-before-remembered.md), and [the limit of 4,000 floors](seals-forgotten-floors.md).
 
 A liar that [won an election with a keeper that lagged](security-liar-and-laggard.md), or [by itself](security-keeper-chose-the-voters.md), once voided floors too. Those are closed.
 
 ## Tests
 `test_it_cannot_bring_back_a_dropped_user_or_an_old_password` in `test/security/test_storage_node_forgeries.py`,
-`src/sql/catalog/seal_test.cc`, and `Orders.OneThatWasAbortedCannotBeBroughtBackWithItsSeal`. `Orders.NorIfThePrimaryDiesBeforeItHasToldAnybody` and `Seals.ADroppedRowStaysAwayHoweverManyOthersAreChanged` are expected to fail.
+`src/sql/catalog/seal_test.cc`, and `Orders.OneThatWasAbortedCannotBeBroughtBackWithItsSeal`. `Orders.NorIfThePrimaryDiesBeforeItHasToldAnybody` and `Seals.NorIfAnotherRowStaysLockedMeanwhile` are expected to fail.
 
 ## Cost
 A copy that an operator put back looked like the attack at first, which [was a bug](users-vanish-after-going-back.md).

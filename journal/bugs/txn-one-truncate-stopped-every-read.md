@@ -26,6 +26,9 @@ Making or dropping a tree, and every change of SQL's schema, still holds back ev
 in error messages and in plans that all sessions share, and there is no one place that all of these pass. A missed one would tell a client of a
 table that a crash then takes back, which is worse than the wait. It is a known issue (schema change beside hung disks).
 
+A schema change could first write something harmless, and commit only once that is durable. That was thought through and not built. It would only shorten the 3 s to one round trip, and
+every schema change would hold its table for a second one, in a call that today never waits for the log (S2 in `sql/session/session.h`).
+
 ## Tests
 
 `UndurableTreeChange.*` asks about the changed tree and about another, then crashes the log and checks that the change is gone.

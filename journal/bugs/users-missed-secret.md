@@ -19,6 +19,8 @@ It also remains if the secret is changed back to the one that the node knows, as
 would have to follow such rows at every takeover. A succession key and a storage node would then make up users at any time, which is worse. The primary in between holds nothing stronger
 to sign with. `test_it_has_the_users_if_the_secret_that_it_missed_was_changed_back` shows it.
 
+Users that a version without seals has changed look just like forged ones, and need `--adopt-users`. `Seals.ARowCountsThatAVersionWithoutSealsHasChanged` shows that.
+
 ## Tests
 `test_it_has_the_users_before_another_has_started` in `test/backup/test_users_come_back.py`, and `src/cluster/node/succession_test.cc`.
 

@@ -1,8 +1,10 @@
 """A storage node that has been taken over cannot make up a user, or bring one back (docs/security.md). Orders are in order_book_test.cc."""
 import json
+import os
 import secrets
 import shutil
 import signal
+import time
 
 import psycopg
 import pytest
@@ -10,7 +12,7 @@ import pytest
 from harness import Cluster, eventually
 from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
-from .tools import failure_of
+from .tools import failure_of, verifier_of
 
 # The two differ by a multiple of the polynomial of CRC-32C, so one takes the other's place under any checksum.
 CREATED = "b" * 33
@@ -163,6 +165,64 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
         assert cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway'") == [("till",)]
         cluster.run("switchover")
     cluster.sql("CREATE USER dropped PASSWORD 'a'")
+    assert logs_in(cluster, "dropped")
+
+
+def seal_memory_of(cluster, name):
+    return json.loads((cluster.directory / name / "roster.json").read_text())["seal_memory"]
+
+
+@pytest.mark.parametrize("change", ["DROP USER till", "ALTER USER till PASSWORD 'b'"])
+def test_a_change_is_remembered_though_the_primary_dies_right_after_its_answer(start_cluster, change):
+    cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    cluster.sql("CREATE USER till PASSWORD 'a'")
+    await_sealing(cluster)
+    primary = cluster.primary()
+    with cluster.connect() as session:
+        start = time.monotonic()
+        session.execute(change)
+        os.kill(primary["pid"], signal.SIGKILL)
+        if time.monotonic() - start > 0.5:
+            pytest.skip("the disk or etcd was so slow that the answer need not have waited for it")
+    assert len(seal_memory_of(cluster, primary["name"])["floors"]) == 1
+    [standby] = {"database-0", "database-1"} - {primary["name"]}
+    eventually(lambda: seal_memory_of(cluster, standby)["floors"])
+
+
+def test_a_user_is_dropped_while_etcd_hangs(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    with cluster.connect() as session:
+        session.execute("CREATE USER till PASSWORD 'a'")
+        pid = cluster.node("etcd-0")["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            session.execute("DROP USER till")
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    assert not logs_in(cluster, "till")
+
+
+def test_one_floor_stands_in_for_those_that_are_forgotten(start_cluster, tmp_path):
+    """True users keep counting: after a switchover, under a new secret, and in a copy from before that floor."""
+    cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    cluster.sql("CREATE USER till PASSWORD 'a'; CREATE USER dropped PASSWORD 'a'")
+    await_sealing(cluster)
+    cluster.run("down")
+    put_back = copy_of(list(cluster.directory.glob("storage-?")), tmp_path)
+    cluster.up()
+    cluster.sql("DROP USER dropped")
+    [[_, [dropped_at, _, _]]] = eventually(lambda: seal_memory_of(cluster, "database-0")["floors"])
+    verifier = verifier_of("a")
+    cluster.sql("".join(f"CREATE USER u{n} PASSWORD '{verifier}'; DROP USER u{n};" for n in range(4100)))
+    for name in ("database-0", "database-1"):
+        eventually(lambda: seal_memory_of(cluster, name)["common_floor"][0] >= dropped_at)
+    cluster.run("switchover")
+    assert logs_in(cluster, "till")
+    for meanwhile in (lambda: change_secret(cluster), put_back):
+        cluster.run("down")
+        meanwhile()
+        cluster.up()
+        assert logs_in(cluster, "till")
     assert logs_in(cluster, "dropped")
 
 

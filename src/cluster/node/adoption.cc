@@ -3,7 +3,10 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "cluster/orders/order_book.h"
+#include "io/tasks/clock.h"
 #include "sql/users/accounts.h"
 
 namespace spillway::cluster {
@@ -15,6 +18,7 @@ constexpr size_t longest_name_shown = 63;
 
 Status adopt_users_and_orders(Database& database, sql::Seal& seal, const Trust& trust,
                               const Succession& succession) {
+  RETURN_IF_ERROR(seal.load_common_stamp(database));
   if (!trust.in_all_rows) RETURN_IF_ERROR(seal.check_witnesses(database, trust.in_keepers));
   std::set<std::string> former_seals = trust.in_all_rows ? std::set<std::string>{""} : seal.former_seals();
   ASSIGN_OR_RETURN(std::set<std::string> missed,
@@ -37,6 +41,17 @@ Status seal_users_and_orders(Database& database, sql::Seal& seal, const Successi
         rows);
   }
   return {};
+}
+
+void keep_raising_the_common_floor(Database& database, sql::Seal& seal) {
+  constexpr std::array ranges{sql::account_keys, OrderBook::keys};
+  constexpr int failures_of_a_warning = 60;  // A row that is locked for a moment is no news.
+  for (int failures = 0; io::sleep_for(std::chrono::seconds(1)).ok();) {
+    const Status raised = seal.raise_common_floor(database, ranges);
+    failures = raised.ok() ? 0 : failures + 1;
+    if (failures == failures_of_a_warning)
+      spdlog::warn("cannot sign users and orders anew, so old seals may count again: {}", raised);
+  }
 }
 
 Result<std::string> describe_ignored_rows(Database& database, const sql::Seal& seal) {

@@ -27,4 +27,7 @@ Status seal_users_and_orders(Database& database, sql::Seal& seal, const Successi
 // For people: the users and orders that are there and do not count. Empty if there are none.
 Result<std::string> describe_ignored_rows(Database& database, const sql::Seal& seal);
 
+// SE5 in sql/catalog/seal.h. It returns when the task is cancelled.
+void keep_raising_the_common_floor(Database& database, sql::Seal& seal);
+
 }  // namespace spillway::cluster

@@ -132,6 +132,8 @@ class DatabaseRole final : public Role {
   Status lead(io::TaskGroup& embedded) {
     Database& database = primary_->database();
     if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
+    io::TaskGroup saving(environment_);
+    saving.spawn([this] { keep_saving_floors(); }, io::StackSize::large);
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
@@ -144,6 +146,13 @@ class DatabaseRole final : public Role {
         return {Code::unavailable,
                 "it has heard of a secret that it missed, and must adopt users and orders"};
     }
+  }
+
+  void keep_saving_floors() {
+    primary_->engine().seal().saves().serve([this] {
+      exchange_with_seal();
+      watcher_.save_floors();
+    });
   }
 
   void exchange_with_seal() {

@@ -71,6 +71,7 @@ Primary::Primary(io::Environment& environment, std::unique_ptr<Database> databas
           seal_users_and_orders(*database_, engine_->seal(), succession_).ignore();
       },
       io::StackSize::large);
+  tasks_.spawn([this] { keep_raising_the_common_floor(*database_, engine_->seal()); }, io::StackSize::large);
   tasks_.spawn([this] { watch_for_ignored_rows(); }, io::StackSize::large);
   tasks_.spawn(
       [this] {

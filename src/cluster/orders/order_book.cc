@@ -493,6 +493,7 @@ Status OrderBook::write(std::vector<Order> orders) {
   is_in_doubt_ = committed.is(Code::outcome_unknown);
   changed_.notify();
   RETURN_IF_ERROR(committed);
+  seal_.remember_changes(database_, {std::string(orders_key)});
   orders_ = std::move(row.orders);
   row_is_of_another_cluster_ = are_hidden_ = false;
   apply_memory_nodes();

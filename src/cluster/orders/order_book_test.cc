@@ -39,6 +39,8 @@ class Orders : public testing::Test {
     open(cluster);
   }
 
+  io::Environment& environment() { return simulation_.environment(); }
+
   static Order order_for(OrderKind kind, const std::string& name) { return {.kind = kind, .node = {name}}; }
 
   OrderState state_in_the_end(uint64_t id) {
@@ -309,6 +311,23 @@ TEST_F(Orders, OneThatWasAbortedCannotBeBroughtBackWithItsSeal) {
   });
 }
 
+TEST_F(Orders, NorIfThePrimaryDiesRightAfterItsAnswer) {
+  run([&] {
+    give_a_secret();
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    const Rows old = stored_rows();
+    {
+      io::TaskGroup saving(environment());
+      saving.spawn([&] { seal_->saves().serve([&] { floors_ = seal_->exchange_memory(floors_); }); });
+      ASSERT_OK(book_->abort(1));
+    }
+    store_rows(old);
+    fail_over();
+    EXPECT_THAT(book_->orders(), testing::IsEmpty());
+  });
+}
+
+// As while etcd is down.
 TEST_F(Orders, NorIfThePrimaryDiesBeforeItHasToldAnybody) {
   run([&] {
     give_a_secret();

@@ -28,8 +28,9 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
       notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))),
       removed_directories_key_(fmt::format("/spillway/{:016x}/removed-directories", raw(cluster))),
-      seals_key_(fmt::format("/spillway/{:016x}/seals", raw(cluster))),
-      keepers_key_(fmt::format("/spillway/{:016x}/keepers", raw(cluster))) {}
+      keepers_key_(fmt::format("/spillway/{:016x}/keepers", raw(cluster))),
+      seals_{.key = fmt::format("/spillway/{:016x}/seals", raw(cluster))},
+      recent_seals_{.key = fmt::format("/spillway/{:016x}/recent-seals", raw(cluster))} {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
@@ -136,22 +137,24 @@ Result<bool> Registry::replace_claim(const Claim& previous, const std::string& h
   return etcd_.put_if_unchanged(leader_key_, signed_values_.sign(leader_key_, claim), previous.revision);
 }
 
-Result<std::optional<sql::SealMemory>> Registry::read_seals() {
-  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(seals_key_));
+Result<std::optional<sql::SealMemory>> Registry::read_seals(SealsPart part) {
+  Seals& seals = seals_of(part);
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(seals.key));
   if (!entry) return std::optional(sql::SealMemory());
   if (entry->value.size() > max_seals_bytes ||
       !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
     return std::optional<sql::SealMemory>();
   }
-  if (entry->value != seals_text_) {
-    ASSIGN_OR_RETURN(seals_, parse_json<sql::SealMemory>(entry->value, "memory of seals"));
-    seals_text_ = entry->value;
+  if (entry->value != seals.text) {
+    ASSIGN_OR_RETURN(seals.memory, parse_json<sql::SealMemory>(entry->value, "memory of seals"));
+    seals.text = entry->value;
   }
-  return std::optional(seals_);
+  return std::optional(seals.memory);
 }
 
-Status Registry::post_seals(const sql::SealMemory& memory) {
-  return etcd_.put(seals_key_, signed_values_.sign(seals_key_, memory));
+Status Registry::post_seals(const sql::SealMemory& memory, SealsPart part) {
+  const std::string& key = seals_of(part).key;
+  return etcd_.put(key, signed_values_.sign(key, memory));
 }
 
 Result<KeeperMemory> Registry::read_keepers() {

@@ -4,6 +4,7 @@
 //   removed-directories     what the orders have removed at the addresses of page stores (OB7)
 //   leader                  a Claim
 //   seals, keepers          a SealMemory and a KeeperMemory, which the database nodes keep putting back
+//   recent-seals            the floors that `seals` lacks, since it is too large to be put at each change
 // Nothing here bears on safety, and all of it comes back by itself if etcd loses it.
 // Whoever controls etcd can hide a record or a claim, or put back an old one, but cannot make one up (R12):
 //   REG1. A node's record counts only if a node of that kind has signed it, or a database node that remembers
@@ -26,6 +27,8 @@ struct Claim {
   Epoch epoch{};       // Zero while the holder is still taking over.
   Revision revision{};
 };
+
+enum class SealsPart : uint8_t { all, recent };
 
 class Registry {
  public:
@@ -57,13 +60,20 @@ class Registry {
   Result<bool> replace_claim(const Claim& previous, const std::string& holder, Epoch epoch);
 
   // None if the value is forged. An old one does no harm, since floors are only ever merged.
-  Result<std::optional<sql::SealMemory>> read_seals();
-  Status post_seals(const sql::SealMemory& memory);
+  Result<std::optional<sql::SealMemory>> read_seals(SealsPart part = SealsPart::all);
+  Status post_seals(const sql::SealMemory& memory, SealsPart part = SealsPart::all);
   // Empty if the value is forged.
   Result<KeeperMemory> read_keepers();
   Status post_keepers(const KeeperMemory& memory);
 
  private:
+  struct Seals {
+    std::string key;
+    std::string text;  // The last that was read, so that it is parsed only once.
+    sql::SealMemory memory;
+  };
+
+  Seals& seals_of(SealsPart part) { return part == SealsPart::all ? seals_ : recent_seals_; }
   std::string key_of(const NodeRecord& node) const;
   std::optional<NodeRecord> record_in(const Etcd::Entry& entry);
 
@@ -73,11 +83,10 @@ class Registry {
   const std::string leader_key_;
   const std::string notices_prefix_;
   const std::string removed_directories_key_;
-  const std::string seals_key_;
   const std::string keepers_key_;
   uint64_t announced_at_ = 0;
-  std::string seals_text_;  // The last that was read, so that it is parsed only once.
-  sql::SealMemory seals_;
+  Seals seals_;
+  Seals recent_seals_;
 };
 
 }  // namespace spillway::cluster

@@ -103,6 +103,8 @@ log::KnownKeepers Roster::known_keepers() const {
     known.durable_points.push_back({.timeline = sealing.timeline, .position = sealing.position});
   for (const auto& [digest, floor] : seal_memory.floors)
     known.durable_points.push_back({.timeline = floor.timeline, .position = floor.position});
+  if (const sql::SealFloor& floor = seal_memory.common_floor; floor != sql::SealFloor())
+    known.durable_points.push_back({.timeline = floor.timeline, .position = floor.position});
   return known;
 }
 

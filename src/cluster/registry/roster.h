@@ -33,7 +33,7 @@ inline void from_json(const nlohmann::json& json, SealFloor& floor) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sealing, position, timeline, former, seal, keepers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealMemory, sealings, floors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SealMemory, sealings, floors, common_floor)
 
 }  // namespace spillway::sql
 

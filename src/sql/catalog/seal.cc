@@ -21,6 +21,9 @@ constexpr int32_t steps_of_a_signature = 1000;
 constexpr std::chrono::seconds time_to_confirm_a_change{1};
 // An open transaction may hold the rows of thousands of users, and all are tried again and again.
 constexpr std::chrono::milliseconds rest_between_keys{1};
+// While the common floor catches up, as after one transaction has dropped thousands of users.
+constexpr size_t most_floors_of_a_primary = 25 * SealMemory::max_keys;
+constexpr Bytes key_of_common_stamp = "z";  // As if it were the seal of the empty key.
 
 std::string key_of_seal(Bytes key) { return std::string("z").append(key); }
 
@@ -71,6 +74,23 @@ Result<std::string> lock_seal(Transaction& transaction, Bytes key) {
   return found ? seal : "";
 }
 
+Status add_keys_stamped_below(const View& view, const KeyRange& range, SealStamp lowest,
+                              std::set<std::string>& keys) {
+  ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, range));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool found, cursor.next());
+    if (!found) return {};
+    ASSIGN_OR_RETURN(const std::string seal, seal_in(view, cursor.key()));
+    if (parts_of(seal).first < lowest) keys.emplace(cursor.key());
+  }
+}
+
+Status begin_briefly(Transaction& transaction) {
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  transaction.begin_statement({.timeout = time_to_confirm_a_change});
+  return {};
+}
+
 std::set<std::string> names_of(const std::vector<io::Address>& nodes) {
   std::set<std::string> names;
   for (const io::Address& node : nodes) names.insert(node.to_string());
@@ -110,12 +130,12 @@ Result<bool> Seal::get_for_update(Transaction& transaction, Bytes key, std::stri
 Result<bool> Seal::counts(const View& view, Bytes key, Bytes value) const {
   RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
   ASSIGN_OR_RETURN(const std::string seal, seal_in(view, key));
-  return check(true, key, value, seal, inherited_.floor_of(key).stamp_in(lineage_)).has_value();
+  return check(true, key, value, seal, inherited_.oldest_stamp_of(key, lineage_)).has_value();
 }
 
 SealStamp Seal::floor_of(Bytes key) const {
   const std::lock_guard lock(mutex_);
-  return memory_.floor_of(key).stamp_in(lineage_);
+  return memory_.oldest_stamp_of(key, lineage_);
 }
 
 Seal::Stamp Seal::check(bool found, Bytes key, Bytes value, Bytes seal, SealStamp floor) const {
@@ -166,16 +186,20 @@ Status Seal::erase(Transaction& transaction, Bytes key) {
 
 // SE4. No true row depends on the time. It only outdoes seals that the log has lost and a forger has kept.
 Result<SealStamp> Seal::next_stamp(Transaction& transaction, Bytes key) {
+  RETURN_IF_ERROR(transaction.lock_key(first_tree, key));  // Also if it is absent, for raise_floor().
   std::string value;
   ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
   ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
   const Stamp replaced = check(found, key, value, seal, floor_of(key));
   const SealStamp now{static_cast<uint64_t>(io::wall_time().time_since_epoch().count())};
-  std::unique_lock lock(mutex_);
-  const SealStamp highest_floor = memory_.floor_of(key).stamp;  // The next must win against an abandoned one.
-  lock.unlock();
-  const SealStamp stamp = after(std::max({replaced.value_or(claimed_stamp(seal)), highest_floor, now}));
-  if (replaced) note_change(key, stamp);
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard lock(mutex_);
+  // The next must win against an abandoned one.
+  const SealStamp highest_floor = std::max(memory_.floor_of(key).stamp, memory_.common_floor.stamp);
+  const SealStamp stamp =
+      after(std::max({replaced.value_or(claimed_stamp(seal)), highest_floor, common_stamp_, now}));
+  SealStamp& written = written_[std::string(key)];
+  if (replaced) written = std::max(written, stamp);
   return stamp;
 }
 
@@ -194,7 +218,7 @@ Result<std::vector<std::string>> Seal::find_ignored(Database& database, const Ke
     if (!found) return ignored;
     RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
     ASSIGN_OR_RETURN(const std::string seal, seal_in(view, cursor.key()));
-    if (!check(true, cursor.key(), cursor.value(), seal, memory.floor_of(cursor.key()).stamp_in(lineage_)))
+    if (!check(true, cursor.key(), cursor.value(), seal, memory.oldest_stamp_of(cursor.key(), lineage_)))
       ignored.emplace_back(cursor.key());
   }
 }
@@ -233,7 +257,8 @@ Status Seal::adopt(Database& database, const KeyRange& range, const std::string&
     if (stamp_if_ours(cursor.key(), cursor.value(), seal, floor)) continue;
     if (!former.empty() && !bears_seal(former, cursor.key(), cursor.value(), seal, floor)) continue;
     const std::lock_guard lock(mutex_);
-    const SealStamp stamp = former.empty() ? std::max(floor, claimed_stamp(seal)) : parts_of(seal).first;
+    const SealStamp stamp =
+        former.empty() ? std::max({floor, common_stamp_, claimed_stamp(seal)}) : parts_of(seal).first;
     adopted_[std::string(cursor.key())] = {digest_of(cursor.value(), seal), stamp};
   }
   const std::lock_guard lock(mutex_);
@@ -274,41 +299,132 @@ Result<size_t> Seal::sign_adopted(Database& database) {
   return adopted.size();
 }
 
-void Seal::note_change(Bytes key, SealStamp stamp) {
-  const ChargedTo nobody(nullptr);
-  const std::lock_guard lock(mutex_);
-  SealStamp& written = written_[std::string(key)];
-  written = std::max(written, stamp);
-}
-
 void Seal::raise_floors(Database& database) {
   std::unique_lock lock(mutex_);
-  const std::map<std::string, SealStamp> written = std::exchange(written_, {});
+  const std::map<std::string, SealStamp> written = written_;
   lock.unlock();
   for (const auto& [key, stamp] : written) {
-    if (!raise_floor(database, key, stamp).ok()) note_change(key, stamp);
+    raise_floor(database, key).ignore();  // The key stays for the next call.
     if (!io::sleep_for(rest_between_keys).ok()) return;
   }
 }
 
 // SE3. With the lock we know that the writer has ended, and the row shows whether it has committed.
-Status Seal::raise_floor(Database& database, Bytes key, SealStamp written) {
+Status Seal::raise_floor(Database& database, const std::string& key) {
   Transaction transaction(database);
-  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
-  transaction.begin_statement({.timeout = time_to_confirm_a_change});
+  RETURN_IF_ERROR(begin_briefly(transaction));
   RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));
   ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
   RETURN_IF_ERROR(transaction.confirm());
+  raise_floor_to(database, key, seal);
   const std::lock_guard lock(mutex_);
-  const SealStamp stamp = std::min(parts_of(seal).first, written);  // A forger cannot push it higher.
-  memory_.raise(key, {stamp, lineage_.current(), txn::DatabaseParts::durable_end_of(database)});
+  written_.erase(key);
   return {};
 }
 
-SealMemory Seal::exchange_memory(const SealMemory& news) {
+// The seal is durable.
+void Seal::raise_floor_to(const Database& database, const std::string& key, Bytes seal) {
   const std::lock_guard lock(mutex_);
-  memory_.merge(news);
-  return memory_;
+  const auto written = written_.find(key);
+  if (written == written_.end()) return;
+  const SealStamp stamp = std::min(parts_of(seal).first, written->second);  // A forger cannot push it higher.
+  if (stamp <= memory_.floor_of(key).stamp_in(lineage_)) return;
+  memory_.raise(key, {stamp, lineage_.current(), txn::DatabaseParts::durable_end_of(database)},
+                most_floors_of_a_primary);
+  saves_.note_raise();
+}
+
+void Seal::remember_changes(Database& database, const std::set<std::string>& keys) {
+  if (!keyring_) return;
+  const ChargedTo nobody(nullptr);
+  const auto finish = io::InterruptScope::uninterruptible();
+  raise_committed_floors(database, keys).ignore();  // raise_floors() makes up for it.
+  saves_.wait();
+}
+
+// It takes no lock, so the next change of the row, which may stay open for hours, is not in its way.
+Status Seal::raise_committed_floors(Database& database, const std::set<std::string>& keys) {
+  Transaction transaction(database);
+  RETURN_IF_ERROR(begin_briefly(transaction));
+  ASSIGN_OR_RETURN(const View view, transaction.view());
+  for (const std::string& key : keys) {
+    ASSIGN_OR_RETURN(const std::string seal, seal_in(view, key));
+    RETURN_IF_ERROR(transaction.confirm());
+    raise_floor_to(database, key, seal);
+  }
+  return {};
+}
+
+Status Seal::load_common_stamp(Database& database) {
+  Transaction transaction(database);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  std::string stamp;
+  ASSIGN_OR_RETURN(const bool found, transaction.get(first_tree, key_of_common_stamp, stamp));
+  const std::lock_guard lock(mutex_);
+  if (found) common_stamp_ = std::max(common_stamp_, claimed_stamp(stamp));
+  return {};
+}
+
+// SE5. A row with a lower stamp either is in the view, or its key was in written_ before that was taken.
+Status Seal::raise_common_floor(Database& database, std::span<const KeyRange> ranges) {
+  std::unique_lock lock(mutex_);
+  if (!keyring_ || !adopting_from_.empty()) return {};
+  if (!next_common_floor_) next_common_floor_ = memory_.common_floor_due(lineage_);
+  if (!next_common_floor_) return {};
+  const SealStamp lowest = *next_common_floor_;
+  common_stamp_ = std::max(common_stamp_, lowest);
+  const SealStamp common_stamp = common_stamp_;
+  std::set<std::string> keys;
+  for (const auto& [key, stamp] : written_) keys.insert(key);
+  lock.unlock();
+
+  Transaction transaction(database, Confirmation::deferred);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
+  for (const KeyRange& range : ranges) {
+    ASSIGN_OR_RETURN(const View view, transaction.view(ViewPurpose::locking));
+    RETURN_IF_ERROR(add_keys_stamped_below(view, range, lowest, keys));
+  }
+  transaction.rollback();
+  for (const std::string& key : keys) RETURN_IF_ERROR(sign_anew_below(transaction, key, lowest));
+
+  RETURN_IF_ERROR(begin_briefly(transaction));
+  RETURN_IF_ERROR(transaction.put(first_tree, key_of_common_stamp, bytes_of(common_stamp)));
+  RETURN_IF_ERROR(transaction.commit());
+  RETURN_IF_ERROR(transaction.confirm());
+  lock.lock();
+  memory_.merge({.common_floor = {lowest, lineage_.current(), txn::DatabaseParts::durable_end_of(database)}},
+                most_floors_of_a_primary);
+  next_common_floor_.reset();
+  saves_.note_raise();
+  return {};
+}
+
+Status Seal::sign_anew_below(Transaction& transaction, Bytes key, SealStamp lowest) {
+  RETURN_IF_ERROR(io::preemption_point(2 * steps_of_a_signature));
+  RETURN_IF_ERROR(begin_briefly(transaction));
+  RETURN_IF_ERROR(transaction.lock_key(first_tree, key, LockWait::skip));  // So it is in no deadlock.
+  std::string value;
+  ASSIGN_OR_RETURN(const bool found, transaction.get_for_update(first_tree, key, value));
+  ASSIGN_OR_RETURN(const std::string seal, lock_seal(transaction, key));
+  if (found && parts_of(seal).first < lowest) {
+    const Stamp stamp = stamp_if_ours(key, value, seal, {});
+    // It may be true, and bear a secret that this node has missed.
+    if (!stamp) return error(Code::unavailable, "a user or an order lacks a valid seal");
+    if (*stamp >= floor_of(key)) {
+      RETURN_IF_ERROR(
+          transaction.put(first_tree, key_of_seal(key), make_seal(keyring_.value(), key, value, lowest)));
+    }
+  }
+  return transaction.commit();
+}
+
+SealMemory Seal::exchange_memory(const SealMemory& news) {
+  std::unique_lock lock(mutex_);
+  memory_.merge(news, most_floors_of_a_primary);
+  SealMemory shared = memory_;
+  lock.unlock();
+  shared.merge({});  // SM3.
+  return shared;
 }
 
 }  // namespace spillway::sql

@@ -6,6 +6,9 @@
 //   SE4. A key's stamps rise along the log: each is above the one in the seal that it replaces, and an erased
 //        row leaves its stamp behind. A floor is one of those, so no floor that arrives late hides a true
 //        row.
+//   SE5. The common floor rises only to a stamp that every row has reached which counts or may yet be
+//   adopted,
+//        those of open transactions included. The log has that stamp first, so later rows lie above it too.
 // In a cluster without a secret nothing is signed, and every row counts. Any thread may call it.
 #pragma once
 
@@ -14,6 +17,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,6 +25,7 @@
 #include "io/crypto.h"
 #include "io/network.h"
 #include "spillway/transaction.h"
+#include "sql/catalog/floor_saves.h"
 #include "sql/catalog/seal_memory.h"
 
 namespace spillway::sql {
@@ -58,6 +63,16 @@ class Seal {
 
   // Raises the floors of the rows whose change has ended since the last call. One task calls it now and then.
   void raise_floors(Database& database);
+  // Between a commit that has changed these keys, once it is durable, and its answer. It raises their floors,
+  // and waits briefly until those are saved.
+  void remember_changes(Database& database, const std::set<std::string>& keys);
+  FloorSaves& saves() { return saves_; }
+
+  // SE5. A new primary calls it before it adopts or writes any row.
+  Status load_common_stamp(Database& database);
+  // Does nothing unless that is due. `ranges` hold all sealed rows. One task calls it now and then.
+  Status raise_common_floor(Database& database, std::span<const KeyRange> ranges);
+
   // Takes in what other nodes know, and returns all that it knows.
   SealMemory exchange_memory(const SealMemory& news);
 
@@ -74,8 +89,10 @@ class Seal {
   Stamp stamp_if_ours(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Stamp stamp_if_adopted(Bytes key, Bytes value, Bytes seal, SealStamp floor) const;
   Result<SealStamp> next_stamp(Transaction& transaction, Bytes key);
-  void note_change(Bytes key, SealStamp stamp);
-  Status raise_floor(Database& database, Bytes key, SealStamp written);
+  Status raise_floor(Database& database, const std::string& key);
+  Status raise_committed_floors(Database& database, const std::set<std::string>& keys);
+  void raise_floor_to(const Database& database, const std::string& key, Bytes seal);
+  Status sign_anew_below(Transaction& transaction, Bytes key, SealStamp lowest);
 
   const std::optional<io::Keyring> keyring_;
   const std::string decoy_seal_;
@@ -87,7 +104,11 @@ class Seal {
   SealMemory memory_;
   std::map<std::string, Adopted, std::less<>> adopted_;  // Kept once signed, for old views.
   std::set<std::string> adopting_from_;
-  std::map<std::string, SealStamp> written_;  // By transactions that may be open, or have been rolled back.
+  // By transactions that may be open, or have been rolled back. Zero if no row was replaced.
+  std::map<std::string, SealStamp> written_;
+  SealStamp common_stamp_{};                    // No new stamp is below it.
+  std::optional<SealStamp> next_common_floor_;  // It stays put while rows are signed anew.
+  FloorSaves saves_;
 };
 
 }  // namespace spillway::sql

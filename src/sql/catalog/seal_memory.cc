@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/ids.h"
 #include "io/crypto.h"
 
 namespace spillway::sql {
@@ -53,16 +54,43 @@ SealFloor SealMemory::floor_of(Bytes key) const {
   return found == floors.end() ? SealFloor{} : found->second;
 }
 
-void SealMemory::raise(Bytes key, SealFloor floor) { merge({.floors = {{digest_of(key), floor}}}); }
+SealStamp SealMemory::oldest_stamp_of(Bytes key, const log::Lineage& lineage) const {
+  return std::max(floor_of(key).stamp_in(lineage), common_floor.stamp_in(lineage));
+}
 
-void SealMemory::merge(const SealMemory& news) {
+// The newest floors stay above it, so that it lies well in the past of any clock.
+std::optional<SealStamp> SealMemory::common_floor_due(const log::Lineage& lineage) const {
+  constexpr size_t spare_keys = max_keys / 4;
+  const SealStamp common = common_floor.stamp_in(lineage);
+  std::vector<SealStamp> above;
+  for (const auto& [digest, floor] : floors) {
+    if (floor.stamp > common) above.push_back(floor.stamp);
+  }
+  if (above.size() < max_keys - spare_keys) return std::nullopt;
+  const auto due = above.end() - spare_keys;
+  std::ranges::nth_element(above, due);
+  return std::max(*due, SealStamp{raw(common_floor.stamp) + 1});  // It must win against an abandoned one.
+}
+
+void SealMemory::raise(Bytes key, SealFloor floor, size_t most_keys) {
+  SealFloor& known = floors[digest_of(key)];
+  known = std::max(known, floor);
+  if (floors.size() > most_keys) merge({}, most_keys);
+}
+
+void SealMemory::merge(const SealMemory& news, size_t most_keys) {
   sealings.insert(news.sealings.begin(), news.sealings.end());
+  common_floor = std::max(common_floor, news.common_floor);
   for (const auto& [digest, floor] : news.floors) floors[digest] = std::max(floors[digest], floor);
   if (floors.size() <= max_keys) return;
   std::vector<std::pair<SealStamp, uint64_t>> by_age;
   by_age.reserve(floors.size());
-  for (const auto& [digest, floor] : floors) by_age.emplace_back(floor.stamp, digest);
-  const auto first_kept = by_age.end() - max_keys;
+  size_t needed = 0;
+  for (const auto& [digest, floor] : floors) {
+    by_age.emplace_back(floor.stamp, digest);
+    if (floor.stamp > common_floor.stamp) ++needed;
+  }
+  const auto first_kept = by_age.end() - static_cast<ptrdiff_t>(std::clamp(needed, max_keys, most_keys));
   std::ranges::nth_element(by_age, first_kept);
   for (auto old = by_age.begin(); old != first_kept; ++old) floors.erase(old->second);
 }

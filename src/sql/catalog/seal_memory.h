@@ -5,11 +5,14 @@
 //        abandoned that point, as by a restore. A voter cannot make a log seem to have (EL6 to EL8).
 //        For a node that remembers no keepers, see is_witnessed().
 //   SM2. What two nodes know can be merged in any order, any number of times.
-//   SM3. Only the highest max_keys floors are kept.
+//   SM3. Only the highest max_keys floors are kept. The common floor, which holds for every key, stands in
+//   for
+//        the others (SE5 in seal.h).
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -46,6 +49,7 @@ struct SealMemory {
 
   std::set<Sealing> sealings;
   std::map<uint64_t, SealFloor> floors;  // By a digest of the key, since etcd is not to learn users' names.
+  SealFloor common_floor;
 
   // The seals other than `own` that true rows of this log may bear. The empty name stands for any or none.
   std::set<std::string> former_seals(const log::Lineage& lineage, std::string_view own) const;
@@ -57,8 +61,14 @@ struct SealMemory {
                     const std::set<std::string>& keepers, const std::set<std::string>& named) const;
 
   SealFloor floor_of(Bytes key) const;
-  void raise(Bytes key, SealFloor floor);
-  void merge(const SealMemory& news);
+  // The higher of its own floor and the common one.
+  SealStamp oldest_stamp_of(Bytes key, const log::Lineage& lineage) const;
+  // Where the common floor should rise to, if floors above it will soon be forgotten.
+  std::optional<SealStamp> common_floor_due(const log::Lineage& lineage) const;
+
+  // These keep up to `most_keys` floors, while the common one does not stand in for them.
+  void raise(Bytes key, SealFloor floor, size_t most_keys = max_keys);
+  void merge(const SealMemory& news, size_t most_keys = max_keys);
 
   bool operator==(const SealMemory&) const = default;
 };

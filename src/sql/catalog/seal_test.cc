@@ -64,6 +64,18 @@ class Seals : public testing::Test {
     commit_put("ahead");
   }
 
+  // Their stamps lie ahead of every clock.
+  void change_thousands_of_others() {
+    SealMemory others;
+    for (size_t user = 0; user < SealMemory::max_keys; ++user)
+      others.raise(std::to_string(user), {SealStamp{UINT64_MAX / 4 + user}});
+    seal_.exchange_memory(others);
+  }
+  Status raise_common_floor(Seal& seal) {
+    const KeyRange users{"u", "v"};
+    return seal.raise_common_floor(**database_, {&users, 1});
+  }
+
   // What a storage node can read and write.
   using Rows = std::map<std::string, std::string>;
   Rows stored_rows() {
@@ -110,12 +122,108 @@ TEST_F(Seals, ADroppedRowStaysAwayHoweverManyOthersAreChanged) {
     raise_floors();
     store_rows(old);
     ASSERT_EQ(inherited_value(), "absent");
-    SealMemory others;
-    for (size_t user = 0; user < SealMemory::max_keys; ++user)
-      others.raise(std::to_string(user), {SealStamp{UINT64_MAX / 4}});
-    seal_.exchange_memory(others);
+    change_thousands_of_others();
+    ASSERT_OK(raise_common_floor(seal_));
+    EXPECT_EQ(inherited_value(), "absent");
+  });
+}
+
+TEST_F(Seals, NorIfAnotherRowStaysLockedMeanwhile) {
+  run([&] {
+    const Rows old = stored_rows();
+    commit_put("second");
+    raise_floors();
+    store_rows(old);
+    Transaction open = begin();
+    ASSERT_OK(seal_.put(open, "uother", "value"));
+    change_thousands_of_others();
+    raise_common_floor(seal_).ignore();
+    EXPECT_FALSE(counts_for(seal_));
     const std::string value = inherited_value();
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "absent") << "known bug: replayed seals", "known bug");
+  });
+}
+
+TEST_F(Seals, ARowThatWasNeverChangedOutlivesTheCommonFloorButItsOldSealDoesNot) {
+  run([&] {
+    const Rows old = stored_rows();
+    change_thousands_of_others();
+    ASSERT_OK(raise_common_floor(seal_));
+    database_->crash();
+    database_->recover();
+    EXPECT_EQ(inherited_value(), "first");
+    store_rows(old);
+    EXPECT_EQ(inherited_value(), "absent");
+  });
+}
+
+TEST_F(Seals, TheCommonFloorWaitsForARowThatAnOpenTransactionHasMade) {
+  run([&] {
+    Transaction creating = begin();
+    ASSERT_OK(seal_.put(creating, "unew", "value"));
+    raise_floors();
+    change_thousands_of_others();
+    EXPECT_FALSE(raise_common_floor(seal_).ok());
+    ASSERT_OK(creating.commit());
+    ASSERT_OK(raise_common_floor(seal_));
+    EXPECT_NE(seal_.exchange_memory({}).common_floor, SealFloor());
+    EXPECT_TRUE(must(seal_.find_ignored(**database_, {"u", "v"})).empty());
+  });
+}
+
+TEST_F(Seals, TheCommonFloorWaitsForARowOfAMissedSecret) {
+  run([&] {
+    change_thousands_of_others();
+    const io::Credentials changed{io::Keyring::derive("another secret", io::Principal::database)};
+    Seal successor(changed, {}, seal_.exchange_memory({}));
+    EXPECT_FALSE(raise_common_floor(successor).ok());
+    ASSERT_OK(successor.adopt(**database_, {"u", "v"}, Seal::name_for(credentials_)));
+    ASSERT_OK(successor.sign_adopted(**database_).status());
+    ASSERT_OK(raise_common_floor(successor));
+    EXPECT_TRUE(counts_for(successor));
+  });
+}
+
+TEST_F(Seals, ANewRowOutlivesACommonFloorThatArrivesLate) {
+  run([&] {
+    change_thousands_of_others();
+    ASSERT_OK(raise_common_floor(seal_));
+    Seal successor(credentials_, {}, {});
+    ASSERT_OK(successor.load_common_stamp(**database_));
+    Transaction creating = begin();
+    ASSERT_OK(successor.put(creating, "unew", "value"));
+    ASSERT_OK(creating.commit());
+    successor.exchange_memory(seal_.exchange_memory({}));
+    EXPECT_TRUE(must(successor.find_ignored(**database_, {"u", "v"})).empty());
+  });
+}
+
+TEST_F(Seals, AChangeIsRememberedThoughTheNextOneHoldsItsRow) {
+  run([&] {
+    const Rows old = stored_rows();
+    commit_put("second");
+    Transaction next = begin();
+    ASSERT_OK(seal_.put(next, key, "third"));
+    seal_.remember_changes(**database_, {std::string(key)});
+    next.rollback();
+    EXPECT_EQ(inherited_value(), "second");
+    store_rows(old);
+    EXPECT_EQ(inherited_value(), "absent");
+  });
+}
+
+// Such a version writes the row and leaves its seal alone, and so does a forger.
+TEST_F(Seals, ARowCountsThatAVersionWithoutSealsHasChanged) {
+  run([&] {
+    adopt(seal_);
+    ASSERT_OK(seal_.sign_adopted(**database_).status());
+    store_rows({{std::string(key), "second"}});
+    Seal successor(credentials_, {}, seal_.exchange_memory({}));
+    adopt(successor);
+    const bool counts = counts_for(successor);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts) << "known bug: missed secret", "known bug");
+    ASSERT_OK(successor.adopt(**database_, {"u", "v"}, ""));  // As with --adopt-users.
+    EXPECT_TRUE(counts_for(successor));
   });
 }
 

@@ -29,6 +29,7 @@ void TransactionBlock::commit() {
   if (committed.ok()) {
     settings_.commit();
     for (const std::string& user : revoked_users_) catalog_.catalog().revocations().announce(user);
+    committed_sealed_keys_.merge(sealed_keys_);
   } else {
     settings_.rollback();
   }
@@ -108,6 +109,15 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
+void TransactionBlock::remember_sealed() {
+  if (committed_sealed_keys_.empty()) [[likely]] {
+    return;
+  }
+  const auto refusal = MemoryRefusal::forbidden();
+  Catalog& catalog = catalog_.catalog();
+  catalog.seal().remember_changes(catalog.database(), std::exchange(committed_sealed_keys_, {}));
+}
+
 void TransactionBlock::claim_account(const std::string& user) {
   if (!claim_) claim_.emplace(catalog_.catalog().revocations(), user);
 }
@@ -164,6 +174,7 @@ void TransactionBlock::end() {
   marks_.clear();
   catalog_.forget_snapshot();
   revoked_users_.clear();
+  sealed_keys_.clear();
   claim_.reset();
   portals_.end_all();
 }

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,6 +63,9 @@ class TransactionBlock {
   void note_query() { has_queried_ = true; }
   // That user's sessions end if this commits.
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
+  void note_sealed(std::string key) { sealed_keys_.insert(std::move(key)); }
+  // Once its commits are confirmed, and before the client hears of them (Seal::remember_changes).
+  void remember_sealed();
   // Before a user asks for the lock of its own account. It lasts as long as that lock can.
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
@@ -101,6 +105,8 @@ class TransactionBlock {
   Portals portals_;
   std::vector<Mark> marks_;
   std::vector<std::string> revoked_users_;
+  std::set<std::string> sealed_keys_;
+  std::set<std::string> committed_sealed_keys_;
   std::optional<Revocations::Claim> claim_;
 };
 

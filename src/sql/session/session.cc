@@ -303,6 +303,7 @@ Failure Session::confirm() {
   state_->activity.show_wait(WaitEvent::log);
   state_->activity.note_pause();
   const Status confirmed = state_->transaction.confirm();
+  if (confirmed.ok()) state_->block.remember_sealed();
   state_->activity.show_wait(WaitEvent::none);
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();

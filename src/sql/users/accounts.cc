@@ -55,10 +55,12 @@ Status put_account(Execution& execution, const Account& account) {
                                            static_cast<uint8_t>(account.user.access));
   std::string value;
   Encoder(value).put(rights).put_raw(account.password.to_string());
+  execution.session().block.note_sealed(key_of(account.user.name));
   return seal_of(execution).put(execution.transaction(), key_of(account.user.name), value);
 }
 
 Status erase_account(Execution& execution, std::string_view name) {
+  execution.session().block.note_sealed(key_of(name));
   return seal_of(execution).erase(execution.transaction(), key_of(name));
 }
 
