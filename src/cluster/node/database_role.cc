@@ -182,6 +182,7 @@ class DatabaseRole final : public Role {
       term_ = nullptr;
       changed_.notify();
     });
+    watcher_.note_seals(closing->engine().seal().exchange_memory({}));  // Those of its last answers.
     embedded.join();
   }
 
