@@ -327,6 +327,20 @@ TEST_F(Orders, NorIfThePrimaryDiesRightAfterItsAnswer) {
   });
 }
 
+TEST_F(Orders, OneIsCarriedOutThoughItsAnswerHasWaitedForTheFloor) {
+  run([&] {
+    give_a_secret();
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    ASSERT_OK(book_->abort(1));
+    ASSERT_EQ(state_in_the_end(1), OrderState::aborted);
+    io::TaskGroup saving(environment());
+    saving.spawn([&] { seal_->saves().serve([] { io::sleep_for(200ms).ignore(); }); });
+    ASSERT_OK(book_->give(order_for(OrderKind::drain_memory, "memory-0")));
+    ASSERT_OK(io::sleep_for(1s));
+    EXPECT_NE(book_->find(2)->progress, "about to begin");
+  });
+}
+
 // As while etcd is down.
 TEST_F(Orders, NorIfThePrimaryDiesBeforeItHasToldAnybody) {
   run([&] {
