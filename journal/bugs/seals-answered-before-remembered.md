@@ -19,6 +19,7 @@ does not read the new key, and a command such as `release-page` does not either.
 ## Tests
 `test_a_change_is_remembered_though_the_primary_dies_right_after_its_answer` and `test_a_user_is_dropped_while_etcd_hangs` in `test/security/test_storage_node_forgeries.py`,
 `Orders.NorIfThePrimaryDiesRightAfterItsAnswer` and `Seals.AChangeIsRememberedThoughTheNextOneHoldsItsRow`. No test shows the standby's last read.
+A first draft waited after it had woken the order book's task, which then found no work and slept on. `Orders.OneIsCarriedOutThoughItsAnswerHasWaitedForTheFloor` guards against that.
 
 ## Cost
 A commit that changes or drops a user, and each change of an order, waits for one write to the primary's disk and one to etcd. Those that follow each other are 25 ms apart, so change many users in one
