@@ -71,6 +71,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | The primary's disk hangs or crawls | Old snapshots fail with `72000`. Commits used to wait |
 | The disk of temporary files does not answer for 30 s | The sort, build or restore that uses it fails. It used to wait |
 | A local disk does not answer a command about backups for two minutes | The command gives up. It used to wait |
+| Most keepers restart while the primary is frozen for over 5 s, or before it has its lease again | It stands by, and there is an election. It used to go on |
 | A store starts | Healthy comes only after it has flushed and shown what it holds |
 | A store without a log has heard too few keepers for 5 s | It is catching up, until it has heard them again and flushed |
 | A commit of over 16 KiB follows a pause | It takes a further round trip to the keepers for each doubling of its size |

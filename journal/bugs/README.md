@@ -229,6 +229,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [One storage node made up a user, by claiming to be the only keeper](security-lone-keeper.md) |
 |  | [One storage node chose who votes, and so took the log back](security-keeper-chose-the-voters.md) |
 |  | [Former keepers elected a primary while the present ones objected](log-former-keepers-elected.md) |
+|  | [A primary that thawed admitted former keepers](log-thawed-among-former-keepers.md) |
 |  | [After a rollback and a second upgrade, no primary started](roster-keepers-from-before-a-rollback.md) |
 |  | [A liar and a keeper that lagged made the log abandon a `DROP USER`](security-liar-and-laggard.md) |
 |  | [A database node that had missed a whole secret ignored all users](users-missed-secret.md) |

@@ -16,6 +16,10 @@ constexpr int lease_percent = 90;
 // A keeper that has synced nothing for this long is frozen, or its disk is full or stuck.
 constexpr io::Duration longest_pause_at_work = std::chrono::seconds(1);
 
+// Between two rounds. A busy machine does not pause for so long, and nobody replaces two keepers and starts
+// them again on other disks in less.
+constexpr io::Duration longest_standstill = std::chrono::seconds(5);
+
 }  // namespace
 
 CommitTracker::CommitTracker(const Mandate& mandate, Lsn marker_end, io::Instant now)
@@ -43,6 +47,7 @@ const CommitTracker::Keeper& CommitTracker::keeper(const io::Address& node) cons
 
 void CommitTracker::begin_round(io::Instant now) {
   CHECK(now >= round_starts_.back());  // CT2.
+  note_standstill(now);
   roll_.begin_round();
   round_starts_.push_back(now);
   while (round_starts_.size() > rounds_remembered) round_starts_.pop_front();
@@ -67,6 +72,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
     return error(Code::invalid_argument, "it reports a log that is not ours");
   }
 
+  note_standstill(now);
   Keeper& keeper = keepers_[node];
   if (roll_.note(node, report)) {
     round_starts_.push_back(now);
@@ -77,6 +83,7 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
   if (!report.has_hung_disk()) keeper.heard_at = now;
   keeper.contact = Contact::connected;
   note_round(keeper, report);
+  RETURN_IF_ERROR(check_not_left_behind());
   const Lsn durable_before = durable_;
   // Nobody frees log, or calls it durable, unless some writer has said so. But a marker that we have reused
   // may be durable as an earlier writer's, which shuts out nothing that that writer sent after it (CT1).
@@ -98,6 +105,21 @@ void CommitTracker::note_round(Keeper& keeper, const Report& report) {
   CHECK(report.adopted == epoch_);  // A lease for another writer is none for us.
   const io::Instant asked_at = round_starts_[round_starts_.size() - 1 - age];
   keeper.lease_end = std::max(keeper.lease_end, asked_at + report.lease * lease_percent / 100);
+}
+
+void CommitTracker::note_standstill(io::Instant now) {
+  has_stood_still_ =
+      (has_stood_still_ || now - round_starts_.back() > longest_standstill) && lease_end() <= now;
+}
+
+// CT6. Example: while we are frozen, A, B and C become A, D and E. Then A comes back with an old disk, B with
+// an empty one, and C with its own. All three answer, and none knows of our successor. A candidate would also
+// ask etcd, and D and E.
+Status CommitTracker::check_not_left_behind() {
+  if (!has_stood_still_ || !roll_.is_proof(membership_)) return {};
+  if (membership_.majority([&](const io::Address& node) { return keeper(node).votes(); })) return {};
+  fenced_by_ = next(epoch_);
+  return error(Code::fenced, "this one has stood still, and most storage nodes have restarted since");
 }
 
 void CommitTracker::draw_conclusions() {

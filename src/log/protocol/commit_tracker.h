@@ -10,6 +10,9 @@
 //   CT5. A newcomer is a learner until it is admitted, answers, and has the log and the pages, and until
 //       the keeper that it replaces may go. Only then is the configuration joint. So a replacement never
 //       lowers the number of faults that the log survives.
+//   CT6. A writer that has stood still for long, and has had no lease since, goes on only with a majority
+//   that
+//       is still admitted. Otherwise it stops, and leaves it to an election.
 #pragma once
 
 #include <deque>
@@ -99,6 +102,8 @@ class CommitTracker {
 
   const Keeper& keeper(const io::Address& node) const;
   void note_round(Keeper& keeper, const Report& report);
+  void note_standstill(io::Instant now);
+  Status check_not_left_behind();
   void draw_conclusions();
   bool is_membership_committed() const;
   void step_membership(io::Instant now);
@@ -112,7 +117,8 @@ class CommitTracker {
   Lsn released_;
   Lsn durable_;
   Lsn checkpoint_{};
-  Epoch fenced_by_{};  // Not zero once a later writer may exist.
+  Epoch fenced_by_{};             // Not zero once a later writer may exist.
+  bool has_stood_still_ = false;  // CT6.
   std::map<io::Address, Keeper> keepers_;
 
   RollCall roll_;
