@@ -206,6 +206,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After DROP COLUMN, JDBC wrote to another column](sql-column-number-named-another.md) |
 |  | [COPY with HEADER MATCH accepted empty input, and other small differences](sql-copy-without-its-header.md) |
 |  | [MOVE said that a portal did not exist](clients-portal-said-to-be-missing.md) |
+|  | [After a refusal, JDBC with `autosave` stayed one reply behind](clients-a-reply-behind.md) |
 
 ## Security
 

@@ -2,7 +2,9 @@
 have run, and a rollback to the newest savepoint would not undo all that they did."""
 import contextlib
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -61,3 +63,18 @@ def test_a_refused_update_is_not_kept(cluster):
         except psycopg.Error:
             return  # An error is a fine answer.
     assert cluster.sql("SELECT balance FROM t WHERE id = 1") == [(90,)]
+
+
+def test_jdbc_with_autosave_stays_in_step(cluster):
+    """It sends a simple query between two extended ones, with one Sync for all."""
+    url = "jdbc:postgresql://{host}:{port}/{dbname}?user={user}&password={password}&socketTimeout=120&autosave=always".format(**cluster.login())
+    with subprocess.Popen(["java", "--class-path=/usr/share/java/postgresql.jar", Path(__file__).with_name("Till.java"), url],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as till:
+        def read(row):
+            print(row, file=till.stdin, flush=True)
+            return till.stdout.readline().strip()
+
+        assert read(1) == "100"
+        with storage_away(cluster):
+            assert read(1) == "53000"
+        assert [read(row) for row in range(1, 7)] == [str(100 * row) for row in range(1, 7)]

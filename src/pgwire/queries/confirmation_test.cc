@@ -131,6 +131,19 @@ std::string refused(TestServer& server, TestClient& client, std::string_view mes
   return replies;
 }
 
+TEST(Confirmation, ARefusedStepOfAnExtendedQuerySkipsASimpleOneBeforeTheSync) {
+  const std::string insert = run_message("INSERT INTO t VALUES (2, 0)");
+  for (const std::string& simple :
+       {query_message("SELECT 1"), query_message("SELECT 1 / 0"), query_message("COPY t FROM STDIN"),
+        query_message("SELECT repeat('x', 100000)"), frame('Q', "no end"), frame('F')}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      EXPECT_EQ(refused(server, client, run_message("SELECT * FROM t") + simple + insert + frame('S')),
+                "E(ERROR 53000) Z(I)");
+      EXPECT_EQ(client.query("SELECT id FROM t"), "T D(1) C(SELECT 1) Z(I)");
+    });
+  }
+}
+
 TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {
   with_table([](TestServer& server, TestClient& client) {
     client.query("BEGIN; SAVEPOINT s");

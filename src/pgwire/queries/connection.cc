@@ -102,8 +102,11 @@ void Connection::handle(const Message& message) {
     return finish_round_trip(session_.sync());
   }
   if (skipping_to_sync_) return;
-  if (message.type == 'Q') return simple_query(message.body);
-  if (message.type == 'F') {
+  if (message.type == 'Q' || message.type == 'F') {
+    // The client would take a refusal of both for the error of an earlier step, and expect only the Sync to
+    // be answered.
+    if (sql::Failure refusal = responder_.flush()) return skip_to_sync(std::move(refusal));
+    if (message.type == 'Q') return simple_query(message.body);
     return finish_round_trip(
         failure(sqlstate::feature_not_supported, "the function call protocol is not supported"));
   }
@@ -111,9 +114,13 @@ void Connection::handle(const Message& message) {
   sql::Failure failed = step_of_extended_query(message);
   if (!failed && responder_.is_full()) failed = responder_.flush();
   if (failed) [[unlikely]] {
-    skipping_to_sync_ = true;
-    responder_.send_error(std::move(failed));
+    skip_to_sync(std::move(failed));
   }
+}
+
+void Connection::skip_to_sync(sql::Failure failed) {
+  skipping_to_sync_ = true;
+  responder_.send_error(std::move(failed));
 }
 
 sql::Failure Connection::step_of_extended_query(const Message& message) {

@@ -31,6 +31,7 @@ class Connection {
   void receive();
   void preload() const;
   void handle(const Message& message);
+  void skip_to_sync(sql::Failure failed);
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
   void finish_round_trip(sql::Failure failed);

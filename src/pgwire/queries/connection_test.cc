@@ -10,10 +10,6 @@ using namespace std::string_view_literals;
 
 const std::string sync = frame('S');
 
-std::string run_message(std::string_view text) {
-  return parse_message("", text) + bind_message("", "") + execute_message();
-}
-
 template <typename Story>
 void with_table(Story story) {
   with_server({}, [&](TestServer& server) {

@@ -16,6 +16,9 @@ std::string parse_message(std::string_view statement, std::string_view text);
 std::string bind_message(std::string_view portal, std::string_view statement,
                          const std::vector<std::string>& parameters = {});
 std::string execute_message(std::string_view portal = "", int32_t max_rows = 0);
+inline std::string run_message(std::string_view text) {
+  return parse_message("", text) + bind_message("", "") + execute_message();
+}
 
 class TestClient {
  public:
