@@ -33,6 +33,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`status` said Healthy of a standby that could not have taken over](status-standby-stuck-in-a-takeover.md) |
 |  | [A drain by address said "may be deleted" although an older primary could not keep the store out](log-drain-by-address-under-an-older-primary.md) |
 |  | [A keeper took a commit that only just fitted for too large](log-groups-judged-together.md) |
+|  | [`replace-storage` of the only keeper never ended if there was one more store](log-only-keeper-beside-one-store.md) |
 
 ## Damaged and old disks
 
@@ -107,6 +108,7 @@ among the README's [known issues](../../README.md#known-issues).
 | stop beside a hung archive | [An idle keeper could not be stopped while the disk of its archive hung](backup-stop-beside-a-hung-archive.md) |
 | keepers spelled in two ways | [In the middle of an upgrade, a restore took keepers whose addresses had two spellings for former ones](backup-keepers-spelled-in-two-ways.md) |
 |  | [A time just after a failover could not be restored once the keepers had been replaced](backup-successors-outvoted-witnesses.md) |
+|  | [Expiry counted a backup of an abandoned history, and kept too few](backup-expiry-across-a-fork.md) |
 
 ## The pool and the trees
 
@@ -323,3 +325,5 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [The simulation demanded steady service of a primary that had to give way](simulation-service-of-a-doomed-primary.md) |
 |  | [A crowd of waiting TRUNCATEs stopped the whole primary](txn-a-crowd-in-the-deadlock-search.md) |
 |  | [Schema changes that gave up in front of waiting readers stopped the whole primary](txn-readers-behind-a-queue.md) |
+|  | [A restored cluster lists the old nodes if a database directory comes from `8dac77e`](roster-without-an-id.md) |
+|  | [`status` could not show which nodes had been upgraded](status-one-version-for-all.md) |

@@ -71,3 +71,7 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
         check(copy, "archive", ["upgraded"])
     with restored("--from", old / "backups" / "full", "--from-archive", old / "archive") as copy:
         check(copy, "archive", ["upgraded", "restarted"])
+
+
+def test_this_release_can_be_told_from_the_earlier_ones():
+    assert "0.1.0" not in run_spillway("--version").stdout

@@ -111,6 +111,12 @@ Status check_replacement(io::Environment& environment, ClusterId cluster, const 
     return error(Code::not_permitted, "one keeper is replaced at a time, and order {} ({}) has not ended",
                  other->id, other->command());
   }
+  // The planner never goes from three copies to two, so the old keeper would keep its shards for ever.
+  if (const size_t stores = database.page_stores().size();
+      stores > database.storage_nodes().size() && stores < storage::copies_per_shard) {
+    return error(Code::not_permitted, "each page needs {} storage nodes; add one before replacing {}",
+                 storage::copies_per_shard, order.node.name);
+  }
   return check_newcomer(environment, cluster, database, order.successor);
 }
 

@@ -58,6 +58,34 @@ std::vector<io::WallTime> earliest_possible_times(const std::vector<CatalogEntry
   return times;
 }
 
+// Kept backups that continue each other.
+struct Branch {
+  const CatalogEntry* last;
+  size_t count;
+  io::WallTime oldest;
+  io::WallTime newest;
+};
+
+// Only a backup that continues this one takes its place. Where a history has forked, each side counts its
+// own.
+std::vector<Branch> branches_after(size_t index, const std::vector<CatalogEntry>& backups,
+                                   const std::vector<io::WallTime>& times,
+                                   const std::vector<BackupFate>& fates) {
+  std::vector<Branch> branches;
+  for (size_t later = backups.size(); --later > index;) {
+    const CatalogEntry& backup = backups[later];
+    if (fates[later] != BackupFate::kept || !backup.continues(backups[index])) continue;
+    bool is_last = true;
+    for (Branch& branch : branches) {
+      if (!branch.last->continues(backup)) continue;
+      branch = {branch.last, branch.count + 1, times[later], std::max(branch.newest, backup.confirmed_time)};
+      is_last = false;
+    }
+    if (is_last) branches.push_back({&backup, 1, times[later], backup.confirmed_time});
+  }
+  return branches;
+}
+
 // BE4.
 void expire_overtaken(const std::vector<CatalogEntry>& backups, io::WallTime now,
                       std::vector<BackupFate>& fates) {
@@ -184,23 +212,17 @@ Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, 
 
 std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
                                      io::WallTime now) {
-  struct Kept {
-    size_t count = 0;
-    io::WallTime oldest = io::WallTime::max();
-    io::WallTime newest = io::WallTime::min();
-  };
   const std::vector<io::WallTime> times = earliest_possible_times(backups);
   std::vector<BackupFate> fates(backups.size(), BackupFate::expired);
   for (size_t index = backups.size(); index-- > 0;) {
     const CatalogEntry& backup = backups[index];
-    Kept kept;  // Only a backup that continues this one takes its place.
-    for (size_t later = backups.size(); --later > index;) {
-      if (fates[later] == BackupFate::kept && backups[later].continues(backup))
-        kept = {kept.count + 1, times[later], std::max(kept.newest, backups[later].confirmed_time)};
-    }
-    const bool is_wanted = kept.count < std::max<size_t>(policy.keep_newest, 1) ||
-                           (policy.keep_days.count() > 0 &&
-                            kept.oldest + policy.keep_days > std::min(now, kept.newest));  // BE6.
+    const auto wants_it = [&](const Branch& kept) {
+      return kept.count < policy.keep_newest ||
+             (policy.keep_days.count() > 0 &&
+              kept.oldest + policy.keep_days > std::min(now, kept.newest));  // BE6.
+    };
+    const std::vector<Branch> branches = branches_after(index, backups, times, fates);
+    const bool is_wanted = branches.empty() || std::ranges::any_of(branches, wants_it);
     if (backup.is_link) {
       fates[index] = BackupFate::linked;
     } else if (backup.is_damaged) {

@@ -65,6 +65,23 @@ TEST(ExpiryPolicy, OnlyABackupOfTheSameHistoryTakesThePlaceOfAnother) {
   EXPECT_THAT(decide_fates(backups, {1}, day(9)), ElementsAre(unfinished, kept, expired, kept));
 }
 
+TEST(ExpiryPolicy, EachOfTwoHistoriesWithACommonPastCountsItsOwn) {
+  const log::Lineage past = log::Lineage().continued(Lsn{100}, log::TimelineId{1}, false);
+  const auto at = [](int number, const log::Lineage& lineage, Lsn position) {
+    CatalogEntry backup = backup_of_day(number);
+    backup.lineage = lineage;
+    backup.point = lineage.point_at(position);
+    return backup;
+  };
+  const std::vector backups{at(1, past, Lsn{150}), at(2, past, Lsn{200}),
+                            at(3, past.continued(Lsn{300}, log::TimelineId{2}, false), Lsn{400}),
+                            at(6, past.continued(Lsn{300}, log::TimelineId{3}, false), Lsn{400})};
+  EXPECT_THAT(decide_fates(backups, {1}, day(6)), ElementsAre(expired, expired, kept, kept));
+  EXPECT_THAT(decide_fates(backups, {2}, day(6)), ElementsAre(expired, kept, kept, kept));
+  EXPECT_THAT(decide_fates(backups, {1, std::chrono::days(1)}, day(6)),
+              ElementsAre(expired, kept, kept, kept));
+}
+
 TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
   std::vector backups{backup_of_day(1), backup_of_day(2, 1), backup_of_day(3), backup_of_day(4, 2)};
   backups[1].name = "renamed";
