@@ -69,6 +69,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`release-page` guessed which table a leaf belongs to](store-release-guessed-whose-leaf.md) |
 |  | [`release-page` refused to mend a table that was older than the catalog's last change](store-release-refused-without-a-proof.md) |
 |  | [`release-page` threw away an inner node whose parent had missed its split](store-release-set-a-needed-node-aside.md) |
+|  | [`release-page` on a page of the allocator or on the list of trees destroyed other rows](store-release-of-bookkeeping.md) |
 
 ## Backups and the commands
 

@@ -12,16 +12,25 @@
 namespace spillway::btree {
 namespace {
 
-struct Totals {
-  uint64_t regions;
-  uint64_t used_pages;
-};
-
 static_assert(pages_per_region == pool::Directory::pages_per_region);
 
 constexpr Bytes totals_key = "totals";
 
-Result<Totals> totals_in(const page::Page& page) {
+bool has_duplicates(std::span<const PageId> ids) {
+  if (ids.size() < 2) return false;
+  std::vector<PageId> sorted(ids.begin(), ids.end());
+  std::ranges::sort(sorted);
+  return std::ranges::adjacent_find(sorted) != sorted.end();
+}
+
+void write_totals(const page::Page& page, const Allocator::Totals& totals, page::GroupBuilder& redo) {
+  redo.begin_change(page);
+  redo.update(totals_key, page.value(0), bytes_of(totals));
+}
+
+}  // namespace
+
+Result<Allocator::Totals> Allocator::totals_in(const page::Page& page) {
   const Bytes value = page.find(totals_key).value_or("");
   const Totals totals = value.size() == sizeof(Totals) ? load<Totals>(value.data()) : Totals{};
   if (page.size() == 1 && totals.regions > 0 &&
@@ -31,19 +40,10 @@ Result<Totals> totals_in(const page::Page& page) {
   return error(Code::corrupt, "page {} does not hold the allocator's totals", page.id());
 }
 
-bool has_duplicates(std::span<const PageId> ids) {
-  if (ids.size() < 2) return false;
-  std::vector<PageId> sorted(ids.begin(), ids.end());
-  std::ranges::sort(sorted);
-  return std::ranges::adjacent_find(sorted) != sorted.end();
+void Allocator::format_totals(const Totals& totals, page::GroupBuilder& redo) {
+  redo.begin_format(totals_page, {.kind = page::Kind::allocator, .root = no_root});
+  redo.add_entry({totals_key, bytes_of(totals)});
 }
-
-void write_totals(const page::Page& page, const Totals& totals, page::GroupBuilder& redo) {
-  redo.begin_change(page);
-  redo.update(totals_key, page.value(0), bytes_of(totals));
-}
-
-}  // namespace
 
 Allocator::Claim::~Claim() {
   if (allocator_ != nullptr) allocator_->make_available(id_);
@@ -68,8 +68,7 @@ Status Allocator::write_first_pages(RootId first_root, io::Deadline deadline) {
   for (const PageId id : first_pages) RETURN_IF_ERROR(group.create(id));
   RETURN_IF_ERROR(group.reserve_log(page::page_bytes));
   group.latch();
-  group.redo().begin_format(totals_page, {.kind = page::Kind::allocator, .root = no_root});
-  group.redo().add_entry({totals_key, bytes_of(Totals{.regions = 1, .used_pages = first_pages.size()})});
+  format_totals({.regions = 1, .used_pages = first_pages.size()}, group.redo());
   format_region_map(map_of(0),
                     {{totals_page, Use::part}, {map_of(0), Use::part}, {page_of(first_root), Use::root}},
                     group.redo());

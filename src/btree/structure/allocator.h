@@ -43,6 +43,16 @@ class Allocator {
     PageId id_;
   };
 
+  struct Totals {
+    uint64_t regions;
+    uint64_t used_pages;
+  };
+
+  static constexpr PageId totals_page{0};
+  static Result<Totals> totals_in(const page::Page& page);
+  static void format_totals(const Totals& totals, page::GroupBuilder& redo);
+
+  static PageId map_of(uint64_t region) { return PageId{region * pages_per_region + 1}; }
   static uint64_t region_of(PageId id) { return raw(id) / pages_per_region; }
   static bool is_own_page(PageId id) { return pool::Directory::is_allocator_page(id); }
 
@@ -67,9 +77,6 @@ class Allocator {
   uint64_t used_pages() const { return used_pages_.load(std::memory_order_relaxed); }
 
  private:
-  static constexpr PageId totals_page{0};
-  static PageId map_of(uint64_t region) { return PageId{region * pages_per_region + 1}; }
-
   std::optional<Claim> take_available();
   void make_available(PageId id);
   Status write_first_pages(RootId first_root, io::Deadline deadline);

@@ -36,7 +36,7 @@ Use use_in(const page::Page& map, PageId id) {
   return Use{static_cast<uint8_t>(map.value(chunk_of(id)).at(byte_of(id)) >> shift_of(id) & 3)};
 }
 
-void format_region_map(PageId map_id, std::initializer_list<std::pair<PageId, Use>> uses,
+void format_region_map(PageId map_id, const std::vector<std::pair<PageId, Use>>& uses,
                        page::GroupBuilder& redo) {
   redo.begin_format(map_id, {.kind = page::Kind::allocator, .root = no_root});
   for (uint8_t index = 0; index < chunk_count; ++index) {

@@ -2,9 +2,9 @@
 // entries named by one byte, so that changing one page's use touches and logs only a few bytes.
 #pragma once
 
-#include <initializer_list>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "page/group_builder.h"
 
@@ -24,7 +24,7 @@ Status check_region_map(const page::Page& map);
 Use use_in(const page::Page& map, PageId id);
 
 // Each adds one record to `redo`. In a new map, the pages that are not named are free.
-void format_region_map(PageId map_id, std::initializer_list<std::pair<PageId, Use>> uses,
+void format_region_map(PageId map_id, const std::vector<std::pair<PageId, Use>>& uses,
                        page::GroupBuilder& redo);
 void change_region_map(const page::Page& map, std::span<const PageId> ids, Use use, page::GroupBuilder& redo);
 

@@ -1,5 +1,6 @@
 #include "cli/admin/release_page.h"
 
+#include "cli/admin/engine_bookkeeping.h"
 #include "storage/backup/common/log_end.h"
 #include "storage/repair/release_page.h"
 #include "txn/trees/catalog.h"
@@ -21,10 +22,19 @@ Status release_page(Target& target, const ReleaseRequest& request) {
   const Result<Lsn> end_of_log = end.ok() ? Result<Lsn>(end->synced) : end.status();
   const log::WriterOptions options{
       .cluster = target.cluster_id(), .nodes = keepers, .known_keepers = target.known_keepers()};
-  const storage::Evidence evidence{.planted_by = planted_by, .is_proof_waived = request.is_proof_waived};
+  const EngineBookkeeping bookkeeping(request.is_proof_waived);
+  const storage::Evidence evidence{
+      .planted_by = planted_by, .is_proof_waived = request.is_proof_waived, .bookkeeping = &bookkeeping};
   ASSIGN_OR_RETURN(const storage::Refit refit, storage::release_quarantined_page(
                                                    target.environment(), options, id, end_of_log, evidence));
   const page::Page& page = refit.pages.front();
+  if (page.kind() == page::Kind::allocator) {
+    fmt::print(
+        "Page {} is the allocator's, and has been rebuilt from the pages that it counts. Run `spillway "
+        "verify`.\n",
+        id);
+    return {};
+  }
   if (refit.fits && page.kind() == page::Kind::node && page.root() == no_root) {
     fmt::print(
         "Page {} is quarantined no more. No tree leads to it, so it has been set aside. Run `spillway "

@@ -135,9 +135,8 @@ void add_release_page(Commands& commands) {
       .add_option("--page", request->page, "As `spillway status` names it. Clients feel this as one failover")
       ->required()
       ->type_name("N");
-  command.add_flag(
-      "--without-proof", request->is_proof_waived,
-      "After a refusal: take the pages that claim its keys, though they may hold rows of a dropped table");
+  command.add_flag("--without-proof", request->is_proof_waived,
+                   "After a refusal: run the risk that it names, such as rows of a dropped table");
 }
 
 void add_restore(Commands& commands) {

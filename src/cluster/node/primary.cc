@@ -106,6 +106,7 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::show_order) return to_answer(orders_->find(request.order.id));
   if (request.kind == ControlKind::verify) {
     ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
+    RETURN_IF_ERROR(engine_->verify_tables());
     return fmt::format("{} trees, {} pages and {} entries are sound", found.trees, found.pages,
                        found.entries);
   }

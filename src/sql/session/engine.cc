@@ -1,11 +1,13 @@
 #include "sql/session/engine.h"
 
 #include "io/environment.h"
+#include "io/tasks/preemption.h"
 #include "sql/activity/monitor.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
 #include "sql/session/plan_cache.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 
@@ -35,5 +37,23 @@ Engine::~Engine() = default;
 Seal& Engine::seal() const { return catalog_->seal(); }
 
 Revocations& Engine::revocations() const { return catalog_->revocations(); }
+
+// A DROP removes the trees a moment before it publishes the schema, so only a lack that lasts is damage.
+Status Engine::verify_tables() const {
+  const io::Deadline deadline = io::after(std::chrono::seconds(5));
+  const std::shared_ptr<const Schema> schema = catalog_->current();
+  for (const Table* table : schema->tables()) {
+    for (const TreeId tree : table->trees()) {
+      RETURN_IF_ERROR(io::preemption_point());
+      while (!txn::DatabaseParts::has_tree(catalog_->database(), tree) &&
+             catalog_->current()->owner_of(tree) != nullptr) {
+        if (io::now() >= deadline)
+          return error(Code::corrupt, "the list of trees lacks tree {} of table {}", raw(tree), table->name);
+        RETURN_IF_ERROR(io::sleep_for(std::chrono::milliseconds(50)));
+      }
+    }
+  }
+  return {};
+}
 
 }  // namespace spillway::sql

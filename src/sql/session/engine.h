@@ -43,6 +43,9 @@ class Engine {
   Database& database() const { return database_; }
   Seal& seal() const;
   Revocations& revocations() const;
+  // Fails as corrupt if a table or an index lacks its tree.
+  Status verify_tables() const;
+
   const ActivityMonitor& monitor() const { return *monitor_; }
 
  private:

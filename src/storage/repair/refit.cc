@@ -35,6 +35,10 @@ Status release_first(PageId ancestor, PageId id) {
   return error(Code::conflict, "release page {} first, which is above page {} in its tree", ancestor, id);
 }
 
+Status changed_meanwhile(PageId id) {
+  return error(Code::conflict, "page {} changed while it was being mended; try again", id);
+}
+
 struct Shapeless {
   std::set<PageId> placed;  // Some node names them, as its child or its root.
   std::set<PageId> unplaced;
@@ -122,6 +126,15 @@ Refitter::Place Refitter::Place::of_child(const Page& inner, size_t index) {
 }
 
 Status Refitter::study(const Page& saved, SavedPages& pages) {
+  if (evidence_.bookkeeping != nullptr) {
+    const auto page = std::make_shared<Page>();
+    ASSIGN_OR_RETURN(const bool is_rebuilt, evidence_.bookkeeping->rebuild(saved, pages, *page));
+    if (is_rebuilt) {
+      rebuilt_ = page;
+      surveyed_version_ = saved.lsn();
+      return {};
+    }
+  }
   if (saved.kind() != page::Kind::node) return {};
   if (has_lost_its_shape(saved)) RETURN_IF_ERROR(find_lost_place(saved.id(), pages));
   RETURN_IF_ERROR(survey(saved, pages));
@@ -142,13 +155,17 @@ Status Refitter::study(const Page& saved, SavedPages& pages) {
 }
 
 Result<Refit> Refitter::finish(const Page& saved, SavedPages& pages) {
+  if (rebuilt_) {
+    if (saved.lsn() != surveyed_version_) return changed_meanwhile(saved.id());
+    return unchanged(*rebuilt_, true);
+  }
   if (saved.kind() != page::Kind::node) return unchanged(saved, true);
   if (saved.lsn() != surveyed_version_) {  // RF2.
     RETURN_IF_ERROR(survey(saved, pages));
     // The child that it lacks may be younger than the search, and what seemed a rival may be its new sibling
     // (RF3).
     if (!rivals_.empty() || (place_.level > 0 && !has_children_for_all_keys(/*must_be_sound=*/false))) {
-      return error(Code::conflict, "page {} changed while it was being mended; try again", saved.id());
+      return changed_meanwhile(saved.id());
     }
   }
   Refit refit;
@@ -159,6 +176,8 @@ Result<Refit> Refitter::finish(const Page& saved, SavedPages& pages) {
   if (place_.level > 0) {
     RETURN_IF_ERROR(prove_children(saved, pages));  // A tree that was being loaded may be in use by now.
     RETURN_IF_ERROR(fill_gaps(saved.id(), pages));
+    // Keys that have no child lose their rows, as those of a leaf may.
+    if (!has_children_for_all_keys(/*must_be_sound=*/false)) RETURN_IF_ERROR(check_leaf(saved.id(), pages));
     ASSIGN_OR_RETURN(refit, rebuild_inner_node(saved, pages));
   } else if (!add_leaf(saved, place_.shape(), refit)) {
     return unchanged(saved, false);
@@ -205,7 +224,17 @@ Status Refitter::survey(const Page& saved, SavedPages& pages) {
   surveyed_version_ = saved.lsn();
   place_ = has_lost_its_shape(saved) && lost_place_ ? *lost_place_ : Place::of(saved);
   RETURN_IF_ERROR(give_up_split_keys(saved.id(), pages));
-  return place_.level > 0 ? read_children(saved, pages) : Status();
+  return place_.level > 0 ? read_children(saved, pages) : check_leaf(saved.id(), pages);
+}
+
+// RF8. A page that has lost its shape, and that nothing names, may be a root that was all of its tree.
+Status Refitter::check_leaf(PageId id, SavedPages& pages) const {
+  if (evidence_.bookkeeping == nullptr) return {};
+  if (place_.root == no_root) {
+    return evidence_.bookkeeping->check_leaf(id, RootId{static_cast<uint32_t>(raw(id))}, pages);
+  }
+  ASSIGN_OR_RETURN(const bool is_led_to, is_in_tree(id, pages));
+  return is_led_to ? evidence_.bookkeeping->check_leaf(id, place_.root, pages) : Status();
 }
 
 // Leaves in `out` the node of that level to which the root leads for `key`. False if there is none.
@@ -419,6 +448,7 @@ Status Refitter::fill_gaps(PageId parent, SavedPages& pages) {
   const auto page = std::make_unique<Page>();
   for (const PageId id : unplaced_) {
     if (gaps.empty()) break;
+    if (evidence_.bookkeeping != nullptr && evidence_.bookkeeping->is_reserved(id)) continue;
     RETURN_IF_ERROR(read_or_blank(pages, id, *page));
     // No node names a root that is all of its tree.
     ASSIGN_OR_RETURN(const Lsn planted_by,

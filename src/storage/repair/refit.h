@@ -13,12 +13,16 @@
 //        it gives to another, and one that it would otherwise rewrite although nothing leads to it.
 //   RF7. An inner node that has lost its shape holds nothing of its own. So where a parent lacks one, any
 //        such page that nothing names will do. Its own release then finds its children.
+//   RF8. Some pages say what becomes of others, so a record that they lack can cost rows that were never in
+//   it.
+//        The layers above know those pages (Bookkeeping), and rebuild them or refuse.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -42,7 +46,20 @@ class SavedPages {
 // if no proof is needed: no tree has had that root before, or nobody will read this one again.
 using PlantedBy = std::function<Result<Lsn>(RootId root, SavedPages& pages)>;
 
-// What a release has to go by for RF5.
+// RF8.
+class Bookkeeping {
+ public:
+  virtual ~Bookkeeping() = default;
+
+  // Whether it can never be a node below a root.
+  virtual bool is_reserved(PageId id) const = 0;
+  // False for all but the pages that follow from others. It is right for as long as `saved` is the latest.
+  virtual Result<bool> rebuild(const page::Page& saved, SavedPages& pages, page::Page& out) const = 0;
+  // Fails as conflict if that leaf of the tree must not be taken as it was saved.
+  virtual Status check_leaf(PageId id, RootId root, SavedPages& pages) const = 0;
+};
+
+// What a release has to go by for RF5 and RF8.
 struct Evidence {
   PlantedBy planted_by;
   // The operator's word in place of a proof. It brings back the rows below a node of a tree that is older
@@ -50,6 +67,7 @@ struct Evidence {
   // Turn it on after a refusal, if no page had ever been quarantined when the table was made, or if the rows
   // will be audited (journal/bugs/store-release-refused-without-a-proof.md).
   bool is_proof_waived = false;
+  const Bookkeeping* bookkeeping = nullptr;  // Null if all pages are plain nodes.
 };
 
 struct Refit {
@@ -91,6 +109,7 @@ class Refitter {
 
   Status find_lost_place(PageId id, SavedPages& pages);
   Status survey(const page::Page& saved, SavedPages& pages);
+  Status check_leaf(PageId id, SavedPages& pages) const;
   Result<bool> descend(PageId id, int level, Bytes key, SavedPages& pages, page::Page& out) const;
   Status give_up_split_keys(PageId id, SavedPages& pages);
   Result<bool> is_in_tree(PageId id, SavedPages& pages) const;
@@ -108,10 +127,11 @@ class Refitter {
   Result<Refit> rebuild_inner_node(const page::Page& saved, SavedPages& pages) const;
 
   const Evidence evidence_;
-  Lsn witness_ = max_lsn;            // The oldest version that is known to be of this tree's time.
-  std::optional<Place> lost_place_;  // Of a node whose format did not apply.
-  std::set<PageId> found_children_;  // By reading all pages.
-  std::set<PageId> unplaced_;        // RF7.
+  Lsn witness_ = max_lsn;                      // The oldest version that is known to be of this tree's time.
+  std::optional<Place> lost_place_;            // Of a node whose format did not apply.
+  std::set<PageId> found_children_;            // By reading all pages.
+  std::set<PageId> unplaced_;                  // RF7.
+  std::shared_ptr<const page::Page> rebuilt_;  // RF8.
   Lsn surveyed_version_ = no_lsn;
   Place place_;
   Children children_;

@@ -20,6 +20,7 @@ struct DatabaseParts {
 
   static log::Lineage lineage_of(const Database& database);
   static Lsn durable_end_of(const Database& database);
+  static bool has_tree(const Database& database, TreeId tree);
 
   std::unique_ptr<Backend> backend;
   std::unique_ptr<pool::BufferPool> pool;

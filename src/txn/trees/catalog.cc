@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <shared_mutex>
 
 #include "base/check.h"
@@ -12,12 +13,6 @@
 
 namespace spillway::txn {
 namespace {
-
-struct CatalogEntry {
-  TreeId tree;
-  RootId root;
-  bool is_overlay;
-};
 
 Result<CatalogEntry> decode(const page::Entry& entry) {
   Decoder key(entry.key);
@@ -73,6 +68,42 @@ Result<Lsn> look_for_root(RootId root, PageId id, const page::Page* parent,
   return latest;
 }
 
+// A node that has missed its own split still has its sibling's entries, so only those among `keys` count.
+Status add_saved_entries(PageId id, int level_above, page::KeySpan keys,
+                         absl::FunctionRef<Status(PageId, page::Page&)> read_page,
+                         std::vector<CatalogEntry>& entries) {
+  const auto node = std::make_unique<page::Page>();
+  const Status read = read_page(id, *node);
+  if (read.is(Code::not_found)) return {};
+  RETURN_IF_ERROR(read);
+  if (node->level() >= level_above || !btree::is_node(*node, catalog_root, node->level())) return {};
+  for (size_t index = 0; index < node->size() && keys.is_below_upper(node->key(index)); ++index) {
+    if (node->is_leaf()) {
+      if (const Result<CatalogEntry> entry = decode(node->entry(index)); entry.ok())
+        entries.push_back(*entry);
+    } else if (node->value(index).size() == sizeof(PageId)) {
+      const page::KeySpan below{node->key(index), index + 1 < node->size() ? node->key(index + 1) : Bytes()};
+      RETURN_IF_ERROR(add_saved_entries(btree::child_at(*node, index), node->level(),
+                                        keys.intersection(below), read_page, entries));
+    }
+  }
+  return {};
+}
+
+// Trees come and go meanwhile, so it judges only entries that are there both before and after the listing.
+Result<std::set<CatalogEntry>> find_entries_without_own_root(btree::Forest& forest, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const std::vector<CatalogEntry> earlier, read_entries(forest, {}, max_lsn, deadline));
+  ASSIGN_OR_RETURN(const std::vector<RootId> roots, forest.list_trees(deadline));
+  ASSIGN_OR_RETURN(const std::vector<CatalogEntry> later, read_entries(forest, {}, max_lsn, deadline));
+  const std::set<CatalogEntry> lasting(later.begin(), later.end());
+  absl::flat_hash_set<RootId> unclaimed(roots.begin(), roots.end());
+  std::set<CatalogEntry> found;
+  for (const CatalogEntry& entry : earlier) {
+    if (lasting.contains(entry) && unclaimed.erase(entry.root) == 0) found.insert(entry);
+  }
+  return found;
+}
+
 // Storage may have forged them.
 Status check_entries(const std::vector<CatalogEntry>& entries) {
   absl::flat_hash_set<RootId> roots;
@@ -96,6 +127,13 @@ std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1})
 Result<Lsn> planted_by(RootId root, absl::FunctionRef<Status(PageId, page::Page&)> read_page) {
   if (root == catalog_root) return no_lsn;
   return look_for_root(root, btree::page_of(catalog_root), nullptr, read_page);
+}
+
+Result<std::vector<CatalogEntry>> read_saved_catalog(
+    absl::FunctionRef<Status(PageId, page::Page&)> read_page) {
+  std::vector<CatalogEntry> entries;
+  RETURN_IF_ERROR(add_saved_entries(btree::page_of(catalog_root), UINT8_MAX + 1, {}, read_page, entries));
+  return entries;
 }
 
 // Each primary numbers its trees from its own epoch, so no counter needs to be stored.
@@ -135,6 +173,21 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
     }
   }
   return recovered;
+}
+
+// A tree that is truncated again and again may get its old root back, and so seem never to have left it. That
+// does not happen in every round.
+Status Catalog::verify(io::Deadline deadline) {
+  constexpr int rounds = 8;
+  ASSIGN_OR_RETURN(std::set<CatalogEntry> suspects, find_entries_without_own_root(forest_, deadline));
+  for (int round = 1; round < rounds && !suspects.empty(); ++round) {
+    ASSIGN_OR_RETURN(const std::set<CatalogEntry> again, find_entries_without_own_root(forest_, deadline));
+    std::erase_if(suspects, [&](const CatalogEntry& entry) { return !again.contains(entry); });
+  }
+  if (suspects.empty()) return {};
+  return error(Code::corrupt,
+               "the list of trees gives tree {} page {}, which is no root, or that of another tree",
+               raw(suspects.begin()->tree), suspects.begin()->root);
 }
 
 TreeHandle Catalog::find(TreeId id) const {

@@ -29,6 +29,18 @@ std::string end_of_entries(TreeId tree);
 // to be destroyed.
 Result<Lsn> planted_by(RootId root, absl::FunctionRef<Status(PageId, page::Page&)> read_page);
 
+struct CatalogEntry {
+  TreeId tree;
+  RootId root;
+  bool is_overlay;
+
+  auto operator<=>(const CatalogEntry&) const = default;
+};
+
+// For such a tool too: the entries that can be reached, also those of quarantined pages.
+Result<std::vector<CatalogEntry>> read_saved_catalog(
+    absl::FunctionRef<Status(PageId, page::Page&)> read_page);
+
 // Rows of a committed transaction that are not all in the base yet. They hide the base's.
 struct Overlay {
   TreeHandle tree;
@@ -53,6 +65,9 @@ class Catalog {
 
   // Reads the catalog, and makes first_tree if this is a new database.
   Result<Recovered> recover(io::Deadline deadline);
+
+  // Fails as corrupt unless each entry has a root of its own in the allocator's maps.
+  Status verify(io::Deadline deadline);
 
   // Null if there is no such tree.
   TreeHandle find(TreeId id) const;
