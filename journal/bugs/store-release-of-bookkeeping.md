@@ -27,6 +27,7 @@ and never compared them with the list of trees, nor that with the tables.
 - A leaf of the list of trees, of the first tree (definitions, users and counters) or of an overlay is refused, with the risk named. So is an inner node of those
   that would leave keys without a child. `--without-proof` takes them, except for a list in which a tree lacks a root of its own.
 - A page of the allocator that had lost its format was set aside as a leaf, or taken to fill a gap in a table, as the roots of the first two trees could be. Neither happens now.
+- The command took a page that was never written for a store that is unavailable, and failed. It now asks for the extent's versions, which is how it finds the last map.
 - `verify` checks that each entry of the list has a root of its own in the maps, and that each table and index has its trees.
 
 ## What cannot be known

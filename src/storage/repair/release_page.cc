@@ -31,15 +31,19 @@ class StoredPages final : public SavedPages {
     const Status status = peers_.ask_any(holders_of(shard), [&](PeerLink& link) -> Status {
       RETURN_IF_ERROR(link.read_placement(position_).status());  // The store then has all earlier changes.
       Status read = link.read_latest_page(id, no_lsn, out);
-      if (read.is(Code::not_found)) absence = read;
+      if (!read.is(Code::unavailable)) return read;
+      // A refusal does not tell a page that is nowhere from one that this store cannot serve.
+      const Layout layout = layout_of_stores();
+      const Result<std::vector<Lsn>> versions = link.list_versions(layout.extent_of(id), position_, layout);
+      if (versions.ok() && versions->at(layout.slot_of(id)) == no_lsn)
+        absence = error(Code::not_found, "there is no page {}", id);
       return read;
     });
     return status.ok() || absence.ok() ? status : absence;
   }
 
   Status for_each(absl::FunctionRef<void(const page::Page&)> visit) override {
-    Layout layout;
-    if (placement_.is_spread()) layout.extent_pages = placement_.extent_pages;
+    const Layout layout = layout_of_stores();
     const auto take = [visit](const page::Page& page, Bytes) {
       visit(page);
       return Status();
@@ -54,6 +58,12 @@ class StoredPages final : public SavedPages {
   }
 
  private:
+  Layout layout_of_stores() const {
+    Layout layout;
+    if (placement_.is_spread()) layout.extent_pages = placement_.extent_pages;
+    return layout;
+  }
+
   std::vector<io::Address> holders_of(Shard shard) const {
     return placement_.is_spread() ? placement_.addresses(placement_.shards[shard].current) : keepers_;
   }
