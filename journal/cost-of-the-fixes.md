@@ -133,6 +133,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | `release-page` on a page of the allocator | For a map it reads the whole database, and for the totals every map. It must be repeated if the primary changes the page meanwhile |
 | `release-page` on a leaf of the list of trees, of the catalog or of an overlay | It needs `--without-proof`, also where it was harmless before. A list that names a free page, or one page twice, can only be restored. The release of any leaf reads the list of trees |
 | `verify` | It also reads the list of trees twice, and the maps once more |
+| `release-page` where an empty quarantined node was the only proof | It needs `--without-proof` |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |
 | The administrator sets the password of a user whose account is locked | The user's connections are closed |
 | The administrator sets the password of a user who has locked its account | The user's connections are closed |

@@ -46,6 +46,9 @@ struct Shapeless {
 
 bool is_shapeless(const Page& page) { return page.is_quarantined() && has_lost_its_shape(page); }
 
+// An empty quarantined node gets into a tree without a proof, so it may be older than the tree.
+bool may_vouch(const Page& node) { return !node.is_quarantined() || node.size() > 0; }
+
 Result<Shapeless> find_shapeless_pages(SavedPages& pages) {
   Shapeless found;
   RETURN_IF_ERROR(pages.for_each([&](const Page& page) {
@@ -311,7 +314,7 @@ Status Refitter::read_children(const Page& saved, SavedPages& pages) {
                         key.has_value(),
                         page->size() > 0});
       if (!page->is_quarantined()) claims.back().child.upper = page->fences().upper;
-      if (key) witness_ = std::min(witness_, page->lsn());
+      if (key && may_vouch(*page)) witness_ = std::min(witness_, page->lsn());
     } else if (key && place_.fences().contains(*key) && has_lost_its_shape(*page)) {
       mute.emplace(*key, id);
     }
@@ -385,7 +388,7 @@ Status Refitter::prove_children(const Page& saved, SavedPages& pages) {
 
 // Whatever the tree leads to has been written since it was planted.
 Result<bool> Refitter::leads_to_as_old_a_page(const Page& node, Lsn version, SavedPages& pages) {
-  witness_ = std::min(witness_, node.lsn());
+  if (may_vouch(node)) witness_ = std::min(witness_, node.lsn());
   const auto child = std::make_unique<Page>();
   for (size_t index = 0; witness_ > version && node.level() > 0 && index < node.size(); ++index) {
     const std::optional<PageId> id = child_at(node, index);

@@ -246,6 +246,19 @@ TEST_F(RefitTest, AnyOlderPageOfTheTreeIsAProofForAChild) {
   EXPECT_EQ(release(4), "[m..: m>7 t>8]");
 }
 
+TEST_F(RefitTest, ButNotAnEmptyLeafThatWasTakenWithoutOne) {
+  leaf(9, {"h", "m"}, "");
+  quarantine(9);
+  leak(10, {"w", ""}, "x");
+  leaf(6, {"f", "h"}, "g");
+  quarantine(3);
+  EXPECT_EQ(release(3), "[..m: >5 f>6 h>9]");
+
+  leaf(8, {"t", "w"}, "u");
+  quarantine(4);
+  EXPECT_CODE(new_refitter().study(at(4), *this), Code::conflict);
+}
+
 TEST_F(RefitTest, OnlyTheOperatorCanWaiveTheProof) {
   leaf(9, {"h", "m"}, "i");
   plant();
