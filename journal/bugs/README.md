@@ -211,6 +211,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [COPY with HEADER MATCH accepted empty input, and other small differences](sql-copy-without-its-header.md) |
 |  | [MOVE said that a portal did not exist](clients-portal-said-to-be-missing.md) |
 |  | [After a refusal, JDBC with `autosave` stayed one reply behind](clients-a-reply-behind.md) |
+|  | [After a refusal, connections of psycopg and asyncpg stayed broken](clients-broken-after-a-refusal.md) |
 
 ## Security
 

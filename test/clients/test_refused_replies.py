@@ -78,3 +78,24 @@ def test_jdbc_with_autosave_stays_in_step(cluster):
         with storage_away(cluster):
             assert read(1) == "53000"
         assert [read(row) for row in range(1, 7)] == [str(100 * row) for row in range(1, 7)]
+
+
+def pay_in_blocks(session):
+    with session.transaction(), session.transaction():
+        session.execute("UPDATE t SET balance = balance - 10 WHERE id IN (1, 2)")
+
+
+def pay_many(session):
+    session.cursor().executemany("UPDATE t SET balance = balance - 10 WHERE id = %s", [[1], [2]])
+
+
+@pytest.mark.parametrize("pay, autocommit", [(pay_in_blocks, True), (pay_many, True), (pay_many, False)])
+def test_psycopg_goes_on_after_a_refusal(cluster, pay, autocommit):
+    with cluster.connect() as session:
+        session.autocommit = autocommit
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            pay(session)
+        session.rollback()
+        pay(session)
+        session.commit()
+    assert cluster.sql("SELECT sum(balance) FROM t") == [(580,)]

@@ -144,6 +144,54 @@ TEST(Confirmation, ARefusedStepOfAnExtendedQuerySkipsASimpleOneBeforeTheSync) {
   }
 }
 
+TEST(Confirmation, OpeningABlockOrASavepointIsNotRefused) {
+  for (const auto& [messages, replies] : std::initializer_list<std::pair<std::string, std::string_view>>{
+           {query_message("BEGIN READ ONLY; SAVEPOINT s"), "C(BEGIN) C(SAVEPOINT) Z(T)"},
+           {run_message("START TRANSACTION") + frame('S'), "1 2 C(START TRANSACTION) Z(T)"},
+           {run_message("BEGIN") + query_message("SAVEPOINT s"), "1 2 C(BEGIN) C(SAVEPOINT) Z(T)"},
+           {query_message("BEGIN; SELECT * FROM t; SAVEPOINT s"), "E(ERROR 53000) Z(E)"},
+           {query_message("BEGIN; SELECT * FROM missing"), "E(ERROR 53000) Z(E)"},
+           {parse_message("b", "BEGIN") + parse_message("", "SELECT * FROM t") + bind_message("", "b") +
+                execute_message() + frame('S'),
+            "E(ERROR 53000) Z(E)"}}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      EXPECT_EQ(refused(server, client, messages), replies);
+    });
+  }
+}
+
+TEST(Confirmation, ABeginDoesNotLetOutWhatCameBeforeIt) {
+  with_table([](TestServer& server, TestClient& client) {
+    TestClient reader = server.log_in();
+    reader.send(parse_message("b", "BEGIN") + frame('S'));
+    EXPECT_EQ(reader.replies(), "1 Z(I)");
+    server.database.storage().pause();
+    EXPECT_EQ(client.query("UPDATE t SET n = 1; COMMIT; BEGIN"), "silence");
+    server.database.crash();
+    EXPECT_EQ(client.replies(), "E(FATAL 08007) closed");
+    reader.send(parse_message("", "SELECT * FROM t") + bind_message("", "b") + execute_message() +
+                frame('S'));
+    EXPECT_EQ(reader.replies(), "E(FATAL 57P01) closed");
+  });
+}
+
+TEST(Confirmation, AStatementWhoseReplyWasDroppedMayBeRunOrPreparedAgain) {
+  with_table([](TestServer& server, TestClient& client) {
+    const auto answer = [&](const std::string& messages) {
+      client.send(messages + frame('S'));
+      return client.replies();
+    };
+    const auto run = [](std::string_view name) { return bind_message("", name) + execute_message(); };
+    std::string parses;
+    for (int i = 0; i <= 100; ++i) parses += parse_message(std::to_string(i), "SELECT id FROM t");
+    EXPECT_EQ(refused(server, client, parses + frame('S')), "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(answer(run("1")), "2 D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(answer(parse_message("2", "SELECT 7") + run("2")), "1 2 D(7) C(SELECT 1) Z(I)");
+    EXPECT_EQ(answer(parse_message("2", "SELECT 8")), "E(ERROR 42P05) Z(I)");
+    EXPECT_EQ(answer(run("0")), "E(ERROR 26000) Z(I)");  // Only so many are kept.
+  });
+}
+
 TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {
   with_table([](TestServer& server, TestClient& client) {
     client.query("BEGIN; SAVEPOINT s");

@@ -52,12 +52,11 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
     release_if_large(types_);
   };
   if (!parse_.decode(body)) return malformed("Parse");
-  if (parse_.statement.empty()) {
-    prepared_.close_statement("");
-  } else if (prepared_.statement(parse_.statement) != nullptr) {
+  if (!parse_.statement.empty() && prepared_.is_taken(parse_.statement)) {
     return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
                    parse_.statement);
   }
+  prepared_.close_statement(parse_.statement);
 
   if (const std::optional<uint32_t> oid = parse_.resolve_types(types_)) {
     return failure(sqlstate::feature_not_supported, "the parameter type with OID {} is not supported", *oid);
@@ -67,6 +66,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   if (!parse_.statement.empty()) {
     if (sql::Failure refusal = check_room_for_a_name(prepared_, *statement)) return refusal;
   }
+  responder_.note_planned(*statement);
   prepared_.add_statement(parse_.statement, std::move(statement));
   replies_.empty_reply(EmptyReply::parse_complete);
   return nullptr;
@@ -90,6 +90,7 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   }
   std::swap(portal.result_formats, bind_.result_formats);
   portal.bound = true;
+  responder_.note_planned(**statement);
   replies_.empty_reply(EmptyReply::bind_complete);
   return nullptr;
 }

@@ -1,5 +1,7 @@
 #include "pgwire/queries/prepared.h"
 
+#include <algorithm>
+
 #include "base/preload.h"
 
 namespace spillway::pgwire {
@@ -31,15 +33,30 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
   if (!name.empty()) new_statements_.emplace_back(name);
 }
 
-bool Prepared::close_statement(std::string_view name) { return statements_.erase(name) > 0; }
+bool Prepared::close_statement(std::string_view name) {
+  if (!name.empty()) std::erase(unannounced_, name);
+  return statements_.erase(name) > 0;
+}
 
 void Prepared::close_named_statements() {
+  unannounced_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
 }
 
-void Prepared::close_new_statements() {
-  for (const std::string& name : new_statements_) statements_.erase(name);
+void Prepared::note_replies_dropped() {
+  constexpr size_t most_unannounced = 100;  // As many as psycopg remembers.
+  for (std::string& name : new_statements_) {
+    if (!is_taken(name)) continue;
+    unannounced_.push_back(std::move(name));
+    if (unannounced_.size() <= most_unannounced) continue;
+    statements_.erase(unannounced_.front());
+    unannounced_.erase(unannounced_.begin());
+  }
   new_statements_.clear();
+}
+
+bool Prepared::is_taken(std::string_view name) const {
+  return statements_.contains(name) && std::ranges::find(unannounced_, name) == unannounced_.end();
 }
 
 BoundPortal* Prepared::portal(std::string_view name) {

@@ -33,10 +33,11 @@ class Prepared {
   bool close_statement(std::string_view name);
   void close_named_statements();
 
-  // The client learns of a statement only from the reply to its Parse. If that reply is withheld,
-  // the statement must go, or the client could not prepare it again.
+  // If the reply to its Parse is dropped, some drivers prepare a statement again, some use it all the same,
+  // and some forget it. So the latest of these stay, but give way to another of the same name.
   void keep_new_statements() { new_statements_.clear(); }
-  void close_new_statements();
+  void note_replies_dropped();
+  bool is_taken(std::string_view name) const;
 
   // Null unless it was bound.
   BoundPortal* portal(std::string_view name);
@@ -57,6 +58,7 @@ class Prepared {
 
   ByName<std::shared_ptr<sql::Statement>> statements_;
   std::vector<std::string> new_statements_;
+  std::vector<std::string> unannounced_;  // Some of statements_, oldest first.
   ByName<std::unique_ptr<BoundPortal>> portals_;
   std::unique_ptr<BoundPortal> unnamed_portal_;  // Never closed, so that its buffers are used again.
 };

@@ -45,16 +45,34 @@ sql::Failure Responder::flush(Moment moment) {
 }
 
 sql::Failure Responder::confirm() {
-  if (refused_) return nullptr;
+  if (refused_ || only_opens_blocks()) return nullptr;
+  has_planned_ = false;
   sql::Failure refusal = session_->confirm();
   if (!refusal) [[likely]] {
     return nullptr;
   }
   replies_.clear();
-  prepared_.close_new_statements();
+  prepared_.note_replies_dropped();
   refused_ = true;
   if (leaves_commit_in_doubt(*refusal)) farewell_ = std::make_unique<sql::SqlError>(*refusal);
   return refusal;
+}
+
+bool Responder::only_opens_blocks() const {
+  using namespace std::string_view_literals;
+  // Outside a block, a ReadyForQuery may acknowledge a commit.
+  if (has_planned_ || session_->status() != sql::TransactionStatus::in_block) return false;
+  bool has_opened = false;
+  Bytes rest = replies_.bytes();
+  while (const std::optional<Message> reply = take_message(rest)) {
+    if (reply->type == 'C' && (reply->body == "BEGIN\0"sv || reply->body == "START TRANSACTION\0"sv ||
+                               reply->body == "SAVEPOINT\0"sv)) {
+      has_opened = true;
+    } else if ("12nZ"sv.find(reply->type) == std::string_view::npos) {  // Parsed, bound, no data, ready.
+      return false;
+    }
+  }
+  return has_opened && rest.empty();
 }
 
 void Responder::send_error(sql::Failure error) {

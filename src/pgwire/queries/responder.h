@@ -1,6 +1,7 @@
 // Responder is the client as a session sees it, and the only way from a session to the socket.
 // It gathers replies, and sends them when asked to or when they grow large.
-//   O1. Replies leave only after a confirm() that began when they were all written (W1).
+//   O1. Replies leave only after a confirm() that began when they were all written (W1). Those that only
+//       open a block or a savepoint depend on nothing, and need none: drivers do not get over their failure.
 //   O2. If that fails they are dropped, only the failure is reported, and nothing is left of what their
 //       statements did. If they may have included a commit, the connection ends instead (W2).
 #pragma once
@@ -26,6 +27,11 @@ class Responder final : public sql::Client {
 
   // Says how to spell the rows that follow. `formats` must last as long as they do.
   void expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats);
+
+  // For a Parse or a Bind, whose mere success may say something of the database.
+  void note_planned(const sql::Statement& statement) {
+    has_planned_ |= statement.plan().is_query || !statement.plan().tables.empty();
+  }
 
   // Sends the replies so far. The caller passes a failure on to send_error().
   [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway);
@@ -57,6 +63,7 @@ class Responder final : public sql::Client {
   static constexpr size_t flush_bytes = 32 * KiB;
 
   sql::Failure confirm();
+  bool only_opens_blocks() const;
   void flush_or_throw();
   void report_settings();
   [[noreturn]] void end_and_throw(sql::Failure reason);
@@ -72,6 +79,7 @@ class Responder final : public sql::Client {
 
   // From a failed confirm() to the end of the round trip. The session runs nothing meanwhile.
   bool refused_ = false;
+  bool has_planned_ = false;  // Since the last confirm().
   sql::Failure farewell_;
 
   uint64_t reported_version_ = 0;
