@@ -99,6 +99,16 @@ TEST(ExtendedQuery, ACloseMessageEndsACursorAndCloseAllEndsPortals) {
   });
 }
 
+TEST(ExtendedQuery, CloseAllSparesThePortalThatRunsIt) {
+  with_table([](TestServer&, TestClient& client) {
+    client.query("BEGIN");
+    client.send(parse_message("s", "CLOSE ALL") + bind_message("older", "s") + bind_message("p", "s") +
+                bind_message("newer", "s") + execute_message("p") + frame('D', "Pp\0"sv) +
+                bind_message("older", "s") + bind_message("newer", "s") + bind_message("p", "s") + sync);
+    EXPECT_EQ(client.replies(), "1 2 2 2 C(CLOSE CURSOR ALL) n 2 2 E(ERROR 42P03) Z(E)");
+  });
+}
+
 TEST(ExtendedQuery, ARollbackEndsThePortalsThatAreNewerThanItsSavepoint) {
   with_table([](TestServer&, TestClient& client) {
     const auto answer = [&](const std::string& messages) {

@@ -19,6 +19,13 @@ void Portals::end_after(Mark mark) {
   while (!live_.empty() && live_.last()->mark_ > mark) live_.last()->end();
 }
 
+void Portals::end_all_but(const Execution& running) {
+  for (Member* next = live_.first(); next != nullptr;) {
+    Member* const member = std::exchange(next, next->next);
+    if (&member->run.execution() != &running) member->end();
+  }
+}
+
 bool Portals::any_reads(TreeId table) const {
   for (const Member* member = live_.first(); member != nullptr; member = member->next) {
     if (member->run.reads(table)) return true;

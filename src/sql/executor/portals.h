@@ -39,6 +39,7 @@ class Portals {
   Mark mark() const { return Mark{added_}; }
   void end_after(Mark mark);
   void end_all() { end_after(Mark{0}); }
+  void end_all_but(const Execution& running);
 
   bool any_reads(TreeId table) const;
 

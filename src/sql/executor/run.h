@@ -22,6 +22,7 @@ class Run {
   explicit Run(SessionState& session) : execution_(session) {}
 
   State state() const { return state_; }
+  const Execution& execution() const { return execution_; }
 
   void preload() const;
 

@@ -68,7 +68,7 @@ std::unique_ptr<Command> plan_close(const ast::CloseStmt& statement) {
   if (name.empty()) {
     return make_action("CLOSE CURSOR ALL", [](Execution& execution) {
       execution.session().cursors.close_all();
-      execution.session().block.portals().end_all();
+      execution.session().block.portals().end_all_but(execution);
     });
   }
   return make_action("CLOSE CURSOR", [name](Execution& execution) {
