@@ -158,6 +158,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A setval behind an ALTER handed out numbers a second time](txn-setval-repeated-numbers.md) |
 |  | [Numbers still came twice behind an ALTER of a sequence](txn-setval-behind-a-stale-snapshot.md) |
 |  | [Numbers came twice if a sequence got a new counter while a migration waited](txn-counter-replaced-during-a-wait.md) |
+|  | [Numbers came twice behind an ALTER that drew some itself](txn-alter-that-draws.md) |
 |  | [A scan of a change feed lost its transaction's own rows when they spilled](txn-spill-under-a-feeds-scan.md) |
 
 ## SQL

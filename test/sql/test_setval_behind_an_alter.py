@@ -90,6 +90,23 @@ def test_numbers_that_the_change_draws_itself_may_be_taken_back(admin):
     assert admin.execute(f"{INSERT} RETURNING id").fetchone() == (1,)
 
 
+@pytest.mark.parametrize("rows", [0, 3])
+@pytest.mark.parametrize("setval, outcome", [("SELECT setval('t_id_seq', 1, false)", "40001"), (SET_TO_THE_LAST, None)])
+@pytest.mark.parametrize("change", ["ALTER TABLE t ADD n int DEFAULT nextval('t_id_seq')", f"{WIDEN_COLUMN} USING nextval('t_id_seq')"])
+def test_a_change_that_draws_numbers_itself_is_overtaken(connect, admin, change, setval, outcome, rows):
+    report, migration = connect(), connect()
+    admin.execute(f"CREATE TABLE t (id serial); INSERT INTO t SELECT FROM generate_series(1, {rows})")
+    report.execute("BEGIN; SELECT count(*) FROM t")
+    with ThreadPoolExecutor() as pool:
+        migrated = start(pool, admin, migration, f"BEGIN; {change}; {setval}; COMMIT")
+        admin.execute(INSERT)
+        report.execute("COMMIT")
+    assert getattr(migrated.exception(), "sqlstate", None) == outcome
+    migration.execute("ROLLBACK")
+    admin.execute(f"{INSERT}; {INSERT}; {INSERT}")
+    assert admin.execute(REPEATED).fetchone() == (0,)
+
+
 def test_a_setval_in_a_savepoint_is_not_refused_behind_an_alter_that_changed_nothing(admin):
     admin.execute(f"CREATE TABLE t (id bigserial); {INSERT}; SELECT nextval('t_id_seq')")
     admin.execute(f"BEGIN; {WIDEN_SEQUENCE}; SAVEPOINT a; {SET_TO_THE_LAST}; COMMIT")

@@ -16,6 +16,19 @@ void Overtakers::hand_on(ObjectId from, ObjectId to) {
   }
 }
 
+void Overtakers::note_own_draw(ObjectId counter, Int128 number, int64_t step) {
+  if (!own_draws_) return;
+  Span& own = own_draws_->try_emplace(counter, Span{counter, number, number}).first->second;
+  if (own.end != number) own.first = number;
+  own.end = number + step;
+}
+
+std::optional<Int128> Overtakers::end_among_own_draws(ObjectId counter, Int128 position) const {
+  if (!own_draws_ || !own_draws_->contains(counter)) return std::nullopt;
+  const Span& own = own_draws_->at(counter);
+  return own.end == position ? own.first : position;
+}
+
 Int128 Overtakers::beyond(const Sequence& sequence, Int128 next) const {
   const auto precedes = [&](Int128 one, Int128 other) {
     return sequence.increment > 0 ? one < other : one > other;

@@ -64,6 +64,7 @@ Value next_value(Execution& execution, const Sequence& sequence) {
   const auto value = static_cast<int64_t>(wide);
   session.sequence_values[sequence.counter->id()] = value;
   session.last_sequence = sequence.counter->id();
+  session.catalog.overtakers().note_own_draw(sequence.counter->id(), value, sequence.increment);
   return Value::of_integer(value);
 }
 
