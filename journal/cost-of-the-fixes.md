@@ -172,3 +172,4 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | BEGIN or SAVEPOINT is sent by itself while storage is away, or to a deposed primary | It succeeds, and the next statement gets the error. The 3.9 s that this waits count from the BEGIN or the start of the outage, whichever is later |
 | The reply to a Parse is dropped | The statement keeps its memory. A connection keeps 100 of these |
 | A `setval` would take back a number that another drew while a schema change, which drew some too, worked or waited | It gets `40001` |
+| A transaction that has had a savepoint is refused, and then sends COMMIT | It gets `53000`, not the tag ROLLBACK. It is rolled back either way |

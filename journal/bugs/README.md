@@ -213,6 +213,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [MOVE said that a portal did not exist](clients-portal-said-to-be-missing.md) |
 |  | [After a refusal, JDBC with `autosave` stayed one reply behind](clients-a-reply-behind.md) |
 |  | [After a refusal, connections of psycopg and asyncpg stayed broken](clients-broken-after-a-refusal.md) |
+|  | [After a refusal in a savepoint, COMMIT rolled back without an error](clients-silent-rollback.md) |
 |  | [CLOSE ALL ended the portal that was running it](clients-close-all-closed-itself.md) |
 
 ## Security

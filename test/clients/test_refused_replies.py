@@ -99,3 +99,14 @@ def test_psycopg_goes_on_after_a_refusal(cluster, pay, autocommit):
         pay(session)
         session.commit()
     assert cluster.sql("SELECT sum(balance) FROM t") == [(580,)]
+
+
+def test_a_block_does_not_end_normally_after_a_refusal_in_a_nested_one(cluster):
+    """psycopg only logs that its ROLLBACK TO has failed, and does not look at the tag of its COMMIT."""
+    with cluster.connect() as session, pytest.raises(psycopg.errors.InsufficientResources, match="savepoints"), session.transaction():
+        session.execute("INSERT INTO t VALUES (7, 100)")
+        with contextlib.suppress(psycopg.errors.InsufficientResources), session.transaction():
+            with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources) as refusal:
+                session.execute("SELECT 1")
+            raise refusal.value
+    assert cluster.sql("SELECT count(*) FROM t") == [(6,)]

@@ -198,7 +198,35 @@ TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {
     EXPECT_EQ(refused(server, client, query_message("UPDATE t SET n = n - 10; RELEASE s; SAVEPOINT s")),
               "E(ERROR 53000) Z(E)");
     EXPECT_EQ(client.query("ROLLBACK TO s"), "E(ERROR 3B001) Z(E)");
-    EXPECT_EQ(client.query("COMMIT; SELECT n FROM t"), "C(ROLLBACK) T D(0) C(SELECT 1) Z(I)");
+    EXPECT_EQ(client.query("COMMIT"), "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(client.query("SELECT n FROM t"), "T D(0) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Confirmation, ACommitFailsAloudIfARefusalHasTakenItsSavepoints) {
+  for (const std::string_view step : {"SELECT 1", "SELECT 1 / 0", "RELEASE s", "ROLLBACK TO s"}) {
+    for (const auto& [end, reply] : {std::pair{"COMMIT", "E(ERROR 53000) Z(I)"},
+                                     {"COMMIT AND CHAIN", "E(ERROR 53000) Z(I)"},
+                                     {"ROLLBACK", "C(ROLLBACK) Z(I)"}}) {
+      with_table([&](TestServer& server, TestClient& client) {
+        client.query("BEGIN; UPDATE t SET n = 1; SAVEPOINT s");
+        EXPECT_EQ(refused(server, client, query_message(step)), "E(ERROR 53000) Z(E)");
+        client.query("ROLLBACK TO s");
+        client.send(run_message(end) + frame('S'));
+        EXPECT_EQ(client.replies(), std::string("1 2 ") + reply) << step;
+        EXPECT_EQ(client.query("BEGIN; SELECT n FROM t; SAVEPOINT s; SELECT 1 / 0"),
+                  "C(BEGIN) T D(0) C(SELECT 1) C(SAVEPOINT) E(ERROR 22012) Z(E)");
+        EXPECT_EQ(client.query("COMMIT"), "C(ROLLBACK) Z(I)");
+      });
+    }
+  }
+}
+
+TEST(Confirmation, WithoutSavepointsACommitAfterARefusalIsThatOfAnyFailedBlock) {
+  with_table([](TestServer& server, TestClient& client) {
+    client.query("BEGIN; SAVEPOINT s; COMMIT; BEGIN");
+    EXPECT_EQ(refused(server, client, query_message("SELECT 1")), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(client.query("COMMIT"), "C(ROLLBACK) Z(I)");
   });
 }
 

@@ -55,6 +55,7 @@ void TransactionBlock::fail() {
 }
 
 void TransactionBlock::abort() {
+  has_lost_savepoints_ = has_had_savepoints_;
   marks_.clear();
   portals_.end_all();
   fail();
@@ -65,6 +66,7 @@ void TransactionBlock::savepoint(std::string_view name) {
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
                     settings_.mark(), cursors_.mark(), portals_.mark(), revoked_users_.size(),
                     options_.read_only});
+  has_had_savepoints_ = true;
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -170,7 +172,7 @@ void TransactionBlock::undo_all() {
 
 void TransactionBlock::end() {
   state_ = State::none;
-  has_queried_ = false;
+  has_queried_ = has_had_savepoints_ = has_lost_savepoints_ = false;
   marks_.clear();
   catalog_.forget_snapshot();
   revoked_users_.clear();

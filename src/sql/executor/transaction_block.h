@@ -48,6 +48,8 @@ class TransactionBlock {
   void fail();
   // Fails it for good: no savepoint is left to roll back to.
   void abort();
+  // If so, the client may believe that it has got over the failure, and no COMMIT may roll back in silence.
+  bool has_lost_savepoints() const { return has_lost_savepoints_; }
 
   bool has_savepoints() const { return !marks_.empty(); }
   // What ROLLBACK TO the innermost would leave. There must be one.
@@ -99,6 +101,8 @@ class TransactionBlock {
 
   State state_ = State::none;
   bool has_queried_ = false;
+  bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.
+  bool has_lost_savepoints_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;
   int64_t start_time_ = 0;

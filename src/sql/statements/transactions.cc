@@ -62,7 +62,12 @@ class EndTransaction final : public Command {
       block.commit();
       return {"COMMIT"};
     }
+    const bool must_say_so = commits_ && block.has_lost_savepoints();
     block.rollback();
+    if (must_say_so) {
+      fail(sqlstate::insufficient_resources,
+           "the transaction was rolled back, since an earlier refusal had taken its savepoints");
+    }
     return {"ROLLBACK"};
   }
 
