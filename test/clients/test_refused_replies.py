@@ -45,6 +45,7 @@ def test_a_refused_fetch_loses_no_rows(cluster):
             session.execute("ROLLBACK TO s")
             rows += session.execute("FETCH ALL c").fetchall()
         except psycopg.Error:
+            session.rollback()
             return  # An error is a fine answer.
         assert rows == [(n,) for n in range(1, 7)]
 
@@ -61,6 +62,7 @@ def test_a_refused_update_is_not_kept(cluster):
             session.execute(step)
             session.execute("COMMIT")
         except psycopg.Error:
+            session.rollback()
             return  # An error is a fine answer.
     assert cluster.sql("SELECT balance FROM t WHERE id = 1") == [(90,)]
 
