@@ -60,6 +60,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | A primary of `978031b` or earlier has drained a store | Nothing. The first new primary repeats the order, in one commit. A successor that has not joined by then may have to be emptied |
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
 | The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them |
+| The primary takes a new request, `verify-rows` | Run that command after a `release-page`. An earlier primary refuses it |
 
 ## Availability
 

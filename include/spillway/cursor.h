@@ -40,6 +40,8 @@ class Cursor {
   // After next() returned true. The bytes stay valid until the following next().
   Bytes key() const { return row_->key; }
   Bytes value() const { return row_->value; }
+  // After next() failed as corrupt: the key of the row whose long value could not be read. Otherwise empty.
+  Bytes torn_key() const;
 
  private:
   friend class View;

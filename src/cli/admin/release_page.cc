@@ -44,7 +44,8 @@ Status release_page(Target& target, const ReleaseRequest& request) {
   }
   fmt::print(
       "Page {} is in use again, with {} entries of the tree whose root is page {}. It lacks the changes that "
-      "did not apply, so run `spillway verify` and audit the data.\n",
+      "did not apply, so a table and its indexes may disagree. Before clients go on, run `spillway verify` "
+      "and `spillway verify-rows`, which names what to mend, and audit the data.\n",
       id, page.size(), page.root());
   if (refit.fits) return {};
   return error(

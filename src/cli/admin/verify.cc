@@ -75,4 +75,12 @@ Status verify(Target& target) {
   return {};
 }
 
+Status verify_rows(Target& target) {
+  const cluster::ControlRequest request{.kind = cluster::ControlKind::verify_rows};
+  // Unbounded: it takes as long as the database is large. A primary that falls silent is given up.
+  ASSIGN_OR_RETURN(const std::string verdict, target.ask_primary(request, io::no_deadline));
+  fmt::print("{}.\n", verdict);
+  return {};
+}
+
 }  // namespace spillway::cli

@@ -185,6 +185,11 @@ void add_backup_commands(Commands& commands) {
   commands.add_for_target(
       {backup_group, "verify", "Check every page, tree and copy", {"spillway verify --dir /var/tmp/ledger"}},
       verify);
+  commands.add_for_target({backup_group,
+                           "verify-rows",
+                           "Compare every table with its indexes, as is needed after release-page",
+                           {"spillway verify-rows --dir /var/tmp/ledger"}},
+                          verify_rows);
   add_release_page(commands);
 }
 

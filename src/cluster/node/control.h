@@ -23,6 +23,7 @@ enum class ControlKind : uint8_t {
   abort_order,  // and here too.
   forget,       // To any database node: note on its disk that `removed` has left the cluster.
   let_lapse,    // To any database node, too: do not put the record of `removed` back into etcd.
+  verify_rows,  // To the primary: compare the tables with their indexes.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
@@ -34,7 +35,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
                                            {ControlKind::show_order, "show-order"},
                                            {ControlKind::abort_order, "abort-order"},
                                            {ControlKind::forget, "forget"},
-                                           {ControlKind::let_lapse, "let-lapse"}})
+                                           {ControlKind::let_lapse, "let-lapse"},
+                                           {ControlKind::verify_rows, "verify-rows"}})
 
 struct ControlRequest {
   ControlKind kind = ControlKind::unknown;

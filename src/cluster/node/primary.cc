@@ -104,6 +104,7 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::give_order) return to_answer(orders_->give(request.order));
   if (request.kind == ControlKind::abort_order) return to_answer(orders_->abort(request.order.id));
   if (request.kind == ControlKind::show_order) return to_answer(orders_->find(request.order.id));
+  if (request.kind == ControlKind::verify_rows) return engine_->check_rows();
   if (request.kind == ControlKind::verify) {
     ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
     RETURN_IF_ERROR(engine_->verify_tables());

@@ -286,6 +286,9 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
   }
   std::vector<bool> wanted;
   for (Slot slot = slots.first; slot < slots.key(); ++slot) wanted.push_back(planner.is_used(slot));
+  if (path.index != nullptr && !path.index->is_primary()) {
+    for (const IndexColumn& part : path.index->columns) wanted[part.column] = true;
+  }
   auto scan = std::make_unique<Scan>(slots, RowReader(*slots.table, wanted));
   scan->alias = alias;
   scan->index = path.index;

@@ -29,4 +29,12 @@ void check_key_size(const Index& index, Bytes key) {
        max_key_bytes, index.name);
 }
 
+void fail_stray_entry(const Table& table, const Index& index) {
+  SqlError error(sqlstate::data_corrupted,
+                 fmt::format(R"(index "{}" points to a row that does not exist)", index.name));
+  error.hint = "Drop the index or its constraint, and create it again.";
+  error.table = table.name;
+  throw error;
+}
+
 }  // namespace spillway::sql

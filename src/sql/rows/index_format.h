@@ -21,4 +21,7 @@ Bytes row_key_in(const Table& table, const Index& index, Bytes entry_key, Bytes 
 
 void check_key_size(const Index& index, Bytes key);
 
+// XX001, for an entry whose row is absent or has other values, as after a leaf has lost a change.
+[[noreturn, gnu::cold]] void fail_stray_entry(const Table& table, const Index& index);
+
 }  // namespace spillway::sql

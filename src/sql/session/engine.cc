@@ -7,6 +7,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
 #include "sql/session/plan_cache.h"
+#include "sql/session/row_check.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::sql {
@@ -33,6 +34,8 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
 }
 
 Engine::~Engine() = default;
+
+Result<std::string> Engine::check_rows() { return sql::check_rows(*catalog_); }
 
 Seal& Engine::seal() const { return catalog_->seal(); }
 

@@ -41,6 +41,7 @@ class Engine {
   ~Engine();
 
   Database& database() const { return database_; }
+  Result<std::string> check_rows();  // See row_check.h.
   Seal& seal() const;
   Revocations& revocations() const;
   // Fails as corrupt if a table or an index lacks its tree.

@@ -19,6 +19,8 @@ void Cursor::Release::operator()(txn::Scan* scan) const {
 
 Cursor::Cursor(txn::Scan* scan) : scan_(scan), row_(&no_row), batch_end_(&no_row + 1) {}
 
+Bytes Cursor::torn_key() const { return scan_->torn_key(); }
+
 Result<bool> Cursor::next_batch() {
   const auto refusal = MemoryRefusal::forbidden();
   row_ = &no_row;

@@ -20,6 +20,7 @@ void Scan::start(ReadView& view, TreeId tree, const KeyRange& range, Direction d
   order_ = order_of(direction);
   is_finished_ = make_row_span(range, lower_, upper_).is_empty();
   long_values_read_ = 0;
+  torn_key_.clear();
   wanted_ = first_batch_rows;
   row_count_ = 0;
   merger_spill_count_.reset();
@@ -79,8 +80,16 @@ Result<size_t> Scan::take_rows(const Stack& stack, io::Deadline deadline) {
     } else if (tag == Tag::chunked) {
       prefetch_long_values(stack, taken);
       long_value_ = entry.value;
-      RETURN_IF_ERROR(
-          stack.unpack(key_of_row(entry.key), long_value_, deadline, &view_->reader().past_rows()));
+      const Status unpacked =
+          stack.unpack(key_of_row(entry.key), long_value_, deadline, &view_->reader().past_rows());
+      if (unpacked.is(Code::corrupt)) {
+        if (row != rows_.data()) {  // The rows before it come first.
+          --taken;
+          break;
+        }
+        torn_key_ = key_of_row(entry.key);
+      }
+      RETURN_IF_ERROR(unpacked);
       *row++ = {key_of_row(entry.key), long_value_};
       break;
     }

@@ -24,6 +24,7 @@ class Scan {
   Result<std::span<const Cursor::Row>> next_batch();
 
   ReadView& view() const { return *view_; }
+  Bytes torn_key() const { return torn_key_; }
   bool has_small_buffers() const;
 
  private:
@@ -46,6 +47,7 @@ class Scan {
   std::vector<Cursor::Row> rows_;
   size_t row_count_ = 0;  // Of those that have not been handed out.
   std::string long_value_;
+  std::string torn_key_;
   size_t long_values_read_ = 0;
   size_t entries_prefetched_ = 0;
   std::string boundary_;

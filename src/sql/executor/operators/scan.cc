@@ -105,14 +105,25 @@ class IndexedRows {
   bool next() {
     if (taken_ == keys_.size()) read_batch();
     if (keys_.empty()) return false;
-    if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++], value_))) return true;
-    fail(sqlstate::data_corrupted, R"(index "{}" points to a row that does not exist)", scan_.index->name);
+    if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++].row, value_))) return true;
+    fail_stray_entry(*scan_.slots.table, *scan_.index);
   }
 
-  Bytes key() const { return keys_[taken_ - 1]; }
+  // No filter repeats what was searched for, so a stray entry would pass off another row as a match.
+  void check(const Value* row) {
+    encode_index_key(*scan_.slots.table, *scan_.index, row, key(), expected_);
+    if (expected_ != keys_[taken_ - 1].entry) fail_stray_entry(*scan_.slots.table, *scan_.index);
+  }
+
+  Bytes key() const { return keys_[taken_ - 1].row; }
   Bytes value() const { return value_; }
 
  private:
+  struct Keys {
+    std::string entry;
+    std::string row;
+  };
+
   void read_batch() {
     const Table& table = *scan_.slots.table;
     const size_t size = next_batch_size(keys_.size());
@@ -121,19 +132,21 @@ class IndexedRows {
     while (has_more_entries_ && keys_.size() < size) {
       has_more_entries_ = entries_.next();
       if (has_more_entries_) {
-        keys_.emplace_back(row_key_in(table, *scan_.index, entries_.key(), entries_.value()));
+        keys_.emplace_back(std::string(entries_.key()),
+                           std::string(row_key_in(table, *scan_.index, entries_.key(), entries_.value())));
       }
     }
-    for (size_t i = 1; i < keys_.size(); ++i) execution_.transaction().prefetch(table.tree, keys_[i]);
+    for (size_t i = 1; i < keys_.size(); ++i) execution_.transaction().prefetch(table.tree, keys_[i].row);
   }
 
   const Scan& scan_;
   Execution& execution_;
   Entries entries_;
   bool has_more_entries_ = false;
-  std::vector<std::string> keys_;
+  std::vector<Keys> keys_;
   size_t taken_ = 0;
   std::string value_;
+  std::string expected_;
 };
 
 template <typename Source>
@@ -158,6 +171,7 @@ class ScanRows final : public Rows {
       stored_[0] = Value::of_bytes(source_.key());
       stored_[1] = Value::of_bytes(source_.value());
       scan_.reader.read(source_.key(), source_.value(), row_);
+      if constexpr (std::is_same_v<Source, IndexedRows>) source_.check(row_);
       if (scan_.filter == nullptr) return true;
       evaluation_.reset();
       if (evaluation_.holds(scan_.filter)) return true;

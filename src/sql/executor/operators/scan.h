@@ -32,7 +32,7 @@ struct Scan final : Operator {
   bool has_whole_unique_key() const { return index != nullptr && search.names_unique_keys_of(*index); }
 
   TableSlots slots;
-  RowReader reader;
+  RowReader reader;  // It gives the columns of a secondary index too, which are checked against its entry.
   std::string alias;
   const Index* index = nullptr;  // Null for the whole table, in no promised order.
   KeySearch search;

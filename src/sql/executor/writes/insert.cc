@@ -12,6 +12,8 @@
 namespace spillway::sql {
 namespace {
 
+constexpr size_t tries_before_suspicion = 100;
+
 // One statement's ON CONFLICT DO UPDATE.
 class Upserter {
  public:
@@ -27,10 +29,12 @@ class Upserter {
 
   // False if it changed nothing.
   bool upsert() {
+    size_t tries = 0;
     while (const Index* taken = parts_.writer.try_insert(entries_, proposed_, parts_.on_conflict->arbiters)) {
       entries_.flush();
       // The row in the way may be deleted or changed before we have locked it.
       if (lock_conflicting_row(*taken)) return update_locked_row();
+      if (++tries % tries_before_suspicion == 0 && !taken->is_primary()) check_entry(*taken);
       check_for_interrupts();
     }
     return true;
@@ -56,6 +60,19 @@ class Upserter {
     if (!update_.lock.acquire(execution_, key, buffers_.locked_value)) return false;
     encode_index_key(table_, index, execution_.frame() + update_.change.old_row, key, buffers_.old_index_key);
     return buffers_.old_index_key == buffers_.index_key;
+  }
+
+  // A stray entry would be in the way for ever. Within one view, no race can make a sound one look so.
+  void check_entry(const Index& index) {
+    const View view = or_fail(execution_.transaction().view());
+    std::string key;
+    if (!or_fail(view.get(index.tree, buffers_.index_key, key))) return;
+    std::string value;
+    if (!or_fail(view.get(table_.tree, key, value))) fail_stray_entry(table_, index);
+    std::vector<Value> row(table_.columns.size());
+    RowReader(table_).read(key, value, row.data());
+    encode_index_key(table_, index, row.data(), key, buffers_.old_index_key);
+    if (buffers_.old_index_key != buffers_.index_key) fail_stray_entry(table_, index);
   }
 
   bool update_locked_row() {

@@ -2,11 +2,23 @@
 
 #include <algorithm>
 
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
+namespace {
+
+// Neither call reads the value. If the fault is in the row's own leaf, they fail as the read did.
+bool erase_unread(Transaction& transaction, TreeId tree, Bytes key) {
+  or_fail(transaction.lock_key(tree, key));
+  const bool exists = or_fail(transaction.insert(tree, key, {})) != InsertOutcome::inserted;
+  or_fail(transaction.erase(tree, key));
+  return exists;
+}
+
+}  // namespace
 
 void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const {
   std::copy_n(execution.frame() + old_row, table.columns.size(), execution.frame() + new_row);
@@ -39,7 +51,17 @@ uint64_t Modification::modify_by_key(EntryQueue& entries, RowSink& sink) const {
   }
   const auto lock_row = [&] { return parts_.lock.acquire(execution, key, execution.buffers().locked_value); };
   Profile* const profile = execution.profile();
-  if (!(profile == nullptr ? lock_row() : profile->measure_lookup(*parts_.scan, lock_row))) return 0;
+  bool is_torn = false;
+  try {
+    if (!(profile == nullptr ? lock_row() : profile->measure_lookup(*parts_.scan, lock_row))) return 0;
+  } catch (const SqlError& failure) {
+    // A long row that has lost a chunk can be deleted, if nothing needs its values.
+    const Table& table = parts_.writer.table();
+    const bool needs_values = parts_.change || parts_.returning.columns || table.indexes.size() > 1;
+    if (failure.state != sqlstate::data_corrupted || needs_values) throw;
+    is_torn = true;
+  }
+  if (is_torn) return erase_unread(execution.transaction(), parts_.writer.table().tree, key) ? 1 : 0;
   modify_locked(entries, evaluation, key, sink);
   // A client that heard of this only when the row's last change was durable would hold its lock that
   // long, and a hot row would take one transaction for each write to the log

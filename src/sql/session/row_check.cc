@@ -1,0 +1,191 @@
+#include "sql/session/row_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "spillway/transaction.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/rows/index_format.h"
+#include "sql/rows/row_format.h"
+#include "sql/types/codecs/codec.h"
+#include "sql/types/interrupts.h"
+#include "sql/types/time_zone.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t batch_lookups = 256;
+constexpr size_t batch_bytes = 4 * MiB;
+constexpr size_t most_named_problems = 50;
+
+// As the condition that finds the row. Empty if its key does not tell.
+std::string condition_for(const Table& table, Bytes key) {
+  if (table.primary_key() == nullptr) return {};
+  std::vector<bool> wanted(table.columns.size());
+  for (const IndexColumn& part : table.primary_key()->columns) wanted[part.column] = true;
+  std::vector<Value> row(table.columns.size());
+  std::vector<std::string> parts;
+  try {
+    RowReader(table, wanted).read(key, {}, row.data());
+    for (const IndexColumn& part : table.primary_key()->columns) {
+      const Column& column = table.columns[part.column];
+      std::string text;
+      append_text(column.type, row[part.column], TimeZone(), text);
+      parts.push_back(fmt::format("{} = '{}'", column.name, text));
+    }
+  } catch (const SqlError&) {
+    return {};
+  }
+  return fmt::format(" where {}", fmt::join(parts, " and "));
+}
+
+class RowCheck {
+ public:
+  explicit RowCheck(Catalog& catalog) : catalog_(catalog), transaction_(catalog.database()) {}
+
+  // A tree that is made meanwhile is derived from the table, and needs no check.
+  void check_table(ObjectId id) {
+    const std::shared_ptr<const Table> table = catalog_.current()->table(id);
+    if (!table) return;
+    try {
+      for (const TreeId tree : table->trees()) check_tree(id, table->tree, tree);
+    } catch (const SqlError& failure) {
+      if (failure.state != sqlstate::data_corrupted) throw;
+      note(fmt::format(R"(table "{}" cannot be read to its end: {})", table->name, failure.message));
+    }
+    transaction_.rollback();
+  }
+
+  Result<std::string> verdict() const {
+    if (problems_.empty()) return fmt::format("{} rows are whole, and agree with their indexes", rows_);
+    return error(Code::corrupt, "rows or indexes must be mended, as docs/page-store.md describes:\n{}",
+                 fmt::join(problems_, "\n"));
+  }
+
+ private:
+  struct Lookup {
+    const Index* index;
+    std::string entry_key;
+    std::string row_key;
+  };
+
+  void check_tree(ObjectId id, TreeId rows, TreeId tree) {
+    from_.clear();
+    for (bool has_more = true; has_more;) {
+      transaction_.rollback();
+      or_fail(transaction_.begin({.isolation = Isolation::read_committed, .read_only = true}));
+      const Status locked = transaction_.lock_tree(rows, LockMode::shared);
+      if (!locked.is(Code::not_found)) or_fail(locked);
+      const std::shared_ptr<const Table> table = catalog_.current()->table(id);  // G1 in catalog.h.
+      if (!table || table->tree != rows) return;
+      or_fail(locked);
+      const auto index = std::ranges::find(table->indexes, tree, &Index::tree);
+      if (tree != rows && index == table->indexes.end()) return;
+      const View view = or_fail(transaction_.view());
+      has_more = tree == rows ? check_next_rows(*table, view) : check_next_entries(*table, *index, view);
+    }
+  }
+
+  // This and the next give false at the end of the tree.
+  bool check_next_rows(const Table& table, const View& view) {
+    const RowReader reader(table);
+    std::vector<Value> row(table.columns.size());
+    std::vector<Lookup> lookups;
+    Cursor cursor = or_fail(view.scan(table.tree, {.begin = from_}));
+    bool has_more = true;
+    for (size_t rows = 0, bytes = 0; rows + lookups.size() < batch_lookups && bytes < batch_bytes; ++rows) {
+      check_for_interrupts();
+      Result<bool> found = cursor.next();
+      if (found.status().is(Code::corrupt) && !cursor.torn_key().empty()) {
+        note(fmt::format(R"(table "{}" has a row{} that cannot be read ({}): delete it)", table.name,
+                         condition_for(table, cursor.torn_key()), found.status().message()));
+        go_past(cursor.torn_key());
+        break;
+      }
+      has_more = or_fail(std::move(found));
+      if (!has_more) break;
+      reader.read(cursor.key(), cursor.value(), row.data());
+      for (const Index& index : table.indexes) {
+        if (index.is_primary()) continue;
+        Lookup& lookup = lookups.emplace_back(&index, "", std::string(cursor.key()));
+        encode_index_key(table, index, row.data(), lookup.row_key, lookup.entry_key);
+        transaction_.prefetch(index.tree, lookup.entry_key);
+      }
+      go_past(cursor.key());
+      bytes += cursor.value().size();
+      ++rows_;
+    }
+    for (const auto& [index, entry_key, row_key] : lookups) {
+      if (!or_fail(view.get(index->tree, entry_key, value_)) || value_ != index_value(*index, row_key))
+        note_index(table, *index, "lacks a row");
+    }
+    return has_more;
+  }
+
+  bool check_next_entries(const Table& table, const Index& index, const View& view) {
+    std::vector<Lookup> lookups;
+    Cursor cursor = or_fail(view.scan(index.tree, {.begin = from_}));
+    while (lookups.size() < batch_lookups && or_fail(cursor.next())) {
+      const Bytes row_key = row_key_in(table, index, cursor.key(), cursor.value());
+      lookups.emplace_back(&index, std::string(cursor.key()), std::string(row_key));
+      transaction_.prefetch(table.tree, row_key);
+      go_past(cursor.key());
+    }
+    const RowReader reader(table);
+    std::vector<Value> row(table.columns.size());
+    std::string expected;
+    for (const Lookup& lookup : lookups) {
+      check_for_interrupts();
+      Result<bool> found = view.get(table.tree, lookup.row_key, value_);
+      if (found.status().is(Code::corrupt) && !problems_.empty()) continue;  // That row has been named.
+      expected.clear();
+      if (or_fail(std::move(found))) {
+        reader.read(lookup.row_key, value_, row.data());
+        encode_index_key(table, index, row.data(), lookup.row_key, expected);
+      }
+      if (expected != lookup.entry_key) note_index(table, index, "has an entry without its row");
+    }
+    return lookups.size() == batch_lookups;
+  }
+
+  void go_past(Bytes key) { from_.assign(key).push_back('\0'); }
+
+  void note_index(const Table& table, const Index& index, std::string_view fault) {
+    note(fmt::format(R"(index "{}" of table "{}" {}: drop {} and create it again)", index.name, table.name,
+                     fault, index.is_constraint() ? "that constraint" : "the index"));
+  }
+
+  void note(std::string problem) {
+    if (problems_.size() == most_named_problems && std::ranges::count(problems_, problem) == 0)
+      problems_.emplace_back("There are more. Mend these, and check again");
+    if (problems_.size() < most_named_problems && std::ranges::count(problems_, problem) == 0)
+      problems_.push_back(std::move(problem));
+  }
+
+  Catalog& catalog_;
+  Transaction transaction_;
+  std::string from_;  // Where the next batch begins.
+  std::string value_;
+  uint64_t rows_ = 0;
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+Result<std::string> check_rows(Catalog& catalog) {
+  std::vector<ObjectId> ids;
+  for (const auto schema = catalog.current(); const Table* table : schema->tables()) ids.push_back(table->id);
+  try {
+    RowCheck check(catalog);
+    for (const ObjectId id : ids) check.check_table(id);
+    return check.verdict();
+  } catch (const SqlError& failure) {
+    return error(Code::unavailable, "the check of the rows was broken off, so run it again: {}",
+                 failure.message);
+  } catch (const Interrupted& interrupt) {
+    return interrupt.reason;
+  }
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,114 @@
+"""A leaf lacks one entry of a commit whose other records applied, which is what `release-page` can leave."""
+import subprocess
+import threading
+
+import psycopg
+import pytest
+
+from harness import SPILLWAY, eventually
+from harness.marks import known_bug
+
+TEXT = "the row to look for"
+# The row in question comes after the first batches of the check.
+INDEXED = f"""CREATE TABLE t (id int PRIMARY KEY, m text UNIQUE);
+              INSERT INTO t SELECT id, id::text FROM generate_series(-600, 1) id; INSERT INTO t VALUES (2, '{TEXT}')"""
+REBUILD = "ALTER TABLE t DROP CONSTRAINT t_m_key; ALTER TABLE t ADD UNIQUE (m)"
+
+
+def damaged(start_cluster, setup, kind):
+    cluster = start_cluster(memory_nodes=0)
+    cluster.sql(setup)
+    cluster.run("verify-rows")
+    subprocess.run([SPILLWAY.parent / "append_bad_redo", cluster.directory, TEXT, kind], check=True, capture_output=True)
+    eventually(lambda: cluster.status()["health"] == "healthy")
+    return cluster
+
+
+def complaint(cluster):
+    result = cluster.run("verify-rows", check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_an_entry_without_its_row_leads_to_no_other_row(start_cluster):
+    cluster = damaged(start_cluster, INDEXED, "lost value")
+    upsert = f"INSERT INTO t VALUES (9, '{TEXT}') ON CONFLICT (m) DO UPDATE SET m = 'changed'"
+    stray = 'index "t_m_key" of table "t" has an entry without its row'
+    with pytest.raises(psycopg.errors.DataCorrupted, match="t_m_key"):
+        cluster.sql(f"SET statement_timeout = '30s'; {upsert}")
+    assert stray in complaint(cluster)
+
+    cluster.sql("INSERT INTO t VALUES (2, 'written later')")
+    for statement in ["SELECT id FROM t", "UPDATE t SET id = 7", "DELETE FROM t"]:
+        with pytest.raises(psycopg.errors.DataCorrupted, match="t_m_key"):
+            cluster.sql(f"{statement} WHERE m = '{TEXT}'")
+    with pytest.raises(psycopg.errors.DataCorrupted, match="t_m_key"):
+        cluster.sql(f"SET statement_timeout = '30s'; {upsert}")
+    assert stray in complaint(cluster)
+
+    cluster.sql(REBUILD)
+    cluster.run("verify-rows")
+    assert cluster.sql(f"SELECT id FROM t WHERE m IN ('{TEXT}', 'written later')") == [(2,)]
+
+
+def test_an_index_that_lacks_a_row_is_named_and_can_be_built_again(start_cluster):
+    cluster = damaged(start_cluster, INDEXED, "lost key")
+    assert 'index "t_m_key" of table "t" lacks a row' in complaint(cluster)
+    cluster.sql(REBUILD)
+    cluster.run("verify-rows")
+    assert cluster.sql(f"SELECT id FROM t WHERE m = '{TEXT}'") == [(2,)]
+
+
+@known_bug("index after a release")
+def test_an_index_that_lacks_a_row_gives_no_wrong_answer_before_it_is_mended(start_cluster):
+    cluster = damaged(start_cluster, INDEXED, "lost key")
+    try:
+        assert cluster.sql(f"SELECT id FROM t WHERE m = '{TEXT}'") == [(2,)]
+    except psycopg.errors.DataCorrupted:
+        pass
+
+
+def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_deleted(start_cluster):
+    cluster = damaged(start_cluster, f"""CREATE TABLE t (id int PRIMARY KEY, n int, m text); CREATE INDEX by_n ON t (n);
+        INSERT INTO t VALUES (1, 1, 'a'), (2, 2, repeat('x', 9000) || '{TEXT}'), (3, 3, 'c')""", "lost value")
+    assert complaint(cluster).splitlines()[1:] == [
+        """table "t" has a row where id = '2' that cannot be read (a long value has lost some of its chunks): delete it"""]
+    with pytest.raises(psycopg.errors.DataCorrupted):  # Its entry would stay behind.
+        cluster.sql("DELETE FROM t WHERE id = 2")
+    cluster.sql("DROP INDEX by_n; DELETE FROM t WHERE id = 2; CREATE INDEX by_n ON t (n)")
+    assert cluster.sql("SELECT id, m FROM t") == [(1, "a"), (3, "c")]
+    cluster.run("verify-rows")
+
+
+def test_sound_rows_are_not_called_damaged_beside_writes_and_schema_changes(start_cluster):
+    cluster = start_cluster(memory_nodes=0)
+    cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE, x numeric, m text); CREATE INDEX ON t (x DESC, n);
+        INSERT INTO t SELECT id, nullif(id, 5), id % 7 * 1.50, repeat('m', id % 100 / 99 * 9000) FROM generate_series(1, 2000) id""")
+    stop, failures = threading.Event(), []
+
+    def repeat(*statements):
+        while not stop.is_set():
+            for statement in statements:
+                try:
+                    cluster.sql(statement)
+                except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+                    pass
+                except psycopg.Error as failure:
+                    failures.append(failure)
+
+    threads = [threading.Thread(target=repeat, args=statements) for statements in [
+        ["UPDATE t SET n = -n, x = x + 1 WHERE id % 10 = 0", "UPDATE t SET id = -id WHERE n BETWEEN 1 AND 50"],
+        ["BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep(0.02); SELECT count(*) FROM t WHERE x > 0 AND x < 9; COMMIT"],
+        ["ALTER TABLE t ADD IF NOT EXISTS more int DEFAULT 3", "CREATE INDEX IF NOT EXISTS by_more ON t (more)",
+         "ALTER TABLE t ALTER more TYPE bigint", "SELECT count(*) FROM t WHERE more = 3",
+         "ALTER TABLE t ALTER more TYPE numeric", "ALTER TABLE t DROP more"]]]
+    for thread in threads:
+        thread.start()
+    try:
+        for _ in range(20):
+            cluster.run("verify-rows")
+    finally:
+        stop.set()
+        for thread in threads:
+            thread.join()
+    assert failures == []
