@@ -10,6 +10,7 @@ among the README's [known issues](../../README.md#known-issues).
 |---|---|
 | log 1 | [`replace-storage` answered with an old order, and said that a voter's directory may be deleted](log-01-old-order-reported.md) |
 | log 2 | [Six hours of failing takeovers ruined the cluster](log-02-history-overflow.md) |
+|  | [A takeover that a lowered `--log-limit` held up did not say so](log-lowered-limit.md) |
 | log 4 | [A dead keeper's last report counted as room](log-04-dead-keeper-counted-as-room.md) |
 | log 5 | [One DELETE deposed the primary, or stopped the log for good, on a slow link](log-05-large-group-on-a-slow-link.md) |
 | log 6 | [A primary that reached only a minority was never replaced](log-06-primary-with-a-minority.md) |

@@ -98,6 +98,42 @@ TEST_F(Lag, SuchAKeeperStandsInForAnotherThatDiesBeforeThatCheckpoint) {
   });
 }
 
+// The keepers die before they have noted that a large commit is durable, so they cannot free it.
+Status take_over_with_a_lowered_limit(SimulatedKeepers& keepers) {
+  keepers.set_checkpointing(true);
+  SimulatedPrimary& first = keepers.elect();
+  CHECK_OK(first.commit(std::string(500 * KiB, 'x')));
+  first.crash();
+  for (size_t index = 0; index < 3; ++index) keepers.crash(index);
+  for (size_t index = 0; index < 3; ++index) {
+    keepers.node(index).limit_bytes = 384 * KiB;
+    keepers.start(index);
+  }
+  SimulatedPrimary& second = keepers.add_primary();
+  const Status outcome = second.take_over();
+  second.crash();
+  return outcome;
+}
+
+TEST_F(Lag, KeepersThatReturnWithALowerLimitElectAWriter) {
+  run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    const bool has_taken_over = take_over_with_a_lowered_limit(keepers).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_taken_over) << "known bug: lowered log limit", "known bug");
+  });
+}
+
+TEST_F(Lag, ATakeoverThatALimitHoldsUpNamesItAndSucceedsOnceItIsRaised) {
+  run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
+    const Status outcome = take_over_with_a_lowered_limit(keepers);
+    EXPECT_NE(outcome.message().find("raise its --log-limit"), std::string::npos) << outcome.message();
+    for (size_t index = 0; index < 3; ++index) {
+      keepers.node(index).limit_bytes.reset();
+      keepers.restart(index);
+    }
+    EXPECT_OK(keepers.elect().commit("after"));
+  });
+}
+
 TEST_F(Lag, AGroupThatOnlyJustFitsIsNotJudgedTogetherWithThoseBehindIt) {
   run({.limit_bytes = 2 * MiB, .tail_bytes = 2 * MiB}, [&](SimulatedKeepers& keepers) {
     keepers.node(2).limit_bytes = 384 * KiB;

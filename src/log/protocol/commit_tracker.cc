@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace spillway::log {
 namespace {
@@ -237,12 +238,15 @@ bool CommitTracker::has_lost_log_before(Lsn oldest) const {
   });
 }
 
-std::string CommitTracker::obstacle() const {
+std::string CommitTracker::obstacle(Lsn needed_room) const {
   std::vector<std::string> reasons;
   for (const io::Address& node : membership_.voting_members()) {
     const Keeper& member = keeper(node);
     if (!is_connected(node) || (member.votes() && member.report.round < Round{raw(round()) - 1})) {
       reasons.push_back(fmt::format("waiting for storage node {}", node));
+    } else if (member.report.shortage == Shortage::log_limit && member.report.room < needed_room) {
+      reasons.push_back(fmt::format("{} lacks room for {} of the log: if that lasts, raise its --log-limit",
+                                    node, format_size(needed_room - member.report.room)));
     } else if (!member.votes()) {
       reasons.push_back(
           fmt::format("{} {} and {}", node,

@@ -72,8 +72,8 @@ class CommitTracker {
   bool is_voting(const io::Address& node) const { return is_connected(node) && keeper(node).votes(); }
   // The last report of `node`, or an empty one.
   const Report& report_of(const io::Address& node) const { return keeper(node).report; }
-  // For people: why there is no majority.
-  std::string obstacle() const;
+  // For people: why there is no majority. A writer that is taking over says how far the log must reach.
+  std::string obstacle(Lsn needed_room = no_lsn) const;
 
   // These take effect with the next report. A replacement supersedes one that is under way.
   Status begin_replacement(const io::Address& leaving, const io::Address& joining);

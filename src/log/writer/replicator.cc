@@ -85,7 +85,7 @@ Status Replicator::settle(io::Deadline deadline) {
   const auto is_marker_durable = [&] { return tracker_.durable() >= tail_.start() && space_.has_value(); };
   const Status waited = reported_.wait_until(
       deadline, [&] { return is_marker_durable() || fenced_.is_set() || tracker_.has_lost_inheritance(); });
-  if (waited.is(Code::timed_out)) return error(Code::unavailable, "{}", tracker_.obstacle());
+  if (waited.is(Code::timed_out)) return error(Code::unavailable, "{}", tracker_.obstacle(tail_.start()));
   RETURN_IF_ERROR(waited);
   RETURN_IF_ERROR(tail_.failure());
   if (!is_marker_durable()) {
