@@ -169,6 +169,7 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 | A `setval` goes back behind a schema change that waited while another transaction restarted or replaced the sequence | It gets `40001` |
 | A program calls `lock_key` while it follows a tree | Those locks do not spill until its next write, or its next lock after the feed's end |
 | A cursor and a portal get the same name | The second gets `42P03`, as in PostgreSQL |
+| A statement scans a secondary index | Each row is checked against its entry. A long scan took 4% and 19% longer in two rough comparisons |
 | A simple query follows steps of an extended one without a Sync, as with JDBC's `autosave` | Their replies are confirmed and sent first: one more write, and one more wait for the log if they need it |
 | BEGIN or SAVEPOINT is sent by itself while storage is away, or to a deposed primary | It succeeds, and the next statement gets the error. The 3.9 s that this waits count from the BEGIN or the start of the outage, whichever is later |
 | The reply to a Parse is dropped | The statement keeps its memory. A connection keeps 100 of these |

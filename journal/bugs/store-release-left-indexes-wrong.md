@@ -33,3 +33,5 @@ A row without a primary key that has lost a chunk cannot be deleted.
 ## Cost
 
 A scan of a secondary index reads the indexed columns and encodes one key for each row. Scans by primary key, and so payments, do nothing more.
+On a busy machine, a scan of 300,000 rows by a text index took 0.35 and 0.31 s, where `22bcb8f5` took 0.33 and 0.26 s (the best of 15, twice).
+`verify-rows` took 1.1 s for that table, all of it in the cache. It was not measured on a large one.
