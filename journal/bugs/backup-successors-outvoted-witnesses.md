@@ -10,11 +10,11 @@ since such keepers may have been a majority that died with the commit. But each 
 It did not show if a commit lay within 10 ms before the chosen time.
 
 ## Fix
-Doubtful stamps are believed, whoever has caught up since, if more than a minority of the keepers gave them within a second of the log before. A keeper that was away while a majority
-died and came back cannot have such a stamp. Without the successors' files, a restore already believed these.
+Doubtful stamps are believed, whoever has caught up since, if more than a minority of the keepers gave them within a second of the log before. Then one of them was in the majority that made it durable.
+Without the successors' files, a restore already believed these. It takes notes to know what a minority is, which [this fix overlooked at first](backup-two-of-five-taken-for-a-majority.md).
 
 ## Tests
 `ArchiveClocks.SuccessorsThatCaughtUpDoNotOutvoteKeepersThatWereThere`, which also has two that were away, and are still not believed.
 
 ## Cost
-None known.
+None known. An archive without notes is still refused in this case.

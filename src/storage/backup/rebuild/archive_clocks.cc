@@ -345,7 +345,8 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
            stamp.time - *end.time <= clocks_may_differ_by;
   };
   const size_t witnesses = std::ranges::count_if(stamps | std::views::values, was_there);
-  if (witnesses > std::max<size_t>(log.notes.minority(), 1)) return {};
+  // Only notes tell how many make a majority. Two of five may both have been paused for half a second.
+  if (!log.notes.empty() && witnesses > std::max<size_t>(log.notes.minority(), 1)) return {};
   // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
   const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
   const size_t undated = count(stamps, Punctuality::caught_up);

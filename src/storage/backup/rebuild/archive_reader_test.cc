@@ -456,10 +456,23 @@ TEST(ArchiveClocks, SuccessorsThatCaughtUpDoNotOutvoteKeepersThatWereThere) {
       for (const char* node : {"b", "c"}) archive.add_file(node, 1, {seen}, Punctuality::doubtful);
       for (const char* node : {"d", "e", "f"})
         archive.add_file(node, 0, {900s, 900s}, Punctuality::caught_up);
+      for (const auto& [node, one, other] : {std::tuple("d", "e", "f"), {"e", "d", "f"}, {"f", "d", "e"}})
+        archive.add_note(node, 901s, 2, {one, other});
       const Result<uint64_t> chunks = archive.chunks_until(100'100ms);
       EXPECT_EQ(chunks.ok() && *chunks == 1, seen < 101s) << chunks.status().to_string();
     });
   }
+}
+
+TEST(ArchiveClocks, TwoOfFiveThatWereAwayForOnlyAMomentAreNoMajorityWithOrWithoutNotes) {
+  HandmadeArchive::tell([](HandmadeArchive& archive) {
+    for (const char* node : {"a", "b", "c", "d", "e"}) archive.add_file(node, 0, {100s});
+    for (const char* node : {"a", "b", "c"}) archive.add_file(node, 1, {102s}, Punctuality::caught_up);
+    for (const char* node : {"d", "e"}) archive.add_file(node, 1, {100'600ms}, Punctuality::doubtful);
+    EXPECT_THAT(archive.chunks_until(100'400ms).status().to_string(), HasSubstr("to leave that log out"));
+    archive.add_note("d", 103s, 2, {"a", "b", "c", "e"});
+    EXPECT_THAT(archive.chunks_until(100'400ms).status().to_string(), HasSubstr("to leave that log out"));
+  });
 }
 
 TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
