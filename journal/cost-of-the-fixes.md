@@ -38,6 +38,15 @@ The median rate is 6% lower, and every run is below the slowest old one. The med
 
 The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 and 35 s for their host.
 
+| | `8dac77e` | `a8d1be3` |
+|---|---|---|
+| Thousands of transactions a second | 190, 217, 231 | 192, 199, 210 |
+| p99, ms | 6.1, 6.8, 5.0 | 5.8, 5.4, 5.0 |
+| The primary's CPU for each transaction, us | 69, 59, 55 | 66, 65, 64 |
+| Loading, s | 43, 29, 35 | 47, 51, 47 |
+
+The median rate is 8% lower. In the run with 190, the cores waited 26 s for their host.
+
 ## Formats and protocols
 
 | What changed | What an operator does |
