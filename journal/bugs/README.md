@@ -218,6 +218,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [After a refusal, connections of psycopg and asyncpg stayed broken](clients-broken-after-a-refusal.md) |
 |  | [After a refusal in a savepoint, COMMIT rolled back without an error](clients-silent-rollback.md) |
 |  | [CLOSE ALL ended the portal that was running it](clients-close-all-closed-itself.md) |
+|  | [A session could be in another time zone than in PostgreSQL](clients-time-zone-of-a-session.md) |
 
 ## Security
 

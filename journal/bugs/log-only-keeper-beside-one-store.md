@@ -12,6 +12,9 @@ With the newcomer there are three copies of each shard, and the planner never gi
 
 It is refused, as such a drain is, and says that a store must be added first. A planner that gave up the third copy could do so too when one of three nodes is merely lost.
 
+The tester of this fix found that an order is still accepted while the first store is just joining, and that it waits for a second one that has died. It ends when a third store
+answers, and its progress now says so.
+
 ## Tests
 
 `test/operations/test_only_keeper.py`.

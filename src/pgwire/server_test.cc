@@ -184,6 +184,17 @@ TEST(Limits, ClientsThatLogInTogetherDoNotPushEachOtherOutOfAFullServer) {
   });
 }
 
+TEST(Server, AStartupParameterOutranksOptionsThatComeAfterIt) {
+  with_server({}, [](TestServer& server) {
+    using namespace std::string_literals;
+    const std::string body = "\0\3\0\0user\0spillway\0TimeZone\0Asia/Tokyo\0options\0-c TimeZone=UTC\0\0"s;
+    TestClient client = server.connect();
+    client.send("\0\0\0"s + static_cast<char>(body.size() + 4) + body);
+    ASSERT_THAT(client.replies(), testing::EndsWith("Z(I)"));
+    EXPECT_THAT(client.query("SHOW TimeZone"), testing::HasSubstr("D(Asia/Tokyo)"));
+  });
+}
+
 TEST(Limits, WhatSessionsKeepDoesNotUseUpTheShareOfThoseWhoLogIn) {
   with_server({}, [](TestServer& server) {
     std::string options;

@@ -71,7 +71,16 @@ std::string describe_learner(const Database& database, const Order& order) {
   if (!progress) return "waiting for the storage nodes to record it";
   if (!progress->is_connected) return fmt::format("{} does not answer", name);
   if (const auto leaving = find_store(database, order.node); leaving && leaving->shards > 0) {
-    return describe_shards(order.node, *leaving);
+    const auto stays = [&](const StoreStatus& store) {
+      return store.health == storage::Health::up && !store.is_draining &&
+             store.identity.address != order.node.address;
+    };
+    const bool has_takers = !find_store(database, order.successor) ||
+                            std::cmp_greater_equal(std::ranges::count_if(database.page_stores(), stays),
+                                                   storage::copies_per_shard);
+    if (has_takers) return describe_shards(order.node, *leaving);
+    return fmt::format("{}; each page needs {} other storage nodes that answer",
+                       describe_shards(order.node, *leaving), storage::copies_per_shard);
   }
   if (progress->has_caught_up) return fmt::format("{} has caught up, and is getting its vote", name);
   const std::string pages =

@@ -67,17 +67,19 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
   if (!request.decode(body)) return error(Code::invalid_argument, "invalid startup packet layout");
 
   Startup startup;
+  // As in PostgreSQL, any other parameter outranks these.
+  for (const auto& [name, value] : request.parameters) {
+    if (name == "options") RETURN_IF_ERROR(add_command_line(value, startup));
+  }
   std::vector<std::string_view> extensions;
   for (const auto& [name, value] : request.parameters) {
     if (name == "user") {
       startup.user = value;
     } else if (name == "database") {
       startup.database = value;
-    } else if (name == "options") {
-      RETURN_IF_ERROR(add_command_line(value, startup));
     } else if (name.starts_with("_pq_.")) {
       extensions.push_back(name);
-    } else {
+    } else if (name != "options") {
       startup.settings.emplace_back(name, value);
     }
   }

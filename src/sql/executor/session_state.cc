@@ -3,6 +3,7 @@
 #include "io/crypto.h"
 #include "io/tasks/clock.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/types/memory_charge.h"
@@ -171,6 +172,10 @@ std::string SessionState::set_setting(std::string_view name, std::string_view va
   settings.set(name, value, local);
   block.adopt_settings();
   return settings.show(name);
+}
+
+void SessionState::follow_settings(EvaluationContext& context) {
+  if (context.execution != nullptr) Execution::of(context).follow_time_zone();
 }
 
 }  // namespace spillway::sql

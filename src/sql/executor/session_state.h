@@ -62,6 +62,7 @@ class SessionState final : public FunctionHost {
   uint64_t random_bits() override;
   std::string setting(std::string_view name) override { return settings.show(name); }
   std::string set_setting(std::string_view name, std::string_view value, bool local) override;
+  void follow_settings(EvaluationContext& context) override;
   std::string database_name() override { return settings.database(); }
   std::optional<std::string_view> current_schema() override;
   int32_t backend_id() override { return activity.backend_id(); }

@@ -33,6 +33,7 @@ Value set_config(const Expression& node, EvaluationContext& context) {
   const Value local = node.argument(2).evaluate(context);
   if (name.is_null() || value.is_null() || local.is_null()) unsupported("set_config with NULL");
   const std::string shown = context.host->set_setting(name.bytes(), value.bytes(), local.boolean());
+  context.host->follow_settings(context);
   return Value::of_bytes(context.arena->copy(shown));
 }
 

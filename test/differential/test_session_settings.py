@@ -1,0 +1,37 @@
+"""Where a session's settings come from, and when they and other commands take effect (Q1)."""
+import contextlib
+
+import psycopg
+import pytest
+
+from harness.marks import known_bug
+
+
+def test_set_config_changes_the_time_zone_for_the_rest_of_its_statement(twins):
+    twins.check("SET TIME ZONE 'UTC'")
+    twins.check("CREATE TABLE t (at timestamptz)")
+    twins.check("INSERT INTO t VALUES ('2020-01-01 00:00+00')")
+    twins.check("SELECT at::text, set_config('timezone', 'Asia/Tokyo', false), at::text FROM t")
+
+
+@known_bug("spellings of a zone")
+@pytest.mark.parametrize("zone", ["-8", "'<-08>+08'"])
+def test_a_zone_is_shown_as_in_postgresql(twins, zone):
+    twins.check(f"SET TIME ZONE {zone}")
+    twins.check("SHOW timezone")
+
+
+def indexes_after_a_failed_pipeline(dsn):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute("DROP TABLE IF EXISTS piped; CREATE TABLE piped (id int)")
+        with contextlib.suppress(psycopg.errors.DivisionByZero), connection.pipeline():
+            connection.execute("CREATE INDEX CONCURRENTLY piped_by_id ON piped (id)")
+            connection.execute("SELECT 1 / 0")
+        count = connection.execute("SELECT count(*) FROM pg_class WHERE relname = 'piped_by_id'").fetchone()
+        connection.execute("DROP TABLE piped")
+        return count
+
+
+@known_bug("head of a pipeline")
+def test_what_cannot_run_in_a_transaction_outlasts_a_later_error_of_its_pipeline(spillway_dsn, postgres_dsn):
+    assert indexes_after_a_failed_pipeline(spillway_dsn) == indexes_after_a_failed_pipeline(postgres_dsn)
