@@ -23,7 +23,7 @@ Both are points now (`Moment`), and the comparison of two stores' ages is gone.
 - A store leaves its name to another address only if the primary's list says that it was removed. Each primary replaces that list.
 
 It would be simpler if the store's own word decided. But the placement goes by addresses, and a store takes it from the keepers, without the primary. Its
-reports cannot carry a birth while older nodes refuse them. So the known issue about a removed directory in its successor's place stays.
+reports cannot carry a birth while older nodes refuse them. So a removed directory in its successor's place needed [a later fix](roster-removed-directory-in-a-successors-place.md).
 
 ## Tests
 
