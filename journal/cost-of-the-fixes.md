@@ -68,8 +68,10 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | The placement notes which directories have been removed at an address that is in use again | Nothing. Older versions take it for a part of the zone. A store's start waits up to 0.75 s if no keeper answers |
 | A primary of `978031b` or earlier has drained a store | Nothing. The first new primary repeats the order, in one commit. A successor that has not joined by then may have to be emptied |
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
-| The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them |
+| The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them. If one leads with a clock that is behind the common floor, the users that it creates are ignored later |
 | The primary takes a new request, `verify-rows` | Run that command after a `release-page`. An earlier primary refuses it |
+| The version is 0.2.0 | Nothing. All earlier builds call themselves 0.1.0 |
+| A client's `options` are applied before its other startup parameters, as in PostgreSQL | Check the time zone of JDBC clients that set one in `options`: the driver's own now wins |
 
 ## Availability
 
@@ -145,7 +147,6 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | `verify` | It also reads the list of trees twice, and the maps once more |
 | `release-page` where an empty quarantined node was the only proof | It needs `--without-proof` |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |
-| The administrator sets the password of a user whose account is locked | The user's connections are closed |
 | The administrator sets the password of a user who has locked its account | The user's connections are closed |
 | A build is behind with the log of other tables | Its table's bulk writers go on until it comes to their commits, so it may take longer |
 | The library's `erase` finds no row | It waits until the last change to that leaf is durable |
@@ -158,6 +159,8 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |
 | `expire-backups --keep-days`, if a backup had only two clocks, or an earlier version took it | The earlier clock counts, so more is kept while one is behind. Nothing expires until this version's command and one of its servers have taken a backup of that cluster |
+| `expire-backups`, after a copy was put back | The abandoned history keeps its own `--keep` backups, some of them from before the fork, until they are removed by hand |
+| `replace-storage` of the only keeper, beside exactly one more store | It is refused until another store is added. It used to wait for ever |
 | A store that etcd lists as removed and succeeded is started | It waits for the keepers to tell whether that was in this history, which may take a primary. A stop takes 15 s meanwhile |
 | A store that is down has two names | It is drained by its address, which bars both there. Orders have one more field |
 | A finished `drain-storage` is repeated | It takes a commit, and is refused while a storage node that is in use has no name, or the same one |
