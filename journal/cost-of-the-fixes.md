@@ -92,6 +92,7 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | The round trip to a store rises beyond 0.15 s and stays there | Until it is connected anew, that store is asked for fewer pages at once |
 | One keeper of three is far behind, and another is short of room | Commits are slowed or refused until the first has caught up |
 | The lease ran out while log was on its way | For 25 s, a large commit that follows a pause takes up to five further round trips |
+| A standby's last question to the keepers was slow or unanswered | The next may take 1.6 s instead of 0.7. So it may notice up to 0.9 s later that a cut has healed |
 | The lease was out for one second of the last five | `status` says Degraded |
 | A store cannot flush, and was restarted with a smaller `--buffer` | It may use three times the earlier size |
 | A store or a keeper is of another history | It is not used, until it is emptied or restored again |

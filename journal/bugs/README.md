@@ -35,6 +35,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A drain by address said "may be deleted" although an older primary could not keep the store out](log-drain-by-address-under-an-older-primary.md) |
 |  | [A keeper took a commit that only just fitted for too large](log-groups-judged-together.md) |
 |  | [`replace-storage` of the only keeper never ended if there was one more store](log-only-keeper-beside-one-store.md) |
+|  | [With a round trip of 0.2 s to the keepers, a primary served but no standby ever took over](log-no-takeover-on-a-long-link.md) |
 
 ## Damaged and old disks
 

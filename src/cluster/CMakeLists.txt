@@ -8,6 +8,6 @@ file(CONFIGURE OUTPUT status_page.inc CONTENT "R\"html(@status_page@)html\"" @ON
 
 spillway_library(cluster LINKS spillway_pgwire spillway_storage spillway_memory nlohmann_json::nlohmann_json
                                prometheus-cpp::core
-                         TEST_LINKS spillway_io_testing spillway_txn_testing)
+                         TEST_LINKS spillway_io_testing spillway_log_testing spillway_txn_testing)
 target_include_directories(spillway_cluster PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(spillway_cluster PRIVATE SPILLWAY_VERSION="${PROJECT_VERSION}")

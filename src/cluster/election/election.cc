@@ -10,7 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration poll_interval = 100ms;
-constexpr io::Duration question_time_limit = 700ms;
+// A question takes four round trips, and a lease can be held over one of 0.3 s. The short limit is the rule,
+// since a frozen keeper can hold up a question for all of its time.
+constexpr io::Duration short_question_limit = 700ms;
+constexpr io::Duration long_question_limit = 1600ms;
 constexpr io::Duration longest_isolation = 1s;
 constexpr io::Duration patience_with_a_takeover = 2s;
 
@@ -18,6 +21,7 @@ constexpr io::Duration patience_with_a_takeover = 2s;
 
 Status Election::wait_for_turn() {
   RETURN_IF_ERROR(poll_until_turn());
+  last_poll_took_ = {};  // A primary must soon notice that it is cut off.
   unproved_since_ = io::now();
   return {};
 }
@@ -34,7 +38,9 @@ Status Election::poll_until_turn() {
   appointed_.reset();
   isolated_since_.reset();
   while (true) {
+    const io::Instant asked = io::now();
     const Result<log::Tenancy> tenancy = ask_for_tenancy();
+    last_poll_took_ = io::now() - asked;
     unproved_since_.reset();
     const Code outcome = tenancy.status().code();
     if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
@@ -116,8 +122,9 @@ Result<log::Tenancy> Election::ask_for_tenancy() {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
   KeeperMemory memory = watcher_.roster().keeper_memory;
+  const io::Duration limit = std::clamp(2 * last_poll_took_, short_question_limit, long_question_limit);
   ASSIGN_OR_RETURN(const log::Poll poll, log::poll_keepers(environment_, options_.cluster, nodes,
-                                                           io::after(question_time_limit), known_keepers()));
+                                                           io::after(limit), known_keepers()));
   memory.add(poll.confirmed);
   watcher_.note_keepers(memory);
   watcher_.note_voters(poll.voters);

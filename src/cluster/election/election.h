@@ -55,6 +55,7 @@ class Election {
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
+  io::Duration last_poll_took_{};
   std::optional<io::Instant> unproved_since_;  // The keepers are not polled during a takeover.
   const std::shared_ptr<log::Doubts> doubts_ = std::make_shared<log::Doubts>();
   bool has_led_ = false;

@@ -5,6 +5,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "io/sim/simulation.h"
+#include "log/testing/simulated_keepers.h"
 #include "txn/testing/test_database.h"
 
 namespace spillway::cluster {
@@ -32,6 +33,37 @@ TEST(Leading, APrimaryWhoseQuestionsGoUnansweredStaysForAsLongAsItsLease) {
       ASSERT_OK(io::sleep_for(100ms));
     }
     EXPECT_GT(io::now(), lease_end);
+  });
+}
+
+TEST(StandingBy, ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld) {
+  spdlog::set_level(spdlog::level::off);
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    log::SimulatedKeepers keepers(simulation, {});
+    log::SimulatedPrimary& primary = keepers.elect();
+    io::Machine& standby = simulation.add_machine("standby", 1);
+    simulation.network().slow_down(standby.name(), {145ms, 145ms});
+    standby.run([&] {
+      Registry registry(standby, {{"etcd", 2379}}, keepers.cluster);
+      Watcher watcher(standby, registry, "/roster.json", {});
+      Election election(standby,
+                        {"standby",
+                         keepers.cluster,
+                         {keepers.node(0).address, keepers.node(1).address, keepers.node(2).address}},
+                        registry, watcher);
+      bool has_turn = false;
+      io::TaskGroup waiting(standby);
+      waiting.spawn([&] { has_turn = election.wait_for_turn().ok(); });
+      ASSERT_OK(io::sleep_for(5s));
+      EXPECT_FALSE(has_turn);
+      EXPECT_EQ(election.trouble(), "");
+
+      primary.crash();
+      ASSERT_OK(io::sleep_for(5s));
+      EXPECT_TRUE(has_turn);
+      waiting.cancel_and_join();
+    });
   });
 }
 

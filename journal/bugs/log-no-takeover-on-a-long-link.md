@@ -1,0 +1,26 @@
+# With a round trip of 0.2 s to the keepers, a primary served but no standby ever took over
+
+## How it showed
+
+Found by the tester of the fixes for narrow links. Packets to the keepers were delayed by 200 or 250 ms. The primary went on committing. Once it was
+killed, the standby only logged "no majority of the storage nodes answers". Nor did a new cluster elect its first primary.
+
+## Cause
+
+A standby's question to the keepers had 0.7 s. With the connection and its handshake it takes four round trips.
+
+## Fix
+
+A question gets twice as long as the last one took: at least 0.7 s, and at most 1.6 s. The limit is not simply raised, because a frozen keeper
+holds up a question for all of its time if the other two disagree, as they may just when a primary has died. A primary's own question keeps its 0.7 s.
+
+From the kill to the first answer, one run each: 6.9 s at 200 ms, and 8.5 s at 250 ms. With two standbys it was 7.0 s at 200 ms, and 9.4 s at 280 ms.
+These runs were on loopback, where channels are not encrypted.
+
+## Tests
+
+`StandingBy.ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld`.
+
+## Cost
+
+A standby whose packets were dropped may notice up to 0.9 s later that the cut has healed. No message has changed.
