@@ -128,6 +128,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A memory node that froze among slow ones stalled payments for 2 s](pool-frozen-among-slow-ones.md) |
 |  | [The refill passed over a page while a blank frame stood in its place](pool-refill-passed-over-a-blank-frame.md) |
 |  | [With no fault, an INSERT beside deletes failed with XX001](pool-split-meets-a-merge.md) |
+|  | [On a narrow link, a store that lags lets reads past the line, and they fail (open)](pool-lagging-store-on-a-narrow-link.md) |
 
 ## Transactions and schema changes
 
@@ -164,6 +165,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [Numbers came twice if a sequence got a new counter while a migration waited](txn-counter-replaced-during-a-wait.md) |
 |  | [Numbers came twice behind an ALTER that drew some itself](txn-alter-that-draws.md) |
 |  | [A scan of a change feed lost its transaction's own rows when they spilled](txn-spill-under-a-feeds-scan.md) |
+|  | [Without a lease, a statement's timeout or cancel is answered only after 4 s (open)](txn-cancel-without-a-lease.md) |
 
 ## SQL
 

@@ -23,6 +23,13 @@ At 2 Mbit/s a standby still took over, for three reasons:
 
 At 1 Mbit/s the primary then stayed in 30 runs of 30, at a load of about 90. Only the pace of sending has changed, and no rule of the log or of elections.
 
+## What remains
+
+Found by the tester of this fix. Five clients updated rows of 3 to 20 KB, and then the primary's link was limited to 1 Mbit/s. A standby took over in 4 runs of 5.
+At 2 and 4 Mbit/s the primary stayed, in one run each. By our reading, FW5 helps only after a pause: a window that is open lets all waiting commits into the
+sockets before anything shows that the link has narrowed, and they are seconds of queue. No fix was tried. A window that is always small would slow every link.
+This is the known issue "link that narrows under load". Its expected failure is in the file named below.
+
 ## Tests
 
 `Lease.IsSeldomLostOnALinkThatIsTooNarrowForTheUsualWindow`, `Lease.AndTheFirstBytesAfterAPauseDoNotHideTheWriterFromItsKeepers`, and

@@ -49,7 +49,7 @@ Clients read for 24 s, and all answers to the primary shared one link. One run e
 | The same without a fault, and five of the clients scan | 435 | 897 | 2,093 | 0 |
 | 6 Mbit/s, 30 clients that scan 1,500 rows each | 28 | 92 | 44 | 0 |
 
-The slowest of those scans took 53 s, where it used to fail.
+The slowest of those scans took 53 s, where it used to fail. Reads still fail [beside a store that lags](pool-lagging-store-on-a-narrow-link.md).
 
 ## Tests
 

@@ -1,12 +1,14 @@
 """One ordinary DELETE makes a group of 15 MiB, which takes seconds to send on a slow link. Meanwhile the keepers must not take
 the writer for dead, nor the writer the keepers (R11)."""
 import contextlib
+import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import Rig, private_network
 
 PRIMARY, STANDBY = 11, 12
@@ -53,3 +55,29 @@ def test_nor_does_one_that_is_too_large_to_be_waited_for_depose_the_primary(mega
         with contextlib.suppress(psycopg.OperationalError):  # It may end in doubt.
             rig.sql(PRIMARY, "DELETE FROM t WHERE id <= 2500")
         assert rig.status()["epoch"] == 1
+
+
+@needs_root
+@known_bug("link that narrows under load", strict=False)
+def test_nor_do_commits_that_are_under_way_when_the_link_narrows():
+    clients = 5
+    with private_network(), Rig() as rig, ThreadPoolExecutor(clients) as pool:
+        rig.add_keepers([2, 3, 4])
+        rig.add_database(PRIMARY, cache="32MiB")
+        rig.sql_somewhere([PRIMARY], "CREATE TABLE t (id int PRIMARY KEY, memo text); INSERT INTO t SELECT id, '' FROM generate_series(0, 9) id")
+        rig.add_database(STANDBY)
+        rig.wait_until_healthy(5)
+        end = time.monotonic() + 15
+
+        def write(id):
+            draw = random.Random(id)
+            while time.monotonic() < end:
+                with contextlib.suppress(psycopg.Error):
+                    rig.sql(PRIMARY, f"UPDATE t SET memo = repeat('{draw.choice('abcdefg')}', {draw.choice([3000, 9000, 20000])}) WHERE id = {id}")
+                time.sleep(0.02)
+
+        writers = pool.map(write, range(clients))
+        time.sleep(2)
+        rig.limit_rate([PRIMARY], 1)
+        list(writers)
+        assert "taking over" not in rig.log(STANDBY)
