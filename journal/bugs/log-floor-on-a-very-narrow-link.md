@@ -28,7 +28,8 @@ At 1 Mbit/s the primary then stayed in 30 runs of 30, at a load of about 90. Onl
 Found by the tester of this fix. Five clients updated rows of 3 to 20 KB, and then the primary's link was limited to 1 Mbit/s. A standby took over in 4 runs of 5.
 At 2 and 4 Mbit/s the primary stayed, in one run each. By our reading, FW5 helps only after a pause: a window that is open lets all waiting commits into the
 sockets before anything shows that the link has narrowed, and they are seconds of queue. No fix was tried. A window that is always small would slow every link.
-This is the known issue "link that narrows under load". Its expected failure is in the file named below.
+This is the known issue "link that narrows under load". Its expected failure is in the file named below. It depends on timing: on a quieter machine
+it failed in about one run of four.
 
 ## Tests
 

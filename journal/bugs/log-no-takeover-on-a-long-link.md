@@ -15,7 +15,7 @@ A question gets twice as long as the last one took: at least 0.7 s, and at most 
 holds up a question for all of its time if the other two disagree, as they may just when a primary has died. A primary's own question keeps its 0.7 s.
 
 From the kill to the first answer, one run each: 6.9 s at 200 ms, and 8.5 s at 250 ms. With two standbys it was 7.0 s at 200 ms, and 9.4 s at 280 ms.
-These runs were on loopback, where channels are not encrypted.
+These runs were without TLS, which needs a further round trip or two.
 
 ## Tests
 
@@ -24,3 +24,4 @@ These runs were on loopback, where channels are not encrypted.
 ## Cost
 
 A standby whose packets were dropped may notice up to 0.9 s later that the cut has healed. No message has changed.
+By our reading, one that is 0.3 to 0.4 s from the keepers now gets its turn too, although it is too far to keep a lease. A nearer standby sees the vacancy first.
