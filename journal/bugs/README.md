@@ -114,6 +114,7 @@ among the README's [known issues](../../README.md#known-issues).
 | keepers spelled in two ways | [In the middle of an upgrade, a restore took keepers whose addresses had two spellings for former ones](backup-keepers-spelled-in-two-ways.md) |
 |  | [A time just after a failover could not be restored once the keepers had been replaced](backup-successors-outvoted-witnesses.md) |
 |  | [Without notes, two keepers of five were taken for a majority, and a restore lacked commits](backup-two-of-five-taken-for-a-majority.md) |
+|  | [A keeper that came back with an old disk counted as a witness, and a restore lacked commits](backup-old-disk-as-a-witness.md) |
 |  | [Expiry counted a backup of an abandoned history, and kept too few](backup-expiry-across-a-fork.md) |
 
 ## The pool and the trees

@@ -253,6 +253,21 @@ Result<std::optional<io::WallTime>> last_dated_time(const ArchivedLog& log, Lsn 
   return end.time;
 }
 
+// AK7. Example: A is away. B and C acknowledge a commit and are killed. B has it on its disk, without a time.
+// C comes back with a copy of its disk from before, and fetches it as if it had been away like A.
+Result<bool> may_a_witness_have_forgotten(const ArchivedLog& log, const ArchiveQuery& query,
+                                          const ArchiveEnd& end, const StampsByNode& stamps) {
+  if (count(stamps, Punctuality::caught_up) == 0 || count_doubtful(stamps) == 0) return false;
+  ASSIGN_OR_RETURN(const std::optional<io::WallTime> dated, last_dated_time(log, query.from, end));
+  bool has_one_died_with_it = false;
+  bool has_one_come_back_without = false;
+  for (const auto& [node, stamp] : stamps) {
+    if (!log.notes.may_have_restarted(node, dated.value_or(query.until), stamp.time)) continue;
+    (stamp.punctuality == Punctuality::caught_up ? has_one_died_with_it : has_one_come_back_without) = true;
+  }
+  return has_one_died_with_it && has_one_come_back_without;
+}
+
 // Whether most voters have log there and no notes, as in the middle of an upgrade. Former keepers do not
 // count. A directory is named by the address that its keeper listens on, which the voters may spell
 // otherwise. Both spellings then stand for the same number, or the keeper would take no calls.
@@ -338,6 +353,8 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
     }
   }
   if (count(stamps, Punctuality::on_time) > 0) return {};
+  ASSIGN_OR_RETURN(const bool may_have_forgotten, may_a_witness_have_forgotten(log, query, end, stamps));
+  const size_t old_disks = may_have_forgotten ? 1 : 0;
   // Keepers that saw it within a second of the log before were not away, however many have caught up since.
   // Example: all stamps are doubtful just after a failover, and the keepers are replaced later.
   const auto was_there = [&](const Stamp& stamp) {
@@ -346,12 +363,12 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
   };
   const size_t witnesses = std::ranges::count_if(stamps | std::views::values, was_there);
   // Only notes tell how many make a majority. Two of five may both have been paused for half a second.
-  if (!log.notes.empty() && witnesses > std::max<size_t>(log.notes.minority(), 1)) return {};
+  if (!log.notes.empty() && witnesses > std::max<size_t>(log.notes.minority(), 1) + old_disks) return {};
   // The first log of a new writer is doubtful on every node, and so it says nothing of an absence.
   const bool begins_timeline = ArchivedTimeline::at(log.continuation.lineage, position).start == position;
   const size_t undated = count(stamps, Punctuality::caught_up);
   // Two of five may both have been away, while the one without a time was of the majority.
-  const size_t may_be_away = undated == 0 ? 1 : std::max(undated, log.notes.minority());
+  const size_t may_be_away = undated == 0 ? 1 : std::max(undated, log.notes.minority() + old_disks);
   if (count_doubtful(stamps) > may_be_away) {
     // Of so many, one was in the majority that made it durable, and has a true time for it (DT4). Its
     // archiver may have been held up, but only a third could say so.

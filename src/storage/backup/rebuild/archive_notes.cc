@@ -15,6 +15,8 @@ namespace {
 constexpr size_t newest_files_read = 2;
 // Keepers that start together do not reach each other at once.
 constexpr size_t notes_until_peers_answer = 5;
+// A keeper may stamp log before it has written its first note.
+constexpr io::Duration longest_wait_for_first_note = std::chrono::seconds(5);
 
 auto age_of(const KeeperNote& note) { return std::pair(note.archived, note.time); }
 
@@ -137,6 +139,22 @@ io::WallTime ArchiveNotes::last_time() const {
   io::WallTime last;
   for (const KeeperNotes& node : nodes_ | std::views::values) last = std::max(last, node.notes.back().time);
   return last;
+}
+
+// Each start begins a file, which is numbered by the second. A keeper may be admitted again before its first
+// note, so the notes themselves need not show it.
+bool ArchiveNotes::may_have_restarted(const std::string& node, io::WallTime from, io::WallTime until) const {
+  const auto begun_at = [](const ArchiveFile& file) {
+    return io::WallTime(std::chrono::seconds(file.name.attempt));
+  };
+  const auto is_begun_between = [&](const ArchiveFile& file) {
+    return begun_at(file) >= std::chrono::floor<std::chrono::seconds>(from) &&
+           begun_at(file) <= until + longest_wait_for_first_note;
+  };
+  return std::ranges::any_of(series_ | std::views::values, [&](const std::vector<ArchiveFile>& series) {
+    return series.front().node == node && begun_at(series.front()) <= from &&
+           std::ranges::any_of(series | std::views::drop(1), is_begun_between);
+  });
 }
 
 std::map<std::string, Lsn> ArchiveNotes::archived_by_node() const {

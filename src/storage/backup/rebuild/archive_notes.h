@@ -32,6 +32,9 @@ class ArchiveNotes {
   // How many keepers may be away while the rest commit.
   size_t minority() const { return minority_; }
 
+  // Whether it was a keeper by the first time, and may have been started again before the second.
+  bool may_have_restarted(const std::string& node, io::WallTime from, io::WallTime until) const;
+
   // AN1. By each node's own word or another's, and by that of any.
   std::map<std::string, Lsn> archived_by_node() const;
   Lsn archived() const;

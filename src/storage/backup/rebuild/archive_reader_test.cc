@@ -66,8 +66,9 @@ class HandmadeArchive {
       if (note.self == io::Address()) note.self = {node, 1};
       note.write(cluster, content);
     }
+    const auto second = static_cast<uint32_t>(notes.front().time.time_since_epoch() / 1s);
     const std::string path = fmt::format("{}/{}:1/{}", archive_directory_of("/archive", cluster), node,
-                                         name_of_notes({notes.front().archived}));
+                                         name_of_notes({notes.front().archived, second}));
     CHECK_OK(archive_.repositories.front()->append_to_archive(path, 0, content));
   }
 
@@ -473,6 +474,50 @@ TEST(ArchiveClocks, TwoOfFiveThatWereAwayForOnlyAMomentAreNoMajorityWithOrWithou
     archive.add_note("d", 103s, 2, {"a", "b", "c", "e"});
     EXPECT_THAT(archive.chunks_until(100'400ms).status().to_string(), HasSubstr("to leave that log out"));
   });
+}
+
+// "died" and "old" acknowledged the second chunk, and were killed. Then "old" got a copy of its disk from
+// before.
+TEST(ArchiveClocks, AKeeperThatMayHaveComeBackWithAnOldDiskIsNoWitness) {
+  for (const io::Duration back : {100'800ms, 800'000ms}) {
+    for (const Punctuality late : {Punctuality::doubtful, Punctuality::held}) {
+      HandmadeArchive::tell([&](HandmadeArchive& archive) {
+        for (const char* node : {"away", "died", "old"}) archive.add_file(node, 0, {100s});
+        archive.add_file("away", 1, {back}, late);
+        archive.add_file("died", 1, {back}, Punctuality::caught_up);
+        archive.add_file("old", 1, {back}, late);
+        // Without notes of that time, these are also the files of a keeper that saw it just after a failover.
+        const bool lacks_commit = archive.chunks_until(100'500ms).ok();
+        EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_commit) << "known bug: times without a witness",
+                                "known bug");
+
+        for (const auto& [time, chunks] : {std::pair<io::Duration, uint64_t>(50s, 0), {back + 100ms, 2}}) {
+          archive.add_note("died", time, chunks, {"away", "old"});
+          archive.add_note("old", time, chunks, {"away", "died"});
+        }
+        EXPECT_THAT(archive.chunks_until(100'500ms).status().to_string(), HasSubstr("to leave that log out"));
+        EXPECT_EQ(must(archive.chunks_until(100'010ms)), 1);
+        EXPECT_EQ(must(archive.chunks_until(back)), 2);
+      });
+    }
+  }
+}
+
+// The second chunk is the first after an outage. A successor had no part in it, and a later restart forgets
+// no stamp.
+TEST(ArchiveClocks, ButItIsOneUnlessBothItAndTheKeeperWithoutATimeWereRestartedJustThen) {
+  for (const bool is_successor : {false, true}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      for (const char* node : {"a", "b", "c"}) archive.add_file(node, 0, {100s});
+      for (const char* node : {"a", "b"}) archive.add_file(node, 1, {800s}, Punctuality::doubtful);
+      archive.add_file("c", 1, {900s}, Punctuality::caught_up);
+      archive.add_note("a", 50s, 0, {"b", "c"});
+      archive.add_note("a", is_successor ? 799s : 850s, is_successor ? 1 : 2, {"b", "c"});
+      archive.add_note("c", is_successor ? 890s : 50s, 0, {"a", "b"});
+      archive.add_note("c", 899s, 1, {"a", "b"});
+      EXPECT_EQ(must(archive.chunks_until(150s)), 1);
+    });
+  }
 }
 
 TEST(ArchiveClocks, ATimeWithinAFailoverBesideADeadKeeperIsRestored) {
