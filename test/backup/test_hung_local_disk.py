@@ -74,6 +74,21 @@ def make_idle(cluster):
     eventually(lambda: all(cluster.metrics(keeper)["spillway_archive_lag_bytes"] == 0 for keeper in KEEPERS))
 
 
+def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
+    """A node has 15 s to stop."""
+    with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
+        command = command_of(cluster, "storage-0")
+        cluster.kill("storage-0")
+        with contextlib.ExitStack() as after_the_thaw:
+            node = after_the_thaw.enter_context(subprocess.Popen(command))
+            after_the_thaw.callback(node.kill)
+            eventually(lambda: cluster.status()["health"] == "healthy")
+            let_the_archive_catch_up(cluster, "database-0", ["storage-0"])
+            with disk.hung():
+                node.terminate()
+                node.wait(timeout=15)
+
+
 @known_bug("stop with log for a hung archive", case="busy")
 @pytest.mark.parametrize("is_busy", [pytest.param(False, id="idle"), pytest.param(True, id="busy")])
 def test_a_keeper_stops_while_the_disk_of_its_archive_hangs(disk, is_busy):
