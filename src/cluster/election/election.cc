@@ -15,21 +15,20 @@ constexpr io::Duration poll_interval = 100ms;
 constexpr io::Duration short_question_limit = 700ms;
 constexpr io::Duration long_question_limit = 1600ms;
 constexpr io::Duration longest_isolation = 1s;
-constexpr io::Duration patience_with_a_takeover = 2s;
+constexpr io::Duration patience_with_a_change_of_role = 2s;
 
 }  // namespace
 
 Status Election::wait_for_turn() {
   RETURN_IF_ERROR(poll_until_turn());
   last_poll_took_ = {};  // A primary must soon notice that it is cut off.
-  unproved_since_ = io::now();
+  change_ = {"is still trying to take over", io::now()};
   return {};
 }
 
 std::string_view Election::trouble() const {
   if (last_poll_ != Code::ok) return "cannot reach the storage nodes";
-  const bool is_stuck = unproved_since_ && io::now() - *unproved_since_ > patience_with_a_takeover;
-  return is_stuck ? "is still trying to take over" : "";
+  return change_ && io::now() - change_->began > patience_with_a_change_of_role ? change_->trouble : "";
 }
 
 Status Election::poll_until_turn() {
@@ -41,7 +40,7 @@ Status Election::poll_until_turn() {
     const io::Instant asked = io::now();
     const Result<log::Tenancy> tenancy = ask_for_tenancy();
     last_poll_took_ = io::now() - asked;
-    unproved_since_.reset();
+    change_.reset();
     const Code outcome = tenancy.status().code();
     if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
@@ -78,6 +77,7 @@ Status Election::check_still_leading(const Database& database) {
   }
   if (!isolated_since_) isolated_since_ = asked;
   if (io::now() - *isolated_since_ < longest_isolation) return {};
+  last_poll_ = Code::unavailable;
   return error(Code::unavailable, "neither etcd nor a majority of the storage nodes can be reached");
 }
 

@@ -41,9 +41,15 @@ class Election {
   Status check_reaches_storage() { return ask_for_tenancy().status(); }
   // Why a node that does not lead may be of no use as a standby. Empty if it has just reached that majority.
   std::string_view trouble() const;
-  void note_takeover() { unproved_since_.reset(); }
+  void note_stepping_down() { change_ = {"is still stepping down", io::now()}; }
 
  private:
+  // The keepers are not polled meanwhile.
+  struct ChangeOfRole {
+    std::string_view trouble;
+    io::Instant began;
+  };
+
   Status poll_until_turn();
   Result<log::Tenancy> ask_for_tenancy();
   bool wins_turn(Candidate& candidate, log::Tenancy tenancy);
@@ -56,7 +62,7 @@ class Election {
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
   io::Duration last_poll_took_{};
-  std::optional<io::Instant> unproved_since_;  // The keepers are not polled during a takeover.
+  std::optional<ChangeOfRole> change_;  // Since the last poll.
   const std::shared_ptr<log::Doubts> doubts_ = std::make_shared<log::Doubts>();
   bool has_led_ = false;
 };

@@ -115,7 +115,6 @@ class DatabaseRole final : public Role {
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
                                    trust, watcher_.roster().seal_memory, watcher_.roster().succession_keys,
                                    start + take_over_time_limit));
-    election_.note_takeover();
     election_.remember_keepers(primary_->database());
     exchange_with_seal();
     exchange_with_orders();
@@ -175,6 +174,7 @@ class DatabaseRole final : public Role {
   // this node takes no clients any more, and its heartbeats keep the standbys from taking over.
   void stand_by(io::TaskGroup& embedded) {
     const std::unique_ptr<Primary> closing = std::move(primary_);
+    election_.note_stepping_down();
     watcher_.advertise("", Epoch{});
     embedded.cancel();
     clients_->stand_by([&] {

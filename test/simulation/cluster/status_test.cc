@@ -7,6 +7,7 @@
 #include "cluster.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/control.h"
+#include "io/tasks/wakeup.h"
 #include "operator.h"
 
 namespace spillway::simulation {
@@ -27,6 +28,7 @@ class Health : public testing::Test {
       setup.page_stores = 1;
       setup.memory_nodes = 2;
       setup.database_nodes = database_nodes_;
+      if (when_sessions_end_) setup.when_sessions_end = when_sessions_end_;
       setup.log_limit_bytes = 256 * MiB;  // So that no commit is slowed, which `status` would report too.
       Tally tally;
       Bank bank(simulation_, setup, tally);
@@ -49,6 +51,7 @@ class Health : public testing::Test {
 
   io::Simulation simulation_{1};
   size_t database_nodes_ = 1;
+  std::function<void()> when_sessions_end_;
   std::unique_ptr<Operator> operator_;
 };
 
@@ -94,6 +97,23 @@ TEST_F(Health, AStandbyThatTriesInVainToTakeOverIsNamed) {
     for (const io::Deadline end = io::after(12s); io::now() < end; pass(100ms))
       ASSERT_THAT(complaint(), HasSubstr(standby.name() + " is up"));
     simulation_.network().heal();
+    await_health();
+  });
+}
+
+TEST_F(Health, AFormerPrimaryThatHasNotFinishedSteppingDownIsNamed) {
+  database_nodes_ = 2;
+  io::Wakeup session_may_end;
+  bool has_stuck_session = false;
+  when_sessions_end_ = [&] {
+    if (!std::exchange(has_stuck_session, true)) session_may_end.wait_ignoring_cancellation();
+  };
+  run([&](Cluster& cluster) {
+    const std::string former = cluster.primary()->name();
+    operator_->switch_over();
+    pass(4s);
+    EXPECT_THAT(complaint(), HasSubstr(former + " is up is still stepping down"));
+    session_may_end.wake();
     await_health();
   });
 }
