@@ -310,6 +310,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A drained machine that booted without its directory joined again, or took its successor's name](roster-drained-machine-booted-empty.md) |
 |  | [A drained directory got its successor's shards](roster-removed-directory-in-a-successors-place.md) |
 |  | [A store that an older primary had drained was listed again, or joined under another name](roster-drained-under-an-older-primary.md) |
+|  | [A store that was never removed was refused for good after one boot without its disk](roster-successor-without-a-birth.md) |
 |  | [A primary whose former name was still listed handed over to itself](roster-primary-handed-over-to-itself.md) |
 |  | [After the wall clock was set back, `status` hid a blocker, and a dead client kept its locks](sql-durations-from-the-wall-clock.md) |
 |  | [A node that was gone for good kept the cluster Degraded, and no command removed it](roster-node-gone-for-good.md) |

@@ -20,6 +20,7 @@ Older versions refuse a placement with another field, in the log, in a manifest 
 The reports did not have to change, since the store judges itself.
 
 A directory without `birth.json` is of an older version, and counts as born at zero. One whose file is damaged or pending is never excluded.
+Nor is one that was born at zero, [if the order has no position](roster-successor-without-a-birth.md).
 
 ## Tests
 

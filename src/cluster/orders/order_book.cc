@@ -429,8 +429,8 @@ void OrderBook::bar_stores() {
     if (!has_successor_at(removed->address) || is_to_be_repeated(order)) {
       barred.push_back(removed->address);
     } else if (has_removed_page_store(order)) {
-      births[removed->address] =
-          std::max(births[removed->address], born_by(order).value_or(Lsn{}) + 1);  // OB7.
+      if (const Lsn last = born_by(order).value_or(Lsn{}); last != Lsn{})         // OB8.
+        births[removed->address] = std::max(births[removed->address], last + 1);  // OB7.
     }
   }
   database_.bar_page_stores(std::move(barred), std::move(births));

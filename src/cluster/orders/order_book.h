@@ -17,7 +17,8 @@
 //        start if the keepers' log includes its removal.
 //   OB8. An older primary notes no position with such an order, and drops any that it finds. If a younger
 //        directory has come since, the order covers the one that is listed under the removed name. Otherwise
-//        it is repeated as soon as no store holds that address, which is barred until then.
+//        it is repeated as soon as no store holds that address, which is barred until then. Without a
+//        position it excludes no directory that was born at zero, since its successor may be one as well.
 // Only tasks of the worker that opened it may call it. Destroy it before the database.
 #pragma once
 

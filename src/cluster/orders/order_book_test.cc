@@ -235,6 +235,30 @@ TEST_F(OlderOrders, ASuccessorThatWasGivenTheDrainedNameIsListedAndMayStart) {
   });
 }
 
+TEST_F(OlderOrders, ASuccessorThatDoesNotKnowItsBirthMayStartAfterABootWithoutItsDisk) {
+  run([&] {
+    give_shards();
+    for (const std::string& drained : {std::string("first"), std::string("gone")}) {
+      SCOPED_TRACE(drained);
+      upgrade_after_drain_of(drained);
+      list({{"first", Lsn{}}, {"second", Lsn{}}});
+      list({{"first", Lsn{}}, {"second", Lsn{20}}});
+      EXPECT_EQ(database_->fleet().births[address_], Lsn{});
+    }
+  });
+}
+
+TEST_F(OlderOrders, ADrainedDirectoryThatDoesNotKnowItsBirthIsKeptFromItsSuccessorsPlace) {
+  run([&] {
+    give_shards();
+    upgrade_after_drain_of("first");
+    list({{"first", Lsn{}}, {"second", Lsn{20}}});
+    ASSERT_OK(io::sleep_for(1s));
+    const bool is_kept_out = database_->fleet().births[address_] > Lsn{};
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept_out) << "known bug: two stores without a birth", "known bug");
+  });
+}
+
 TEST_F(OlderOrders, ASuccessorThatIsAboutToJoinStillDoes) {
   run([&] {
     upgrade_after_drain_of("first");
