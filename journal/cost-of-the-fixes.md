@@ -189,3 +189,4 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | The reply to a Parse is dropped | The statement keeps its memory. A connection keeps 100 of these |
 | A `setval` would take back a number that another drew while a schema change, which drew some too, worked or waited | It gets `40001` |
 | A transaction that has had a savepoint is refused, and then sends COMMIT | It gets `53000`, not the tag ROLLBACK. It is rolled back either way |
+| The primary stops or hands over while a user is being changed | The old primary waits until that floor is saved, or the save has timed out. The standby does not. If the floor was not raised yet, the client hears that the outcome is unknown |

@@ -240,6 +240,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A storage node could bring back a dropped user or an old order](security-replayed-seals.md) |
 |  | [A change of a user was answered before any database node remembered it](seals-answered-before-remembered.md) |
 |  | [A dropped user could be brought back once 4,000 others had been changed](seals-forgotten-floors.md) |
+|  | [A primary that was being stopped answered DROP USER, and never saved its floor](seals-last-answers-of-a-stop.md) |
 |  | [Users vanished after a second restore, a copy that was put back, or a missed secret](users-vanish-after-going-back.md) |
 |  | [No primary started while a full log kept it from sealing users](no-primary-while-sealing-waits.md) |
 |  | [True users and orders stopped counting, in four rare ways](users-hidden-by-late-floors.md) |

@@ -21,10 +21,13 @@ Until it has risen, the primary itself keeps up to 100,000 floors, so that it do
 While a row stays locked or ignored, the common floor does not rise, and other nodes know only the highest 4,000. A user can keep its own row locked. It takes an administrator's
 4,000 changes and a change of the primary on top of that, and the log warns. A replayed row whose floor the primary lacks at that time is signed anew like a true one.
 
+If `22bcb8f5` leads after the common floor has risen, with a clock that is behind that floor, the users that it creates are ignored once this version leads again (users of a slow clock).
+It takes their stamps from its clock alone. Such a row looks like a replayed one whose floor was forgotten, so to accept it would undo this fix. Create those users again.
+
 ## Tests
-In `src/sql/catalog/seal_test.cc`, `ADroppedRowStaysAwayHoweverManyOthersAreChanged` and the tests with `CommonFloor` in their names. `NorIfAnotherRowStaysLockedMeanwhile` is expected to fail.
+In `src/sql/catalog/seal_test.cc`, `ADroppedRowStaysAwayHoweverManyOthersAreChanged` and the tests with `CommonFloor` in their names. `NorIfAnotherRowStaysLockedMeanwhile` and `ARowCountsThatAVersionWithoutACommonFloorHasMadeWithASlowClock` are expected to fail.
 `test_one_floor_stands_in_for_those_that_are_forgotten` in `test/security/test_storage_node_forgeries.py`.
 
 ## Cost
 Once in 2,000 changed users, each user that has not changed lately takes one small commit. A change of such a user above READ COMMITTED may then get `40001`. The memory of seals has one more field, and the first tree one more row.
-Earlier versions pass over both. If one leads with a clock that is behind the common floor, the users that it creates are ignored later.
+Earlier versions pass over both.

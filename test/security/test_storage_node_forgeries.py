@@ -1,9 +1,13 @@
 """A storage node that has been taken over cannot make up a user, or bring one back (docs/security.md). Orders are in order_book_test.cc."""
+import contextlib
+import hashlib
+import itertools
 import json
 import os
 import secrets
 import shutil
 import signal
+import threading
 import time
 
 import psycopg
@@ -172,21 +176,62 @@ def seal_memory_of(cluster, name):
     return json.loads((cluster.directory / name / "roster.json").read_text())["seal_memory"]
 
 
-@pytest.mark.parametrize("change", ["DROP USER till", "ALTER USER till PASSWORD 'b'"])
+def has_floor(cluster, name, user):
+    digest = int.from_bytes(hashlib.sha256(b"u" + user.encode()).digest()[:8], "little")
+    return digest in dict(seal_memory_of(cluster, name)["floors"])
+
+
+def is_answered_in_time(session, change):
+    """An answer gives up waiting for a disk after half a second, so only a faster one proves that its floor is saved."""
+    start = time.monotonic()
+    session.execute(change)
+    return time.monotonic() - start < 0.5
+
+
+@pytest.mark.parametrize("change", ["DROP USER {}", "ALTER USER {} PASSWORD 'b'"])
 def test_a_change_is_remembered_though_the_primary_dies_right_after_its_answer(start_cluster, change):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
-    cluster.sql("CREATE USER till PASSWORD 'a'")
     await_sealing(cluster)
-    primary = cluster.primary()
+    primary, users = cluster.primary(), (f"till{n}" for n in itertools.count())
+
+    def change_a_new_user():
+        user = next(users)
+        session.execute(f"CREATE USER {user} PASSWORD 'a'")
+        return is_answered_in_time(session, change.format(user)) and user
     with cluster.connect() as session:
-        start = time.monotonic()
-        session.execute(change)
+        user = eventually(change_a_new_user)
         os.kill(primary["pid"], signal.SIGKILL)
-        if time.monotonic() - start > 0.5:
-            pytest.skip("the disk or etcd was so slow that the answer need not have waited for it")
-    assert len(seal_memory_of(cluster, primary["name"])["floors"]) == 1
+    assert has_floor(cluster, primary["name"], user)
     [standby] = {"database-0", "database-1"} - {primary["name"]}
-    eventually(lambda: seal_memory_of(cluster, standby)["floors"])
+    eventually(lambda: has_floor(cluster, standby, user))
+
+
+@pytest.mark.parametrize("standbys", [0, 1])
+def test_the_last_changes_that_a_primary_answers_before_an_orderly_stop_are_remembered(start_cluster, standbys):
+    cluster = start_cluster(memory_nodes=0, standbys=standbys, log_limit="64MiB")
+    await_sealing(cluster)
+    verifier, numbers, answered = verifier_of("a"), itertools.count(), []
+
+    def drop_users(session):
+        with contextlib.suppress(psycopg.Error), session:
+            while True:
+                user = f"till{next(numbers)}"
+                session.execute(f"CREATE USER {user} PASSWORD '{verifier}'")
+                if is_answered_in_time(session, f"DROP USER {user}"):
+                    answered.append(user)
+    for _ in range(3):
+        cluster.up()
+        answered.clear()
+        sessions = [threading.Thread(target=drop_users, args=(cluster.connect(),), daemon=True) for _ in range(8)]
+        primary = cluster.primary()["name"]
+        for session in sessions:
+            session.start()
+        eventually(lambda: len(answered) > 16)
+        cluster.signal(primary, signal.SIGTERM)
+        eventually(lambda: cluster.node(primary)["pid"] is None)
+        for session in sessions:
+            session.join()
+        assert [user for user in answered if not has_floor(cluster, primary, user)] == []
 
 
 def test_a_user_is_dropped_while_etcd_hangs(start_cluster):

@@ -80,11 +80,14 @@ class DatabaseRole final : public Role {
         continue;
       }
       io::TaskGroup embedded(environment_);
+      io::TaskGroup saving(environment_);
+      saving.spawn([this, &seal = primary_->engine().seal()] { keep_saving_floors(seal); },
+                   io::StackSize::large);
       io::TaskGroup term(environment_);
       term_ = &term;
       term.spawn([&] { spdlog::warn("standing by: {}", lead(embedded).message()); }, io::StackSize::large);
       term.join();
-      stand_by(embedded);
+      stand_by(embedded, saving);
     }
   }
 
@@ -116,7 +119,7 @@ class DatabaseRole final : public Role {
                                    trust, watcher_.roster().seal_memory, watcher_.roster().succession_keys,
                                    start + take_over_time_limit));
     election_.remember_keepers(primary_->database());
-    exchange_with_seal();
+    exchange_with(primary_->engine().seal());
     exchange_with_orders();
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
@@ -131,8 +134,6 @@ class DatabaseRole final : public Role {
   Status lead(io::TaskGroup& embedded) {
     Database& database = primary_->database();
     if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
-    io::TaskGroup saving(environment_);
-    saving.spawn([this] { keep_saving_floors(); }, io::StackSize::large);
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
@@ -140,22 +141,23 @@ class DatabaseRole final : public Role {
       RETURN_IF_ERROR(election_.check_still_leading(database));
       election_.remember_keepers(database);
       exchange_with_orders();
-      exchange_with_seal();
+      exchange_with(primary_->engine().seal());
       if (!primary_->engine().seal().former_seals().empty())
         return {Code::unavailable,
                 "it has heard of a secret that it missed, and must adopt users and orders"};
     }
   }
 
-  void keep_saving_floors() {
-    primary_->engine().seal().saves().serve([this] {
-      exchange_with_seal();
+  // It outlasts the term, since the last answers wait for it too.
+  void keep_saving_floors(sql::Seal& seal) {
+    seal.saves().serve([&] {
+      exchange_with(seal);
       watcher_.save_floors();
     });
   }
 
-  void exchange_with_seal() {
-    watcher_.note_seals(primary_->engine().seal().exchange_memory(watcher_.roster().seal_memory));
+  void exchange_with(sql::Seal& seal) {
+    watcher_.note_seals(seal.exchange_memory(watcher_.roster().seal_memory));
   }
 
   // Before anybody asks the new primary, too: as a standby it may have missed that a node has come back.
@@ -172,7 +174,7 @@ class DatabaseRole final : public Role {
 
   // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:
   // this node takes no clients any more, and its heartbeats keep the standbys from taking over.
-  void stand_by(io::TaskGroup& embedded) {
+  void stand_by(io::TaskGroup& embedded, io::TaskGroup& saving) {
     const std::unique_ptr<Primary> closing = std::move(primary_);
     election_.note_stepping_down();
     watcher_.advertise("", Epoch{});
@@ -182,7 +184,8 @@ class DatabaseRole final : public Role {
       term_ = nullptr;
       changed_.notify();
     });
-    watcher_.note_seals(closing->engine().seal().exchange_memory({}));  // Those of its last answers.
+    saving.cancel_and_join();
+    exchange_with(closing->engine().seal());  // For the floors that no answer has waited for.
     embedded.join();
   }
 

@@ -491,7 +491,7 @@ Status OrderBook::write(std::vector<Order> orders) {
   RETURN_IF_ERROR(seal_.put(transaction, orders_key, to_text(row)));
   const Status committed = transaction.commit();
   // It suspends, so it must not come between the notice and the change that the notice is about.
-  if (committed.ok()) seal_.remember_changes(database_, {std::string(orders_key)});
+  if (committed.ok()) seal_.remember_changes(database_, {std::string(orders_key)}).ignore();
   is_in_doubt_ = committed.is(Code::outcome_unknown);
   changed_.notify();
   RETURN_IF_ERROR(committed);

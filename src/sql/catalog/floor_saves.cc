@@ -21,7 +21,13 @@ void FloorSaves::wait() {
   const io::Deadline deadline = io::after(longest_wait);
   std::unique_lock lock(mutex_);
   const uint64_t awaited = raises_;
-  while (is_served_ && saved_raises_ < awaited && waiters_.wait(lock, deadline).ok()) {
+  while (is_served_ && saved_raises_ < awaited && io::now() < deadline) {
+    if (io::is_cancelled()) {
+      // Unbounded: a save has deadlines of its own, and its end wakes us, as does the end of serve().
+      waiters_.wait_ignoring_cancellation(lock);
+    } else {
+      waiters_.wait(lock, deadline).ignore();
+    }
   }
 }
 

@@ -17,7 +17,8 @@ namespace spillway::sql {
 class FloorSaves {
  public:
   void note_raise();
-  // For all raises so far. It returns at once unless somebody serves.
+  // For all raises so far. It returns at once unless somebody serves. A cancelled task waits too, since a
+  // session that is being ended still sends its answer.
   void wait();
   // Calls `save` after raises, until the task is cancelled.
   void serve(absl::FunctionRef<void()> save);

@@ -334,12 +334,14 @@ void Seal::raise_floor_to(const Database& database, const std::string& key, Byte
   saves_.note_raise();
 }
 
-void Seal::remember_changes(Database& database, const std::set<std::string>& keys) {
-  if (!keyring_) return;
+Status Seal::remember_changes(Database& database, const std::set<std::string>& keys) {
+  if (!keyring_) return {};
   const ChargedTo nobody(nullptr);
   const auto finish = io::InterruptScope::uninterruptible();
-  raise_committed_floors(database, keys).ignore();  // raise_floors() makes up for it.
+  const Status raised = raise_committed_floors(database, keys);
   saves_.wait();
+  if (raised.ok() || !io::is_cancelled()) return {};  // raise_floors() makes up for a failure.
+  return {Code::outcome_unknown, "the primary is stopping, and has not noted this change of a user"};
 }
 
 // It takes no lock, so the next change of the row, which may stay open for hours, is not in its way.

@@ -64,8 +64,9 @@ class Seal {
   // Raises the floors of the rows whose change has ended since the last call. One task calls it now and then.
   void raise_floors(Database& database);
   // Between a commit that has changed these keys, once it is durable, and its answer. It raises their floors,
-  // and waits briefly until those are saved.
-  void remember_changes(Database& database, const std::set<std::string>& keys);
+  // and waits briefly until those are saved. It fails only if the task is cancelled before it has raised
+  // them.
+  Status remember_changes(Database& database, const std::set<std::string>& keys);
   FloorSaves& saves() { return saves_; }
 
   // SE5. A new primary calls it before it adopts or writes any row.

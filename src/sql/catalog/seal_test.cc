@@ -198,17 +198,65 @@ TEST_F(Seals, ANewRowOutlivesACommonFloorThatArrivesLate) {
   });
 }
 
+// Like such a version, `older` reads neither the common floor nor its stamp in the log.
+TEST_F(Seals, ARowCountsThatAVersionWithoutACommonFloorHasMadeWithASlowClock) {
+  run([&] {
+    change_thousands_of_others();
+    ASSERT_OK(raise_common_floor(seal_));
+    const auto counts_if_made_by = [&](Seal& seal) {
+      Transaction creating = begin();
+      CHECK_OK(seal.put(creating, "unew", "value"));
+      CHECK_OK(creating.commit());
+      return must(seal_.find_ignored(**database_, {"u", "v"})).empty();
+    };
+    Seal older(credentials_, {}, {});
+    const bool counts = counts_if_made_by(older);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts) << "known bug: users of a slow clock", "known bug");
+    EXPECT_TRUE(counts_if_made_by(seal_));
+  });
+}
+
 TEST_F(Seals, AChangeIsRememberedThoughTheNextOneHoldsItsRow) {
   run([&] {
     const Rows old = stored_rows();
     commit_put("second");
     Transaction next = begin();
     ASSERT_OK(seal_.put(next, key, "third"));
-    seal_.remember_changes(**database_, {std::string(key)});
+    ASSERT_OK(seal_.remember_changes(**database_, {std::string(key)}));
     next.rollback();
     EXPECT_EQ(inherited_value(), "second");
     store_rows(old);
     EXPECT_EQ(inherited_value(), "absent");
+  });
+}
+
+TEST_F(Seals, ASessionThatIsBeingEndedStillWaitsUntilItsFloorIsSaved) {
+  run([&] {
+    bool is_saved = false;
+    io::TaskGroup saving(simulation_.environment());
+    saving.spawn(
+        [&] { seal_.saves().serve([&] { is_saved = io::sleep_for(std::chrono::milliseconds(200)).ok(); }); });
+    commit_put("second");
+    io::TaskGroup session(simulation_.environment());
+    session.spawn([&] {
+      EXPECT_OK(seal_.remember_changes(**database_, {std::string(key)}));
+      EXPECT_TRUE(is_saved);
+    });
+    ASSERT_OK(io::sleep_for(std::chrono::milliseconds(100)));
+    session.cancel_and_join();
+  });
+}
+
+TEST_F(Seals, ASessionThatIsEndedBeforeItCouldRaiseItsFloorReportsNoSuccess) {
+  run([&] {
+    commit_put("second");
+    io::TaskGroup session(simulation_.environment());
+    session.cancel();
+    database_->storage().tail().fail({Code::unavailable, "the log writer has stopped"});
+    session.spawn([&] {
+      EXPECT_TRUE(seal_.remember_changes(**database_, {std::string(key)}).is(Code::outcome_unknown));
+    });
+    session.join();
   });
 }
 

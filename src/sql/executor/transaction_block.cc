@@ -111,13 +111,13 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
-void TransactionBlock::remember_sealed() {
+Status TransactionBlock::remember_sealed() {
   if (committed_sealed_keys_.empty()) [[likely]] {
-    return;
+    return {};
   }
   const auto refusal = MemoryRefusal::forbidden();
   Catalog& catalog = catalog_.catalog();
-  catalog.seal().remember_changes(catalog.database(), std::exchange(committed_sealed_keys_, {}));
+  return catalog.seal().remember_changes(catalog.database(), std::exchange(committed_sealed_keys_, {}));
 }
 
 void TransactionBlock::claim_account(const std::string& user) {

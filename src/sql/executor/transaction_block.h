@@ -67,7 +67,7 @@ class TransactionBlock {
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
   void note_sealed(std::string key) { sealed_keys_.insert(std::move(key)); }
   // Once its commits are confirmed, and before the client hears of them (Seal::remember_changes).
-  void remember_sealed();
+  Status remember_sealed();
   // Before a user asks for the lock of its own account. It lasts as long as that lock can.
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;

@@ -302,8 +302,8 @@ void Session::prefetch(std::string_view text, std::span<const Type> parameter_ty
 Failure Session::confirm() {
   state_->activity.show_wait(WaitEvent::log);
   state_->activity.note_pause();
-  const Status confirmed = state_->transaction.confirm();
-  if (confirmed.ok()) state_->block.remember_sealed();
+  Status confirmed = state_->transaction.confirm();
+  if (confirmed.ok()) confirmed = state_->block.remember_sealed();
   state_->activity.show_wait(WaitEvent::none);
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();
