@@ -66,6 +66,7 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | A column is dropped | The table's record has format 4. Builds up to `978031bf` cannot open the database while that table exists, so neither go back to one nor keep one as a standby. A table can use 32,767 column numbers in its life |
 | A store is started at the address of a removed one | It joins only on a directory that this version began after the removal. Stores keep `birth.json`, records and orders have one more field, and etcd one more key, which a store reads at its start (up to 0.75 s for a silent etcd) |
 | The placement notes which directories have been removed at an address that is in use again | Nothing. Older versions take it for a part of the zone. A store's start waits up to 0.75 s if no keeper answers |
+| A store without a log asks the keepers for their `log-limit`, and flushes by the least | Nothing. An earlier keeper refuses the request, with a warning once a minute for each store |
 | A primary of `978031b` or earlier has drained a store | Nothing. The first new primary repeats the order, in one commit. A successor that has not joined by then may have to be emptied |
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
 | The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them. If one leads with a clock that is behind the common floor, the users that it creates are ignored later |

@@ -67,6 +67,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`release-page` put a leaf of a dropped table into a live one](store-release-took-a-dropped-leaf.md) |
 |  | [`release-page` said "not quarantined" on the word of a store that was behind](store-release-believed-a-late-store.md) |
 |  | [A store began to fold only after its runs had passed their bound](store-folding-began-past-the-bound.md) |
+|  | [Stores without a log went by their own `--log-limit`, and writes were refused with no fault](store-own-log-limit.md) |
 |  | [An inner node that had lost its format together with its parent could not be mended](store-inner-node-without-a-place.md) |
 |  | [`release-page` guessed which table a leaf belongs to](store-release-guessed-whose-leaf.md) |
 |  | [`release-page` refused to mend a table that was older than the catalog's last change](store-release-refused-without-a-proof.md) |

@@ -5,6 +5,7 @@
 //   Q3. It yields only redo that continues provenance(), and moves that on first.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,8 @@ class RedoSource {
   virtual Result<Lsn> find_end() = 0;
   // Whether it has lately heard nobody who would know if the log went on.
   virtual bool is_cut_off() const { return false; }
+  // The most log that is kept for the store, if other nodes keep it and have said so.
+  virtual std::optional<uint64_t> log_limit_bytes() const { return std::nullopt; }
 
   // `placement` is as of `report.applied` or later; null while the store does not know it.
   virtual void report(const StoreReport& report, const SharedPlacement& placement) = 0;

@@ -22,7 +22,8 @@ struct StoreOptions {
   StoreIdentity self;
   std::optional<Lsn> birth;  // Of the directory (L5). If it is not known, no placement excludes it.
 
-  // The flusher keeps the checkpoint within half of this of the end of the log.
+  // The flusher keeps the checkpoint within half of this of the end of the log. A store without a log
+  // lowers it to that of the keepers.
   uint64_t log_limit_bytes = 4 * GiB;
 
   // For redo that has not been flushed yet. The more there is, the less is written to disk twice.

@@ -116,6 +116,8 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
       view.extent_pages = options_.layout.extent_pages;
       return view.encode();
     }
+    case FleetMessage::log_limit:
+      return log::encode(LogLimit{options_.log_limit_bytes});
   }
   return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
 }

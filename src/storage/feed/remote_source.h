@@ -22,6 +22,7 @@ class RemoteSource final : public RedoSource {
   Lsn oldest() const override { return oldest_; }
   Result<Lsn> find_end() override;
   bool is_cut_off() const override;
+  std::optional<uint64_t> log_limit_bytes() const override { return reporter_.least_log_limit_bytes(); }
   void report(const StoreReport& report, const SharedPlacement& placement) override;
   // Each request names the version or the position that its answer must have, so nothing depends on
   // this store's own word that it is up to date.

@@ -1,8 +1,10 @@
 // Reporter tells each keeper's node how far this page store has come, again and again, and learns from
-// the answers who the keepers are now. It belongs to the store's worker.
+// the answers who the keepers are now. A store without a log also asks how much of it they keep.
+// It belongs to the store's worker.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "storage/common/store_options.h"
@@ -23,6 +25,8 @@ class Reporter {
   std::vector<io::Address> responsive_keepers() const;
   // Whether some keeper has answered, and with it a majority of itself and those that it names.
   bool has_heard_majority_within(io::Duration time) const;
+  // The least that one of the keepers has named, if any has.
+  std::optional<uint64_t> least_log_limit_bytes() const;
 
  private:
   struct Contact {
@@ -33,12 +37,14 @@ class Reporter {
 
   void start_reporting();
   void keep_reporting(const io::Address& keeper);
+  io::Deadline ask_for_log_limit(const io::Address& keeper, KeeperLink& link);
 
   io::Environment& environment_;
   const StoreOptions& options_;
   StoreReport report_;
   std::vector<io::Address> seeds_;
   std::map<io::Address, Contact> contacts_;  // One for each task.
+  std::map<io::Address, uint64_t> log_limits_;
   io::TaskGroup tasks_;
 };
 

@@ -400,6 +400,34 @@ TEST(Spreading, EverythingSurvivesAPowerCutAndAWipedDisk) {
   });
 }
 
+// Its buffer is so large that only the log's limit gives it a reason to flush.
+TEST(Spreading, ANodeWithoutALogKeepsPaceWithTheKeepersLimitAlsoOnceThatIsLowered) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    const size_t store = fleet.add_stopped_store();
+    fleet.options(store).log_limit_bytes = 4 * GiB;
+    fleet.options(store).store_buffer_bytes = 1 * GiB;
+    ASSERT_OK(fleet.start(store));
+    ASSERT_TRUE(fleet.settle_on(4));
+
+    for (const uint64_t limit : {8 * MiB, 2 * MiB}) {
+      for (size_t keeper = 0; keeper < SimulatedFleet::keeper_count; ++keeper) {
+        fleet.stop(keeper);
+        fleet.options(keeper).log_limit_bytes = limit;
+        ASSERT_OK(fleet.start(keeper));
+        pass(10s);
+      }
+      const Lsn end = fleet.model().end() + limit;
+      uint64_t worst_lag = 0;
+      ASSERT_TRUE(fleet.write_until([&] {
+        const StoreFigures figures = fleet.node(store).store_figures();
+        worst_lag = std::max(worst_lag, figures.applied - figures.checkpoint);
+        return fleet.model().end() > end;
+      }));
+      EXPECT_LT(worst_lag, limit / 2);
+    }
+  });
+}
+
 TEST(Spreading, ADirectoryIsRefusedUnderAnotherAddressOrRole) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

@@ -63,6 +63,13 @@ Result<FleetView> KeeperLink::describe(io::Deadline deadline) {
   return FleetView::decode(reply);
 }
 
+Result<uint64_t> KeeperLink::log_limit_bytes(io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::log_limit, {}, deadline));
+  ASSIGN_OR_RETURN(const auto limit, log::decode<LogLimit>(reply, "limit of the log"));
+  if (limit.bytes == 0) return error(Code::invalid_argument, "a keeper says that it keeps no log");
+  return limit.bytes;
+}
+
 Result<Bytes> KeeperLink::call(FleetMessage kind, Bytes request, io::Deadline deadline) {
   const Result<Bytes> reply = exchange(kind, request, deadline);
   if (reply.ok()) return reply;

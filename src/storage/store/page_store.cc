@@ -120,6 +120,8 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this, &source] { learn_end_after_each_outage(source); });
   tasks_.spawn([this] { outlive_earlier_promises(); });
   tasks_.spawn([this] { keep_figures_fresh(); });
+  if (options_.self.role == StoreRole::pages_only)
+    tasks_.spawn([this, &source] { follow_log_limit(source); });
 }
 
 void PageStore::serve(io::ChannelServer& server) {
@@ -161,6 +163,14 @@ void PageStore::learn_end_after_each_outage(RedoSource& source) {
 void PageStore::outlive_earlier_promises() {
   while (buffer_record_.largest_bytes() > options_.buffer_bytes && io::sleep_for(figures_interval).ok()) {
     if (figures().has_caught_up) buffer_record_.forget_earlier_lives();
+  }
+}
+
+// The keepers free their log by this store's checkpoint, so it must keep pace with their limit.
+void PageStore::follow_log_limit(const RedoSource& source) {
+  const uint64_t own_limit = options_.log_limit_bytes;
+  while (io::sleep_for(options_.report_interval).ok()) {
+    options_.log_limit_bytes = std::min(own_limit, source.log_limit_bytes().value_or(own_limit));
   }
 }
 

@@ -49,11 +49,12 @@ class PageStore {
   void learn_end_of_log(RedoSource& source);
   void learn_end_after_each_outage(RedoSource& source);
   void outlive_earlier_promises();
+  void follow_log_limit(const RedoSource& source);
   StoreFigures take_figures() const;
   void keep_figures_fresh();
 
   io::Environment& environment_;
-  const StoreOptions options_;
+  StoreOptions options_;  // Only the log's limit changes, and only the store's worker reads that.
   const std::unique_ptr<BlockFile> file_;
   const std::unique_ptr<ExtentTable> table_;
   BufferRecord buffer_record_;
