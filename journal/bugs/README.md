@@ -149,6 +149,7 @@ among the README's [known issues](../../README.md#known-issues).
 | txn 12 | [A sequence could repeat its numbers, and the catalog showed a default that was gone](txn-12-sequences.md) |
 |  | [A build took minutes to follow a large commit whose rows were locked amid its fold](txn-build-behind-a-fold.md) |
 |  | [A build that had fallen far behind the log fell ever further, and nobody was slowed for it](txn-build-far-behind.md) |
+|  | [Under a cache of 1 MiB, a CREATE INDEX beside many clients takes up to a minute or more](txn-slow-rounds.md) |
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 |  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
