@@ -118,6 +118,10 @@ bool Node::is_admitted() const {
   return figures.has_caught_up && figures.unsound_shards == 0;
 }
 
+std::string Node::address_among_keepers() const {
+  return parts_->keeper && is_admitted() ? parts_->keeper->feed().self().to_string() : "";
+}
+
 StoreFigures Node::store_figures() const { return parts_->store->figures(); }
 std::string Node::archive_trouble() const { return parts_->archiver ? parts_->archiver->trouble() : ""; }
 io::Address Node::address() const { return parts_->server->address(); }

@@ -77,6 +77,8 @@ class Node {
   // without a log, once it has shown that it has all its pages.
   bool is_admitted() const;
   io::Address address() const;
+  // As its writer spells it. Empty unless it is an admitted keeper.
+  std::string address_among_keepers() const;
   io::ChannelServer& server() const;
   StoreFigures store_figures() const;
   // Why the log cannot be archived. Empty if it can, or need not be.

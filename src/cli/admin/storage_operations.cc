@@ -114,8 +114,12 @@ const NodeRecord* find_other_name(const cluster::Survey& survey, const NodeRecor
 bool is_unused_keeper(const cluster::Survey& survey, const NodeRecord& node) {
   const cluster::NodeStatus& primary = survey.primary()->status;
   const auto brings_it = [&](const Order& order) { return order.successor.address == node.address; };
-  return node.keeps_log &&
-         std::ranges::count(primary.log_links, node.address, &cluster::LogLink::address) == 0 &&
+  const cluster::Finding* const found = survey.find(node.name);
+  const auto leads_to_it = [&](const cluster::LogLink& link) {
+    return link.address == node.address ||
+           (found != nullptr && found->status.address_among_keepers == link.address.to_string());
+  };
+  return node.keeps_log && std::ranges::none_of(primary.log_links, leads_to_it) &&
          (std::ranges::count(primary.store_links, node.address, &cluster::StoreLink::address) == 0 ||
           lists_page_store_at(survey, node.address)) &&
          std::ranges::none_of(primary.orders, brings_it);

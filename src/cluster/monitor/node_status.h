@@ -83,7 +83,8 @@ struct NodeStatus {
   int pid = 0;
   uint64_t uptime_s = 0;
   uint64_t resident_bytes = 0;
-  uint64_t held_bytes = 0;  // Of pages, on a memory or storage node.
+  uint64_t held_bytes = 0;            // Of pages, on a memory or storage node.
+  std::string address_among_keepers;  // `--create` may have spelled it otherwise than `--listen`.
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
   size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
@@ -106,6 +107,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 uptime_s, resident_bytes, held_bytes, epoch, counters,
                                                 commit_p99_ms, outlined_pages, verified_pages, memory_links,
                                                 log_links, store_links, removed_nodes, roster_size, orders,
-                                                locks, forgotten_nodes)
+                                                locks, forgotten_nodes, address_among_keepers)
 
 }  // namespace spillway::cluster

@@ -66,7 +66,8 @@ class StorageRole final : public Role {
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
             .trouble = trouble_of(*node_),
-            .held_bytes = Readings(*node_).level("store_file_bytes")};
+            .held_bytes = Readings(*node_).level("store_file_bytes"),
+            .address_among_keepers = node_->address_among_keepers()};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   io::ChannelServer& server() const override { return node_->server(); }

@@ -33,6 +33,7 @@ void Feed::publish() {
   Members peers = replica_.acceptor().peers();
   const std::lock_guard guard(latch_);
   peers_.swap(peers);
+  self_ = replica_.acceptor().state().self;
   lineage_ = replica_.acceptor().state().lineage;
 }
 
@@ -112,7 +113,8 @@ std::vector<io::Address> Feed::voters() const {
 }
 
 io::Address Feed::self() const {
-  return io::run_task(environment_, keeper_worker_, [this] { return replica_.acceptor().state().self; });
+  const std::lock_guard guard(latch_);
+  return self_;
 }
 
 Lsn Feed::durable() const {

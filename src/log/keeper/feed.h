@@ -61,6 +61,7 @@ class Feed final : public RedoFeed {
   mutable Latch latch_;
   StoreProgress progress_;
   Members peers_;
+  io::Address self_;
   Lineage lineage_;
   std::deque<Silence> silences_;  // The oldest first.
   Silence next_silence_;          // It has begun unless the writer is heard again by `silent_at_`.

@@ -47,7 +47,8 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   LogEnd end{.synced = latest.end, .lineage = lineage, .members = membership.voting_members()};
   for (const auto& [keeper, report] : reports) {
     end.durable = std::max(end.durable, report.durable);
-    end.keepers.push_back(keeper);
+    // One whose address has two spellings has answered twice, and its clock must not count as two.
+    if (log::includes(end.members, keeper)) end.keepers.push_back(keeper);
   }
   return end;
 }

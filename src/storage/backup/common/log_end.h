@@ -13,7 +13,7 @@ struct LogEnd {
   // After every commit that has been acknowledged. It becomes durable too, unless the writer fails.
   Lsn synced{};
   log::Lineage lineage;
-  std::vector<io::Address> keepers;  // Those that answered.
+  std::vector<io::Address> keepers;  // Those of the members that answered.
   std::vector<io::Address> members;  // All that vote.
 };
 
