@@ -457,6 +457,11 @@ TEST(ArchiveClocks, SuccessorsThatCaughtUpDoNotOutvoteKeepersThatWereThere) {
       for (const char* node : {"b", "c"}) archive.add_file(node, 1, {seen}, Punctuality::doubtful);
       for (const char* node : {"d", "e", "f"})
         archive.add_file(node, 0, {900s, 900s}, Punctuality::caught_up);
+      if (seen < 101s) {
+        const bool is_restored = archive.chunks_until(100'100ms).ok();
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored) << "known bug: a failover without notes",
+                                "known bug");
+      }
       for (const auto& [node, one, other] : {std::tuple("d", "e", "f"), {"e", "d", "f"}, {"f", "d", "e"}})
         archive.add_note(node, 901s, 2, {one, other});
       const Result<uint64_t> chunks = archive.chunks_until(100'100ms);
