@@ -71,6 +71,7 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | Database nodes remember the keepers, in `roster.json` and under one more key of etcd | Nothing |
 | The newest floors of seals have a key of their own in etcd. After 3,000 changed users there is a common floor, in `roster.json`, etcd and one row | Nothing. Earlier versions pass over them. If one leads with a clock that is behind the common floor, the users that it creates are ignored later |
 | The primary takes a new request, `verify-rows` | Run that command after a `release-page`. An earlier primary refuses it |
+| A node's status has the new field `address_among_keepers` | Nothing. Earlier versions pass over it |
 | The version is 0.2.0 | Nothing. All earlier builds call themselves 0.1.0 |
 | A client's `options` are applied before its other startup parameters, as in PostgreSQL | Check the time zone of JDBC clients that set one in `options`: the driver's own now wins |
 
@@ -158,7 +159,6 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | The notes of most keepers are lost, and `--until` is after the last commit | It is refused. Leave it out, which gives the same data |
 | Most keepers have no notes, and the directories of the archive are not named as the voters are | `restore --until` looks their names up, for up to 5 s each |
 | Two keepers of three were restarted, one with log that it had no time for and one without that log, and nobody saw it on time | `restore --until` refuses a time within that outage, since the second may have had an old disk. The error names a time to use |
-| A tool asks a node for its status | The answer has the new field `address_among_keepers`, which earlier versions pass over |
 | A keeper archives to a local disk | It has a child process for its notes. If that disk hangs, its stop takes 5 s, and the child stays until the disk answers |
 | `check-backup` is given one keeper's own disk, or a copy whose notes are newer than its log | It exits with 1 and names what is missing. A restore of such a copy may need `--until` |
 | `expire-backups --keep-days` | The days are counted back from the newest backup, so more is kept when that is old |

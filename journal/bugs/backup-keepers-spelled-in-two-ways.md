@@ -1,7 +1,7 @@
 # In the middle of an upgrade, a restore took keepers whose addresses had two spellings for former ones
 
 ## How it showed
-The tester of [an earlier fix](backup-who-may-vouch.md) found the two spellings, and [the fix for those](backup-stopped-keepers-had-run-again.md) left this case open.
+Found by the tester of [an earlier fix](backup-who-may-vouch.md). [The fix for two spellings](backup-stopped-keepers-had-run-again.md) left this case open.
 With one keeper of three upgraded from a version without notes, `restore --until` refused a time
 without commits, if `--create` had named the keepers by host names and `--listen` by numbers, or the other way round.
 

@@ -15,4 +15,4 @@ That rule holds only if the archive has notes. Counting the directories that hav
 `ArchiveClocks.TwoOfFiveThatWereAwayForOnlyAMomentAreNoMajorityWithOrWithoutNotes`.
 
 ## Cost
-Without notes, a time just after a failover is refused once the keepers have been replaced, as it was by `22bcb8f`.
+Without notes, a time just after a failover is refused once the keepers have been replaced, as it was by `22bcb8f`. That is the known issue "a failover without notes".
