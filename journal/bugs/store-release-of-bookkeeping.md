@@ -23,7 +23,7 @@ and never compared them with the list of trees, nor that with the tables.
 `src/cli/admin/engine_bookkeeping.h` has the rules.
 
 - A map is rebuilt from the pages of its region, and the totals from the maps. Every change of a page's use writes a record to its map and to the totals, so the
-  result holds if the page still has the same version once the primary is fenced. Otherwise the command asks to be repeated.
+  result holds if the page still has the same version once the primary is fenced. Otherwise it is [rebuilt again](store-release-under-load.md).
 - A leaf of the list of trees, of the first tree (definitions, users and counters) or of an overlay is refused, with the risk named. So is an inner node of those
   that would leave keys without a child. `--without-proof` takes them, except for a list in which a tree lacks a root of its own.
 - A page of the allocator that had lost its format was set aside as a leaf, or taken to fill a gap in a table, as the roots of the first two trees could be. Neither happens now.

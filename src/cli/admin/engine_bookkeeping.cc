@@ -23,12 +23,29 @@ Result<std::vector<CatalogEntry>> read_list(SavedPages& pages) {
   return txn::read_saved_catalog([&](PageId id, Page& out) { return pages.read(id, out); });
 }
 
+Status visit_region_and_witnesses(PageId map, const std::set<PageId>& witnesses, SavedPages& pages,
+                                  absl::FunctionRef<void(const Page&)> visit) {
+  const auto page = std::make_unique<Page>();
+  for (const PageId id : witnesses) {
+    const Status read = pages.read(id, *page);
+    if (read.is(Code::not_found)) continue;
+    RETURN_IF_ERROR(read);
+    visit(*page);
+  }
+  const PageId first{Allocator::region_of(map) * btree::pages_per_region};
+  return pages.for_each_around(first, first + btree::pages_per_region, visit);
+}
+
 // EB1. A name may be stale, as those of a quarantined node are, so a page's own word comes first.
-Status format_map(PageId map, SavedPages& pages, page::GroupBuilder& redo) {
+// Names thus matter only for pages that are no nodes. A primary makes no new such name, so a second look
+// needs only the region and the `witnesses` who gave those names before.
+Status format_map(PageId map, SavedPages& pages, std::optional<std::set<PageId>>& witnesses,
+                  page::GroupBuilder& redo) {
   const auto is_mapped = [map](PageId id) { return Allocator::region_of(id) == Allocator::region_of(map); };
   std::map<PageId, Use> uses;
-  std::set<PageId> others;  // Named as a child, or a node of no tree.
-  RETURN_IF_ERROR(pages.for_each([&](const Page& page) {
+  std::set<PageId> others;                    // Named as a child, or a node of no tree.
+  std::set<std::pair<PageId, PageId>> names;  // A child and its parent.
+  const auto hear = [&](const Page& page) {
     if (page.kind() != page::Kind::node) return;
     if (is_mapped(page.id())) {
       if (page.root() == no_root) {
@@ -39,9 +56,16 @@ Status format_map(PageId map, SavedPages& pages, page::GroupBuilder& redo) {
     }
     for (size_t index = 0; page.level() > 0 && index < page.size(); ++index) {
       if (page.value(index).size() == sizeof(PageId) && is_mapped(btree::child_at(page, index)))
-        others.insert(btree::child_at(page, index));
+        names.emplace(btree::child_at(page, index), page.id());
     }
-  }));
+  };
+  RETURN_IF_ERROR(witnesses ? visit_region_and_witnesses(map, *witnesses, pages, hear)
+                            : pages.for_each(hear));
+  witnesses.emplace();
+  for (const auto& [child, parent] : names) {
+    if (!uses.contains(child) && !is_mapped(parent)) witnesses->insert(parent);
+    others.insert(child);
+  }
   ASSIGN_OR_RETURN(const std::vector<CatalogEntry> entries, read_list(pages));
   for (const CatalogEntry& entry : entries) {
     if (is_mapped(btree::page_of(entry.root))) uses.emplace(btree::page_of(entry.root), Use::root);
@@ -115,12 +139,12 @@ bool EngineBookkeeping::is_reserved(PageId id) const {
          id == btree::page_of(usual_root_of_first_tree);
 }
 
-Result<bool> EngineBookkeeping::rebuild(const Page& saved, SavedPages& pages, Page& out) const {
+Result<bool> EngineBookkeeping::rebuild(const Page& saved, SavedPages& pages, storage::Rebuilt& out) const {
   if (!Allocator::is_own_page(saved.id())) return false;
   page::GroupBuilder redo;
   RETURN_IF_ERROR(saved.id() == Allocator::totals_page ? format_totals(saved, pages, redo)
-                                                       : format_map(saved.id(), pages, redo));
-  RETURN_IF_ERROR(page::apply(page::RecordReader(redo.finish(), no_lsn).next().value(), out));
+                                                       : format_map(saved.id(), pages, out.witnesses, redo));
+  RETURN_IF_ERROR(page::apply(page::RecordReader(redo.finish(), no_lsn).next().value(), out.page));
   return true;
 }
 

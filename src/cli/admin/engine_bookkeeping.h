@@ -18,7 +18,8 @@ class EngineBookkeeping final : public storage::Bookkeeping {
   explicit EngineBookkeeping(bool is_proof_waived) : is_proof_waived_(is_proof_waived) {}
 
   bool is_reserved(PageId id) const override;
-  Result<bool> rebuild(const page::Page& saved, storage::SavedPages& pages, page::Page& out) const override;
+  Result<bool> rebuild(const page::Page& saved, storage::SavedPages& pages,
+                       storage::Rebuilt& out) const override;
   Status check_leaf(PageId id, RootId root, storage::SavedPages& pages) const override;
 
  private:

@@ -49,14 +49,23 @@ class EngineBookkeepingTest : public testing::Test, public storage::SavedPages {
   }
 
   Status for_each(absl::FunctionRef<void(const page::Page&)> visit) override {
-    for (const auto& [id, page] : pages) visit(page);
+    ++searches;
+    return for_each_around(PageId{0}, PageId{UINT64_MAX}, visit);
+  }
+
+  Status for_each_around(PageId first, PageId end,
+                         absl::FunctionRef<void(const page::Page&)> visit) override {
+    for (const auto& [id, page] : pages) {
+      if (id >= first && id < end) visit(page);
+    }
     return {};
   }
 
   const EngineBookkeeping bookkeeping{/*is_proof_waived=*/false};
   std::map<PageId, page::Page> pages;
   page::GroupBuilder redo;
-  page::Page rebuilt;
+  storage::Rebuilt rebuilt;
+  int searches = 0;
 
  private:
   Lsn end_ = no_lsn;
@@ -71,8 +80,8 @@ TEST_F(EngineBookkeepingTest, TotalsThatMissedARegionGetItOnceNoMapIsQuarantined
 
   add_map(1);
   ASSERT_TRUE(must(rebuild(Allocator::totals_page)));
-  EXPECT_EQ(must(Allocator::totals_in(rebuilt)).regions, 2);
-  EXPECT_EQ(must(Allocator::totals_in(rebuilt)).used_pages, 2);
+  EXPECT_EQ(must(Allocator::totals_in(rebuilt.page)).regions, 2);
+  EXPECT_EQ(must(Allocator::totals_in(rebuilt.page)).used_pages, 2);
 }
 
 TEST_F(EngineBookkeepingTest, AMapKeepsThePagesThatAreMissingButNamed) {
@@ -83,9 +92,44 @@ TEST_F(EngineBookkeepingTest, AMapKeepsThePagesThatAreMissingButNamed) {
 
   ASSERT_TRUE(must(rebuild(Allocator::map_of(0))));
   std::vector<Use> uses;
-  for (uint64_t id = 0; id < 8; ++id) uses.push_back(btree::use_in(rebuilt, PageId{id}));
+  for (uint64_t id = 0; id < 8; ++id) uses.push_back(btree::use_in(rebuilt.page, PageId{id}));
   using enum Use;
   EXPECT_THAT(uses, testing::ElementsAre(part, part, root, root, root, part, part, free));
+}
+
+TEST_F(EngineBookkeepingTest, TotalsThatThePrimaryChangesDuringTheReleaseAreCountedAgain) {
+  add_map(0);
+  spoil_format(raw(Allocator::totals_page));
+  storage::Refitter refitter({.planted_by = nullptr, .bookkeeping = &bookkeeping});
+  ASSERT_OK(refitter.study(pages.at(Allocator::totals_page), *this));
+
+  add_map(1);
+  spoil_format(raw(Allocator::totals_page));
+  const storage::Refit refit = must(refitter.finish(pages.at(Allocator::totals_page), *this));
+  EXPECT_EQ(must(Allocator::totals_in(refit.pages.front())).regions, 2);
+}
+
+TEST_F(EngineBookkeepingTest, AMapThatThePrimaryChangesDuringTheReleaseNeedsNoSecondSearch) {
+  constexpr uint32_t far = btree::pages_per_region + 10;
+  const PageId map = Allocator::map_of(0);
+  spoil_format(raw(map));
+  node(far, far, 1, {{"", bytes_of(PageId{3})}});  // Its child is missing.
+  node(far + 1, far + 1, 1, {{"", bytes_of(PageId{4})}});
+  node(5, 5);
+  storage::Refitter refitter({.planted_by = nullptr, .bookkeeping = &bookkeeping});
+  ASSERT_OK(refitter.study(pages.at(map), *this));
+
+  pages.erase(PageId{far + 1});
+  pages.erase(PageId{5});
+  node(6, 6);
+  node(7, far);
+  spoil_format(raw(map));
+  const storage::Refit refit = must(refitter.finish(pages.at(map), *this));
+  std::vector<Use> uses;
+  for (uint64_t id = 3; id < 9; ++id) uses.push_back(btree::use_in(refit.pages.front(), PageId{id}));
+  using enum Use;
+  EXPECT_THAT(uses, testing::ElementsAre(part, free, free, root, part, free));
+  EXPECT_EQ(searches, 1);
 }
 
 TEST_F(EngineBookkeepingTest, ALeafOfAnOverlayIsRefusedAndOneOfItsBaseIsNot) {

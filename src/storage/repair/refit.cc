@@ -130,10 +130,10 @@ Refitter::Place Refitter::Place::of_child(const Page& inner, size_t index) {
 
 Status Refitter::study(const Page& saved, SavedPages& pages) {
   if (evidence_.bookkeeping != nullptr) {
-    const auto page = std::make_shared<Page>();
-    ASSIGN_OR_RETURN(const bool is_rebuilt, evidence_.bookkeeping->rebuild(saved, pages, *page));
+    const auto rebuilt = std::make_shared<Rebuilt>();
+    ASSIGN_OR_RETURN(const bool is_rebuilt, evidence_.bookkeeping->rebuild(saved, pages, *rebuilt));
     if (is_rebuilt) {
-      rebuilt_ = page;
+      rebuilt_ = rebuilt;
       surveyed_version_ = saved.lsn();
       return {};
     }
@@ -159,8 +159,11 @@ Status Refitter::study(const Page& saved, SavedPages& pages) {
 
 Result<Refit> Refitter::finish(const Page& saved, SavedPages& pages) {
   if (rebuilt_) {
-    if (saved.lsn() != surveyed_version_) return changed_meanwhile(saved.id());
-    return unchanged(*rebuilt_, true);
+    if (saved.lsn() == surveyed_version_) return unchanged(rebuilt_->page, true);
+    // To fail now would leave the page quarantined, and the only primary that could do without it fenced.
+    const auto again = std::make_unique<Rebuilt>(*rebuilt_);
+    RETURN_IF_ERROR(evidence_.bookkeeping->rebuild(saved, pages, *again).status());
+    return unchanged(again->page, true);
   }
   if (saved.kind() != page::Kind::node) return unchanged(saved, true);
   if (saved.lsn() != surveyed_version_) {  // RF2.

@@ -40,11 +40,22 @@ class SavedPages {
   // Fails as not_found if there is no such page.
   virtual Status read(PageId id, page::Page& out) = 0;
   virtual Status for_each(absl::FunctionRef<void(const page::Page&)> visit) = 0;
+  // It visits at least the pages from `first` to before `end`.
+  virtual Status for_each_around(PageId /*first*/, PageId /*end*/,
+                                 absl::FunctionRef<void(const page::Page&)> visit) {
+    return for_each(visit);
+  }
 };
 
 // A position after the planting of the present tree with that root, or max_lsn if none is known. It is no_lsn
 // if no proof is needed: no tree has had that root before, or nobody will read this one again.
 using PlantedBy = std::function<Result<Lsn>(RootId root, SavedPages& pages)>;
+
+struct Rebuilt {
+  page::Page page;
+  // The pages far away whose word was needed. It is unset until all pages have been searched for them.
+  std::optional<std::set<PageId>> witnesses;
+};
 
 // RF8.
 class Bookkeeping {
@@ -54,7 +65,8 @@ class Bookkeeping {
   // Whether it can never be a node below a root.
   virtual bool is_reserved(PageId id) const = 0;
   // False for all but the pages that follow from others. It is right for as long as `saved` is the latest.
-  virtual Result<bool> rebuild(const page::Page& saved, SavedPages& pages, page::Page& out) const = 0;
+  // Only the first call with one `out` may read all pages.
+  virtual Result<bool> rebuild(const page::Page& saved, SavedPages& pages, Rebuilt& out) const = 0;
   // Fails as conflict if that leaf of the tree must not be taken as it was saved.
   virtual Status check_leaf(PageId id, RootId root, SavedPages& pages) const = 0;
 };
@@ -127,11 +139,11 @@ class Refitter {
   Result<Refit> rebuild_inner_node(const page::Page& saved, SavedPages& pages) const;
 
   const Evidence evidence_;
-  Lsn witness_ = max_lsn;                      // The oldest version that is known to be of this tree's time.
-  std::optional<Place> lost_place_;            // Of a node whose format did not apply.
-  std::set<PageId> found_children_;            // By reading all pages.
-  std::set<PageId> unplaced_;                  // RF7.
-  std::shared_ptr<const page::Page> rebuilt_;  // RF8.
+  Lsn witness_ = max_lsn;                   // The oldest version that is known to be of this tree's time.
+  std::optional<Place> lost_place_;         // Of a node whose format did not apply.
+  std::set<PageId> found_children_;         // By reading all pages.
+  std::set<PageId> unplaced_;               // RF7.
+  std::shared_ptr<const Rebuilt> rebuilt_;  // RF8.
   Lsn surveyed_version_ = no_lsn;
   Place place_;
   Children children_;

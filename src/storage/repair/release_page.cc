@@ -43,6 +43,11 @@ class StoredPages final : public SavedPages {
   }
 
   Status for_each(absl::FunctionRef<void(const page::Page&)> visit) override {
+    return for_each_around(PageId{0}, PageId{UINT64_MAX}, visit);
+  }
+
+  Status for_each_around(PageId first, PageId end,
+                         absl::FunctionRef<void(const page::Page&)> visit) override {
     const Layout layout = layout_of_stores();
     const auto take = [visit](const page::Page& page, Bytes) {
       visit(page);
@@ -50,6 +55,7 @@ class StoredPages final : public SavedPages {
     };
     ASSIGN_OR_RETURN(const std::vector<ExtentId> extents, list_extents());
     for (const ExtentId extent : extents) {
+      if (extent < layout.extent_of(first) || layout.first_page(extent) >= end) continue;
       RETURN_IF_ERROR(peers_.ask_any(holders_of(shard_of(extent)), [&](PeerLink& link) {
         return link.copy_extent({.extent = extent, .position = position_}, layout, take);
       }));
