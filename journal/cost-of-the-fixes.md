@@ -146,7 +146,7 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | `release-page` on a page that has lost its format | It reads the whole database up to five times, not once or twice. A page that nothing names waits for the release of other such pages, and of quarantined nodes two or more levels above the leaves |
 | A store whose buffers are not small beside its pages | It starts to fold up to 0.05 times its pages earlier |
 | `release-page` on a page of the allocator | For a map it reads the whole database, and for the totals every map. If the primary changes the page meanwhile, it reads the region (512 MiB at most), or the maps, again while no primary runs |
-| `release-page` on a leaf of the list of trees, of the catalog or of an overlay | It needs `--without-proof`, also where it was harmless before. A list that names a free page, or one page twice, can only be restored. The release of any leaf reads the list of trees |
+| `release-page` on a leaf of the list of trees, of the catalog or of an overlay | It needs `--without-proof`, also where it was harmless before. A list that names a free page, or one page twice, can only be restored. The release of any leaf reads the list of trees, and that of the list reads every root |
 | `verify` | It also reads the list of trees twice, and the maps once more |
 | `release-page` where an empty quarantined node was the only proof | It needs `--without-proof` |
 | `release-page` while no primary runs | It may wait 20 s for the stores to reach the end of the log |

@@ -74,6 +74,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [`release-page` threw away an inner node whose parent had missed its split](store-release-set-a-needed-node-aside.md) |
 |  | [`release-page` on a page of the allocator or on the list of trees destroyed other rows](store-release-of-bookkeeping.md) |
 |  | [Under load, the release of a page of the allocator failed and stopped the writes](store-release-under-load.md) |
+|  | [A released list of trees could name a free page, and a lost index could not be dropped](store-release-of-the-list.md) |
 |  | [An empty leaf of a dropped table vouched for another that had rows](store-release-empty-leaf-vouched.md) |
 |  | [After `release-page` of a leaf, an index led to the wrong row, and nothing said so](store-release-left-indexes-wrong.md) |
 

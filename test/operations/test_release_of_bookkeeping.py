@@ -58,6 +58,31 @@ def test_no_flag_releases_a_list_that_names_a_free_page(start_cluster):
     assert "two tables would share their rows" in refusal(cluster, spoil(cluster, "list truncate"), "--without-proof")
 
 
+def test_no_flag_releases_such_a_list_after_the_release_of_its_map(start_cluster):
+    cluster = start_with_a_ledger(start_cluster)
+    page = spoil(cluster, "list truncate")
+    cluster.run("release-page", "--page", spoil(cluster, "map"))
+    assert "two tables would share their rows" in refusal(cluster, page, "--without-proof")
+
+
+@pytest.mark.parametrize("drop", ["DROP INDEX by_b; INSERT INTO other VALUES (2, 2)", "DROP TABLE other"], ids=["index", "table"])
+def test_an_index_whose_tree_is_lost_can_be_dropped(start_cluster, drop):
+    cluster = start_with_a_ledger(start_cluster)
+    cluster.sql("CREATE TABLE other (a int PRIMARY KEY, b int); INSERT INTO other VALUES (1, 1)")
+    cluster.sql("CREATE INDEX by_b ON other (b)")
+    cluster.run("release-page", "--page", spoil(cluster, "list create"), "--without-proof")
+    cluster.sql(drop)
+    cluster.run("verify")
+
+
+@known_bug("a table without its tree")
+def test_a_table_whose_tree_is_lost_can_be_dropped(start_cluster):
+    cluster = start_with_a_ledger(start_cluster)
+    cluster.run("release-page", "--page", spoil(cluster, "list create"), "--without-proof")
+    cluster.sql("DROP TABLE ledger")
+    cluster.run("verify")
+
+
 @pytest.mark.parametrize("kind, text", [("list", ROW), ("change", "a_column_to_look_for")])
 def test_the_list_and_the_catalog_are_released_on_the_word_of_the_operator(start_cluster, kind, text):
     cluster = start_with_a_ledger(start_cluster)

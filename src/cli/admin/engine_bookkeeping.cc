@@ -108,6 +108,15 @@ Status format_totals(const Page& saved, SavedPages& pages, page::GroupBuilder& r
   return {};
 }
 
+// The page's own word, since a map that was rebuilt (EB1) may only repeat what the list says.
+Result<bool> may_be_root(RootId root, SavedPages& pages) {
+  const auto page = std::make_unique<Page>();
+  const Status read = pages.read(btree::page_of(root), *page);
+  if (read.is(Code::not_found)) return false;
+  RETURN_IF_ERROR(read);
+  return page->kind() == page::Kind::node && (page->root() == root || page->root() == no_root);
+}
+
 // Those that the next primary would destroy (D2 in txn/trees/tree_store.h). It fails as EB4 says.
 Result<std::set<uint64_t>> find_unlisted_roots(PageId leaf, const std::vector<CatalogEntry>& entries,
                                                SavedPages& pages) {
@@ -116,7 +125,8 @@ Result<std::set<uint64_t>> find_unlisted_roots(PageId leaf, const std::vector<Ca
                     if (use == Use::root && id != btree::page_of(txn::catalog_root)) roots.insert(raw(id));
                   }).status());
   for (const CatalogEntry& entry : entries) {
-    if (roots.erase(raw(entry.root)) == 1) continue;
+    ASSIGN_OR_RETURN(const bool may_be, may_be_root(entry.root, pages));
+    if (may_be && roots.erase(raw(entry.root)) == 1) continue;
     return error(Code::conflict,
                  "page {} belongs to the list of trees, which gives tree {} page {}. That is no root, or "
                  "that of another "

@@ -37,6 +37,12 @@ void drop_each(const ast::DropStmt& statement, SessionState& session, std::strin
   }
 }
 
+// Its table is locked, so no other DROP has taken it. But `release-page --without-proof` may have.
+void drop_tree_unless_lost(SessionState& session, TreeId tree) {
+  const Status dropped = session.transaction.drop_tree(tree);
+  if (!dropped.is(Code::not_found)) or_fail(dropped);
+}
+
 void restart_sequences(SessionState& session, Table table) {
   // A new counter, rather than a changed one, so that a rollback brings the old position back.
   for (Column& column : table.columns) {
@@ -55,7 +61,7 @@ void drop_tables(const ast::DropStmt& statement, Execution& execution) {
   drop_each(statement, session, "table", sqlstate::undefined_table,
             [&](const Table& table, std::string_view name) {
               if (table.name != name) fail_not_a_table(name);
-              for (const TreeId tree : table.trees()) or_fail(session.transaction.drop_tree(tree));
+              for (const TreeId tree : table.trees()) drop_tree_unless_lost(session, tree);
               for (const Column& column : table.columns) {
                 if (column.sequence) sequences.push_back(column.sequence->name);
               }
@@ -76,7 +82,7 @@ void drop_indexes(const ast::DropStmt& statement, Execution& execution) {
                      "cannot drop index {0} because constraint {0} on table {1} requires it", name,
                      table.name);
               }
-              or_fail(session.transaction.drop_tree(index->tree));
+              drop_tree_unless_lost(session, index->tree);
               Table without = table;
               std::erase_if(without.indexes, [&](const Index& other) { return other.id == index->id; });
               session.catalog.store(std::move(without));
