@@ -192,3 +192,5 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | A `setval` would take back a number that another drew while a schema change, which drew some too, worked or waited | It gets `40001` |
 | A transaction that has had a savepoint is refused, and then sends COMMIT | It gets `53000`, not the tag ROLLBACK. It is rolled back either way |
 | The primary stops or hands over while a user is being changed | The old primary waits until that floor is saved, or the save has timed out. The standby does not. If the floor was not raised yet, the client hears that the outcome is unknown |
+| A Close, or a Sync with nothing to commit, is sent by itself while storage is away, or to a deposed primary | It succeeds, so a bare Sync is no check of health. The next statement gets the error |
+| The reply to a Close or a DEALLOCATE is dropped | The connection remembers the name, up to about 10,000 of them. A statement of that name whose own reply is dropped gets `26000` |

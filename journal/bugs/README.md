@@ -225,6 +225,9 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [MOVE said that a portal did not exist](clients-portal-said-to-be-missing.md) |
 |  | [After a refusal, JDBC with `autosave` stayed one reply behind](clients-a-reply-behind.md) |
 |  | [After a refusal, connections of psycopg and asyncpg stayed broken](clients-broken-after-a-refusal.md) |
+|  | [JDBC hung after the refusal of a Close](clients-a-refused-close.md) |
+|  | [After a refused Sync, psycopg stored payments that it reported as failed](clients-a-refused-sync.md) |
+|  | [After a refusal, a statement's name ran the refused text](clients-name-ran-the-refused-text.md) |
 |  | [After a refusal in a savepoint, COMMIT rolled back without an error](clients-silent-rollback.md) |
 |  | [CLOSE ALL ended the portal that was running it](clients-close-all-closed-itself.md) |
 |  | [A session could be in another time zone than in PostgreSQL](clients-time-zone-of-a-session.md) |

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 
 @contextlib.contextmanager
@@ -112,3 +113,29 @@ def test_a_block_does_not_end_normally_after_a_refusal_in_a_nested_one(cluster):
                 session.execute("SELECT 1")
             raise refusal.value
     assert cluster.sql("SELECT count(*) FROM t") == [(6,)]
+
+
+def test_psycopg_goes_on_after_a_refusal_in_a_pipeline(cluster):
+    """It leaves a pipeline with one more Sync, and would be a result behind if that failed."""
+    def pay():
+        with session.pipeline():
+            session.execute("UPDATE t SET balance = balance - 10 WHERE id = 1")
+            session.commit()
+
+    with cluster.connect(autocommit=False) as session:
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            pay()
+        session.rollback()
+        pay()
+    assert cluster.sql("SELECT balance FROM t WHERE id = 1") == [(90,)]
+
+
+@known_bug("refused Sync of a pipeline")
+def test_psycopg_goes_on_after_the_refusal_of_a_sync_that_commits(cluster):
+    with contextlib.closing(cluster.connect()) as session:
+        with contextlib.suppress(psycopg.Error), contextlib.ExitStack() as outage, session.pipeline():
+            session.execute("SELECT * FROM t").fetchall()
+            outage.enter_context(storage_away(cluster))
+        eventually(lambda: cluster.sql("SELECT count(*) FROM t"), tolerate=psycopg.OperationalError)
+        with session.pipeline():
+            assert session.execute("SELECT 7").fetchall() == [(7,)]

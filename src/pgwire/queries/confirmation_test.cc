@@ -123,8 +123,9 @@ TEST(Confirmation, ADeposedPrimaryTurnsNewClientsAwayBeforeItKnowsToStandBy) {
 // The client's next round trip is refused, as when storage is away, though it has committed nothing.
 std::string refused(TestServer& server, TestClient& client, std::string_view messages) {
   TestClient other = server.log_in();
+  static int tables = 0;
   server.database.storage().pause();
-  EXPECT_EQ(other.query("CREATE TABLE awaited_by_all ()"), "silence");
+  EXPECT_EQ(other.query(fmt::format("CREATE TABLE awaited_by_all_{} ()", ++tables)), "silence");
   client.send(messages);
   const std::string replies = client.replies(std::chrono::seconds(10));
   server.database.storage().resume();
@@ -190,6 +191,67 @@ TEST(Confirmation, AStatementWhoseReplyWasDroppedMayBeRunOrPreparedAgain) {
     EXPECT_EQ(answer(parse_message("2", "SELECT 8")), "E(ERROR 42P05) Z(I)");
     EXPECT_EQ(answer(run("0")), "E(ERROR 26000) Z(I)");  // Only so many are kept.
   });
+}
+
+TEST(Confirmation, ACloseIsNotRefused) {
+  const std::string close = frame('C', std::string("Pp") + '\0');
+  for (const auto& [messages, replies] : std::initializer_list<std::pair<std::string, std::string_view>>{
+           {query_message("SELECT * FROM t"), "3 E(ERROR 53000) Z(I)"},
+           {run_message("BEGIN") + query_message("SAVEPOINT s"), "3 1 2 C(BEGIN) C(SAVEPOINT) Z(T)"},
+           {frame('S'), "3 Z(I)"},
+           {run_message("SELECT * FROM t") + frame('S'), "E(ERROR 53000) Z(I)"}}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      EXPECT_EQ(refused(server, client, close + messages), replies);
+    });
+  }
+}
+
+TEST(Confirmation, ASyncWithNothingToCommitIsNotRefused) {
+  for (const auto& [before, reply] : {std::pair{"SELECT 1", "Z(I)"},
+                                      {"BEGIN; UPDATE t SET n = 1", "Z(T)"},
+                                      {"BEGIN; SELECT 1 / 0", "Z(E)"}}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      client.query(before);
+      EXPECT_EQ(refused(server, client, frame('S')), reply);
+    });
+  }
+}
+
+TEST(Confirmation, ASyncThatCommitsWaitsThoughAllBeforeItWasAnswered) {
+  for (const std::string& before : {std::string(), frame('C', std::string("Pp") + '\0')}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      client.send(run_message("UPDATE t SET n = 1") + frame('H'));
+      EXPECT_EQ(client.replies(), "1 2 C(UPDATE 1) silence");
+      server.database.storage().pause();
+      client.send(before + frame('S'));
+      EXPECT_EQ(client.replies(), "silence");
+      server.database.crash();
+      EXPECT_EQ(client.replies(), "E(FATAL 08007) closed");
+    });
+  }
+}
+
+TEST(Confirmation, ANameDoesNotRunAReplacementWhoseReplyWasDropped) {
+  for (const auto& [name, close] : {std::pair{"s", frame('C', std::string("Ss") + '\0')},
+                                    {"s", run_message("DEALLOCATE s")},
+                                    {"s", run_message("DEALLOCATE ALL")},
+                                    {"", ""}}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      const auto answer = [&](const std::string& messages) {
+        client.send(messages + frame('S'));
+        return client.replies();
+      };
+      EXPECT_EQ(answer(parse_message(name, "SELECT 1")), "1 Z(I)");
+      const std::string parses = parse_message(name, "SELECT 2") + parse_message("other", "SELECT 3");
+      EXPECT_EQ(refused(server, client, close + parses + frame('S')), "E(ERROR 53000) Z(I)");
+      EXPECT_EQ(answer(bind_message("", name) + execute_message()), "E(ERROR 26000) Z(I)");
+      if (*name != '\0') {  // A second attempt finds nothing to close.
+        EXPECT_EQ(refused(server, client, parses + frame('S')), "E(ERROR 53000) Z(I)");
+        EXPECT_EQ(answer(bind_message("", name) + execute_message()), "E(ERROR 26000) Z(I)");
+      }
+      EXPECT_EQ(answer(bind_message("", "other") + execute_message()), "2 D(3) C(SELECT 1) Z(I)");
+    });
+  }
 }
 
 TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {

@@ -99,6 +99,9 @@ void Connection::preload() const {
 void Connection::handle(const Message& message) {
   if (message.type == 'S') {
     skipping_to_sync_ = false;
+    if (session_.is_in_transaction() && session_.status() == sql::TransactionStatus::idle) {
+      responder_.note_commit();
+    }
     return finish_round_trip(session_.sync());
   }
   if (skipping_to_sync_) return;

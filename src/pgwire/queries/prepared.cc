@@ -34,18 +34,36 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
 }
 
 bool Prepared::close_statement(std::string_view name) {
-  if (!name.empty()) std::erase(unannounced_, name);
-  return statements_.erase(name) > 0;
+  const bool was_announced = name.empty() || std::erase(unannounced_, name) == 0;
+  if (statements_.erase(name) == 0) return false;
+  if (was_announced) closed_statements_.emplace_back(name);
+  return true;
 }
 
 void Prepared::close_named_statements() {
+  for (const auto& [name, statement] : statements_) {
+    if (!name.empty() && is_taken(name)) closed_statements_.push_back(name);
+  }
   unannounced_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
 }
 
+void Prepared::note_replies_sent() {
+  new_statements_.clear();
+  closed_statements_.clear();
+  release_if_large(closed_statements_);
+}
+
 void Prepared::note_replies_dropped() {
   constexpr size_t most_unannounced = 100;  // As many as psycopg remembers.
+  if (closed_unheard_.size() > max_names) closed_unheard_.clear();
+  for (std::string& name : closed_statements_) {
+    statements_.erase(name);
+    closed_unheard_.insert(std::move(name));
+  }
+  closed_statements_.clear();
   for (std::string& name : new_statements_) {
+    if (closed_unheard_.contains(name)) statements_.erase(name);
     if (!is_taken(name)) continue;
     unannounced_.push_back(std::move(name));
     if (unannounced_.size() <= most_unannounced) continue;

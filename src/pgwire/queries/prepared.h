@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -35,7 +36,8 @@ class Prepared {
 
   // If the reply to its Parse is dropped, some drivers prepare a statement again, some use it all the same,
   // and some forget it. So the latest of these stay, but give way to another of the same name.
-  void keep_new_statements() { new_statements_.clear(); }
+  // One that has replaced a statement which the client knew goes, or it would run in that one's place.
+  void note_replies_sent();
   void note_replies_dropped();
   bool is_taken(std::string_view name) const;
 
@@ -58,7 +60,9 @@ class Prepared {
 
   ByName<std::shared_ptr<sql::Statement>> statements_;
   std::vector<std::string> new_statements_;
-  std::vector<std::string> unannounced_;  // Some of statements_, oldest first.
+  std::vector<std::string> closed_statements_;  // Since the last replies. The client may never hear of it.
+  std::set<std::string> closed_unheard_;        // The client may go on using these names.
+  std::vector<std::string> unannounced_;        // Some of statements_, oldest first.
   ByName<std::unique_ptr<BoundPortal>> portals_;
   std::unique_ptr<BoundPortal> unnamed_portal_;  // Never closed, so that its buffers are used again.
 };

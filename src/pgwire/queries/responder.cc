@@ -27,7 +27,7 @@ sql::Failure Responder::flush(Moment moment) {
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
   if (sql::Failure refusal = confirm()) return refusal;
-  prepared_.keep_new_statements();
+  prepared_.note_replies_sent();
   if (moment == Moment::end_of_round_trip) {
     session_->become_idle();  // AC3.
   } else {
@@ -45,8 +45,8 @@ sql::Failure Responder::flush(Moment moment) {
 }
 
 sql::Failure Responder::confirm() {
-  if (refused_ || only_opens_blocks()) return nullptr;
-  has_planned_ = false;
+  if (refused_ || replies_say_nothing()) return nullptr;
+  must_confirm_ = false;
   sql::Failure refusal = session_->confirm();
   if (!refusal) [[likely]] {
     return nullptr;
@@ -58,21 +58,24 @@ sql::Failure Responder::confirm() {
   return refusal;
 }
 
-bool Responder::only_opens_blocks() const {
+bool Responder::replies_say_nothing() const {
   using namespace std::string_view_literals;
-  // Outside a block, a ReadyForQuery may acknowledge a commit.
-  if (has_planned_ || session_->status() != sql::TransactionStatus::in_block) return false;
+  if (must_confirm_) return false;
   bool has_opened = false;
+  bool has_prepared = false;
   Bytes rest = replies_.bytes();
   while (const std::optional<Message> reply = take_message(rest)) {
     if (reply->type == 'C' && (reply->body == "BEGIN\0"sv || reply->body == "START TRANSACTION\0"sv ||
                                reply->body == "SAVEPOINT\0"sv)) {
       has_opened = true;
-    } else if ("12nZ"sv.find(reply->type) == std::string_view::npos) {  // Parsed, bound, no data, ready.
+    } else if ("12n"sv.find(reply->type) != std::string_view::npos) {  // Parsed, bound, no data.
+      has_prepared = true;
+    } else if (reply->type != '3' && reply->type != 'Z') {  // Closed, ready.
       return false;
     }
   }
-  return has_opened && rest.empty();
+  if (!rest.empty()) return false;
+  return has_opened ? session_->status() == sql::TransactionStatus::in_block : !has_prepared;
 }
 
 void Responder::send_error(sql::Failure error) {
@@ -182,6 +185,7 @@ void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
 }
 
 bool Responder::deallocate(std::string_view statement_name) {
+  const auto refusal = MemoryRefusal::forbidden();  // It gives back more than it takes.
   if (!statement_name.empty()) return prepared_.close_statement(statement_name);
   prepared_.close_named_statements();
   return true;

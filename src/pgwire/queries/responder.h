@@ -1,7 +1,8 @@
 // Responder is the client as a session sees it, and the only way from a session to the socket.
 // It gathers replies, and sends them when asked to or when they grow large.
 //   O1. Replies leave only after a confirm() that began when they were all written (W1). Those that only
-//       open a block or a savepoint depend on nothing, and need none: drivers do not get over their failure.
+//       answer BEGIN, SAVEPOINT, Close, or a Sync that has nothing to commit depend on nothing, and need
+//       none: drivers do not get over their failure.
 //   O2. If that fails they are dropped, only the failure is reported, and nothing is left of what their
 //       statements did. If they may have included a commit, the connection ends instead (W2).
 #pragma once
@@ -30,8 +31,10 @@ class Responder final : public sql::Client {
 
   // For a Parse or a Bind, whose mere success may say something of the database.
   void note_planned(const sql::Statement& statement) {
-    has_planned_ |= statement.plan().is_query || !statement.plan().tables.empty();
+    must_confirm_ |= statement.plan().is_query || !statement.plan().tables.empty();
   }
+  // For a Sync that commits, which only its ReadyForQuery acknowledges.
+  void note_commit() { must_confirm_ = true; }
 
   // Sends the replies so far. The caller passes a failure on to send_error().
   [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway);
@@ -63,7 +66,7 @@ class Responder final : public sql::Client {
   static constexpr size_t flush_bytes = 32 * KiB;
 
   sql::Failure confirm();
-  bool only_opens_blocks() const;
+  bool replies_say_nothing() const;
   void flush_or_throw();
   void report_settings();
   [[noreturn]] void end_and_throw(sql::Failure reason);
@@ -79,7 +82,7 @@ class Responder final : public sql::Client {
 
   // From a failed confirm() to the end of the round trip. The session runs nothing meanwhile.
   bool refused_ = false;
-  bool has_planned_ = false;  // Since the last confirm().
+  bool must_confirm_ = false;  // The replies say more than their bytes show.
   sql::Failure farewell_;
 
   uint64_t reported_version_ = 0;
