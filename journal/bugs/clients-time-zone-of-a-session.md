@@ -18,6 +18,8 @@ The startup parameters were applied in the packet's order, and JDBC sends `optio
 Two small differences that the tester saw too are known issues, with expected failures. No fix was tried. "Spellings of a zone" changes no time. For "head of a pipeline", Execute would have to
 commit, and so end the portal that it runs; the client does get the pipeline's error.
 
+The tester of this fix found that with ORDER BY, the first row still goes by the old zone ("set_config beside ORDER BY"). That was not traced.
+
 ## Tests
 
 `Server.AStartupParameterOutranksOptionsThatComeAfterIt`, and `test/differential/test_session_settings.py`.

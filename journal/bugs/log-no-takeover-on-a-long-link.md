@@ -17,9 +17,17 @@ holds up a question for all of its time if the other two disagree, as they may j
 From the kill to the first answer, one run each: 6.9 s at 200 ms, and 8.5 s at 250 ms. With two standbys it was 7.0 s at 200 ms, and 9.4 s at 280 ms.
 These runs were without TLS, which needs a further round trip or two.
 
+The tester of this fix found that it had also let such a standby pass the probe of a switchover. The old primary, being near, then outran it, all sessions ended twice, and the command
+failed. So the probe keeps its 0.7 s too, and that switchover is refused before anybody is disturbed, as it was.
+
+## What remains
+
+At 100 to 150 ms the probe passes, and sessions end twice, as they did before: the known issue "switchover on a long link". No fix was built. The old primary would have to stand back
+until its successor leads, which would prolong the outage if that dies meanwhile.
+
 ## Tests
 
-`StandingBy.ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld`.
+`StandingBy.ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld`. `SteppingDown.TheOldPrimaryLeavesTheLogToASuccessorOnALongLink` is expected to fail.
 
 ## Cost
 

@@ -14,6 +14,14 @@ def test_set_config_changes_the_time_zone_for_the_rest_of_its_statement(twins):
     twins.check("SELECT at::text, set_config('timezone', 'Asia/Tokyo', false), at::text FROM t")
 
 
+@known_bug("set_config beside ORDER BY")
+def test_also_for_the_first_row_of_one_that_is_ordered(twins):
+    twins.check("SET TIME ZONE 'UTC'")
+    twins.check("CREATE TABLE t (id int PRIMARY KEY, at timestamptz)")
+    twins.check("INSERT INTO t VALUES (1, '2020-01-01 00:00+00'), (2, '2020-01-02 00:00+00')")
+    twins.check("SELECT set_config('timezone', 'Asia/Tokyo', false), at::text FROM t ORDER BY id")
+
+
 @known_bug("spellings of a zone")
 @pytest.mark.parametrize("zone", ["-8", "'<-08>+08'"])
 def test_a_zone_is_shown_as_in_postgresql(twins, zone):

@@ -21,7 +21,6 @@ constexpr io::Duration patience_with_a_change_of_role = 2s;
 
 Status Election::wait_for_turn() {
   RETURN_IF_ERROR(poll_until_turn());
-  last_poll_took_ = {};  // A primary must soon notice that it is cut off.
   change_ = {"is still trying to take over", io::now()};
   return {};
 }
@@ -36,10 +35,10 @@ Status Election::poll_until_turn() {
   Candidate candidate(options_.name, random);
   appointed_.reset();
   isolated_since_.reset();
-  while (true) {
+  for (io::Duration limit = short_question_limit;;) {
     const io::Instant asked = io::now();
-    const Result<log::Tenancy> tenancy = ask_for_tenancy();
-    last_poll_took_ = io::now() - asked;
+    const Result<log::Tenancy> tenancy = ask_for_tenancy(limit);
+    limit = std::clamp(2 * (io::now() - asked), short_question_limit, long_question_limit);
     change_.reset();
     const Code outcome = tenancy.status().code();
     if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
@@ -63,6 +62,10 @@ bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy) {
   return decision == Candidate::Decision::take_over_without_claim;
 }
 
+// A primary must soon notice that it is cut off, and a successor that is slower would be outrun by its
+// rivals.
+Status Election::check_reaches_storage() { return ask_for_tenancy(short_question_limit).status(); }
+
 Status Election::check_still_leading(const Database& database) {
   const std::optional<Claim> claim = watcher_.claim();
   if (claim && claim->epoch > database.epoch()) {
@@ -71,7 +74,7 @@ Status Election::check_still_leading(const Database& database) {
 
   const io::Instant asked = io::now();
   // The question waits in line with the clients' work, and the lease does not (R11).
-  if (claim || database.holds_lease() || ask_for_tenancy().ok() || database.holds_lease()) {
+  if (claim || database.holds_lease() || check_reaches_storage().ok() || database.holds_lease()) {
     isolated_since_.reset();
     return {};
   }
@@ -118,11 +121,10 @@ void Election::remember_keepers(const Database& database) {
   has_led_ = true;
 }
 
-Result<log::Tenancy> Election::ask_for_tenancy() {
+Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit) {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
   KeeperMemory memory = watcher_.roster().keeper_memory;
-  const io::Duration limit = std::clamp(2 * last_poll_took_, short_question_limit, long_question_limit);
   ASSIGN_OR_RETURN(const log::Poll poll, log::poll_keepers(environment_, options_.cluster, nodes,
                                                            io::after(limit), known_keepers()));
   memory.add(poll.confirmed);

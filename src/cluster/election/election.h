@@ -38,7 +38,7 @@ class Election {
   // For a primary, which calls it several times a second.
   void remember_keepers(const Database& database);
   // Asks whether a majority of the keepers answer.
-  Status check_reaches_storage() { return ask_for_tenancy().status(); }
+  Status check_reaches_storage();
   // Why a node that does not lead may be of no use as a standby. Empty if it has just reached that majority.
   std::string_view trouble() const;
   void note_stepping_down() { change_ = {"is still stepping down", io::now()}; }
@@ -51,7 +51,7 @@ class Election {
   };
 
   Status poll_until_turn();
-  Result<log::Tenancy> ask_for_tenancy();
+  Result<log::Tenancy> ask_for_tenancy(io::Duration limit);
   bool wins_turn(Candidate& candidate, log::Tenancy tenancy);
 
   io::Environment& environment_;
@@ -61,7 +61,6 @@ class Election {
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
-  io::Duration last_poll_took_{};
   std::optional<ChangeOfRole> change_;  // Since the last poll.
   const std::shared_ptr<log::Doubts> doubts_ = std::make_shared<log::Doubts>();
   bool has_led_ = false;

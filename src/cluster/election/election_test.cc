@@ -58,6 +58,7 @@ TEST(StandingBy, ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld) {
       ASSERT_OK(io::sleep_for(5s));
       EXPECT_FALSE(has_turn);
       EXPECT_EQ(election.trouble(), "");
+      EXPECT_FALSE(election.check_reaches_storage().ok());  // It is too slow for a switchover.
 
       primary.crash();
       ASSERT_OK(io::sleep_for(5s));

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/testing/status_matchers.h"
 #include "cluster.h"
@@ -36,6 +37,28 @@ TEST(SteppingDown, TheSuccessorLeadsWhileASessionOfTheOldPrimaryHasNotEnded) {
     EXPECT_THAT(cluster.primary(), testing::AllOf(testing::NotNull(), testing::Ne(old_primary)));
     EXPECT_OK(the_operator.check_is_idle());
     session_may_end.wake();
+  });
+}
+
+TEST(SteppingDown, TheOldPrimaryLeavesTheLogToASuccessorOnALongLink) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Random random(1);
+    simulation::Setup setup = simulation::Setup::draw(random);
+    setup.database_nodes = 2;
+    Tally tally;
+    Bank bank(simulation, setup, tally);
+    Cluster cluster(simulation, setup, bank);
+    Operator the_operator(simulation, cluster, bank, tally);
+    ASSERT_OK(io::sleep_for(3s));
+    const Cluster::Nodes nodes = cluster.nodes(cluster::NodeKind::database);
+    simulation.network().slow_down(nodes[nodes[0] == cluster.primary() ? 1 : 0]->name(), {70ms, 70ms});
+    const uint64_t terms = tally["terms of a primary"];
+
+    the_operator.switch_over();
+    ASSERT_OK(io::sleep_for(12s));
+    const uint64_t new_terms = tally["terms of a primary"] - terms;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(new_terms, 1) << "known bug: switchover on a long link", "known bug");
   });
 }
 
