@@ -13,11 +13,11 @@ etcd lists a keeper by `--listen`, and the membership by `--create`. `backup` as
 `backup` reads only the clocks of the voting members, under their own spelling. An admitted keeper tells in its status how its writer spells it, and `status` and `drain-storage` go by that too.
 
 ## What remains
-Orders name a keeper by `--listen`, so `replace-storage` refuses its name. A keeper that is down, or of an earlier version, does not tell its other spelling: `status` then names it twice,
+Orders name a keeper by `--listen`, so `replace-storage` refuses its name. A keeper that is down, catching up (as the tester of this fix found), or of an earlier version, does not tell its other spelling: `status` then names it twice,
 and `drain-storage` still strikes it off. Mending that means changing what etcd and the orders record, which was not tried. It is the known issue "orders about a keeper with two spellings".
 
 ## Tests
-`test/backup/test_keepers_with_two_spellings.py`. Its last test is expected to fail.
+`test/backup/test_keepers_with_two_spellings.py`. Its last two tests are expected to fail.
 
 ## Cost
 A node's status has the new field `address_among_keepers`, which earlier versions pass over.

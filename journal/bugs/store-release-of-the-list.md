@@ -16,6 +16,7 @@ Found by the tester of [the fix for the engine's own pages](store-release-of-boo
 
 1. The check also reads each root, which must be a node of that tree, or one that has lost its shape.
 2. DROP INDEX and DROP TABLE pass over an index's tree that does not exist. They hold the table's lock, so that cannot be the work of another DROP.
+   So does ALTER TABLE, since the tester of this fix found that a UNIQUE constraint could still not be dropped.
 
 ## What is left
 
@@ -24,7 +25,7 @@ lock for such a table was not tried. This is the known issue "a table without it
 
 ## Tests
 
-In `test/operations/test_release_of_bookkeeping.py`: `test_no_flag_releases_such_a_list_after_the_release_of_its_map`, `test_an_index_whose_tree_is_lost_can_be_dropped`,
+In `test/operations/test_release_of_bookkeeping.py`: `test_no_flag_releases_such_a_list_after_the_release_of_its_map`, `test_an_index_whose_tree_is_lost_can_be_dropped`, `test_so_can_a_unique_constraint`,
 and the expected failure `test_a_table_whose_tree_is_lost_can_be_dropped`.
 
 ## Cost

@@ -55,3 +55,10 @@ def test_a_keeper_is_replaced_by_its_name(cluster):
     cluster.start("storage", 4)
     eventually(lambda: len(cluster.status()["nodes"]) == 5, tolerate=ValueError)
     cluster.operate("replace-storage", "storage-127.0.2.1", "--with", "storage-127.0.2.4")
+
+
+@known_bug("orders about a keeper with two spellings")
+def test_a_voter_that_does_not_tell_its_spelling_is_not_drained_as_unused(cluster):
+    cluster.wait_until_healthy_with(nodes=4)
+    cluster.kill(3)
+    assert cluster.operate("drain-storage", "storage-127.0.2.3", check=False).returncode != 0

@@ -75,6 +75,16 @@ def test_an_index_whose_tree_is_lost_can_be_dropped(start_cluster, drop):
     cluster.run("verify")
 
 
+@pytest.mark.parametrize("drop", ["DROP CONSTRAINT by_b", "DROP COLUMN b"], ids=["constraint", "column"])
+def test_so_can_a_unique_constraint(start_cluster, drop):
+    cluster = start_with_a_ledger(start_cluster)
+    cluster.sql("CREATE TABLE other (a int PRIMARY KEY, b int); INSERT INTO other VALUES (1, 1)")
+    cluster.sql("ALTER TABLE other ADD CONSTRAINT by_b UNIQUE (b)")
+    cluster.run("release-page", "--page", spoil(cluster, "list create"), "--without-proof")
+    cluster.sql(f"ALTER TABLE other {drop}; INSERT INTO other VALUES (2)")
+    cluster.run("verify")
+
+
 @known_bug("a table without its tree")
 def test_a_table_whose_tree_is_lost_can_be_dropped(start_cluster):
     cluster = start_with_a_ledger(start_cluster)

@@ -37,12 +37,6 @@ void drop_each(const ast::DropStmt& statement, SessionState& session, std::strin
   }
 }
 
-// Its table is locked, so no other DROP has taken it. But `release-page --without-proof` may have.
-void drop_tree_unless_lost(SessionState& session, TreeId tree) {
-  const Status dropped = session.transaction.drop_tree(tree);
-  if (!dropped.is(Code::not_found)) or_fail(dropped);
-}
-
 void restart_sequences(SessionState& session, Table table) {
   // A new counter, rather than a changed one, so that a rollback brings the old position back.
   for (Column& column : table.columns) {

@@ -1,5 +1,6 @@
 #include "sql/ddl/lookup.h"
 
+#include "sql/catalog/engine_errors.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
@@ -30,6 +31,11 @@ bool claim_or_skip(SessionState& session, std::string_view name) {
   session.notice(NoticeLevel::notice, sqlstate::duplicate_table,
                  fmt::format(R"(relation "{}" already exists, skipping)", name));
   return false;
+}
+
+void drop_tree_unless_lost(SessionState& session, TreeId tree) {
+  const Status dropped = session.transaction.drop_tree(tree);
+  if (!dropped.is(Code::not_found)) or_fail(dropped);
 }
 
 void fail_not_a_table(std::string_view name) {

@@ -23,6 +23,9 @@ std::shared_ptr<const Table> lock_table(SessionState& session, const ast::Object
 // Fails if a cursor or a portal of this session reads the table. Their plans survive only a change of names.
 void require_no_open_query(SessionState& session, const Table& table);
 
+// Its table is locked, so no other DROP has taken it. But `release-page --without-proof` may have.
+void drop_tree_unless_lost(SessionState& session, TreeId tree);
+
 // For IF NOT EXISTS: claims the name, or tells the client that it is taken.
 bool claim_or_skip(SessionState& session, std::string_view name);
 
