@@ -80,6 +80,16 @@ def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_deleted(start_clus
     cluster.run("verify-rows")
 
 
+@known_bug("index after a release")
+def test_a_long_row_that_has_lost_a_chunk_can_be_deleted_without_a_primary_key(start_cluster):
+    cluster = damaged(start_cluster, f"""CREATE TABLE t (id int, m text);
+        INSERT INTO t VALUES (1, 'a'), (2, repeat('x', 9000) || '{TEXT}'), (3, 'c')""", "lost value")
+    assert "cannot be read" in complaint(cluster)
+    cluster.sql("DELETE FROM t WHERE id = 2")
+    assert cluster.sql("SELECT id, m FROM t ORDER BY id") == [(1, "a"), (3, "c")]
+    cluster.run("verify-rows")
+
+
 def test_sound_rows_are_not_called_damaged_beside_writes_and_schema_changes(start_cluster):
     cluster = start_cluster(memory_nodes=0)
     cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE, x numeric, m text); CREATE INDEX ON t (x DESC, n);

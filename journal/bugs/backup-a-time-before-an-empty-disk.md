@@ -1,0 +1,20 @@
+# After a stop and one empty disk, a restore to a time before them is refused needlessly (open)
+
+## How it showed
+Found by the tester of the fix for [an old disk](backup-old-disk-as-a-witness.md), which caused it. After a clean `down`, one keeper of three got an empty disk. `restore --until` refused
+the times between the last commit and the next `up`, in 3 runs of 3, although everything was archived. `22bcb8f` restores them from the same files.
+
+## Cause
+By reading: the next log is the first of a new writer, so its stamps are doubtful. The empty keeper has no time for it, and the other two were restarted, so AK7 asks for one more witness than there is.
+
+## Fix
+None was tried, for lack of time to test one. The next thing to try is to accept a time up to which the notes say that the archive is complete (AN2).
+It needs an argument that the notes of an old disk never count there, or it would accept a restore that lacks commits.
+
+The fix that caused this stays, since its bug was worse: a restore that lacked commits and exited with 0. Here the error names a time that can be restored.
+
+## Tests
+An expected failure in `test/backup/test_disks_swapped_in_an_outage.py`.
+
+## Cost
+None, since nothing has changed.

@@ -1,0 +1,19 @@
+# With two old disks among five keepers, a restore lacks commits (open)
+
+## How it showed
+Found by the tester of the fix for [one old disk](backup-old-disk-as-a-witness.md). Two keepers of five were paused. The other three acknowledged commits and were killed, and two of those
+came back with copies of their directories from 3 s before. `restore --until` a time 2 s after the kill exited with 0 and lacked the last 4 to 7 commits, in 6 rounds of 6, and in 3 of 3 on `22bcb8f`.
+The cluster had every row. With one old disk, or none, the restore is refused.
+
+## Cause
+By reading: `check_some_node_was_on_time` allows for one old disk at most. Four doubtful stamps exceed a minority and one, although two keepers were away and two have forgotten.
+
+## Fix
+None was tried, for lack of time to test one. The next thing to try is to count the keepers that may have forgotten, up to a minority.
+That widens [a needless refusal](backup-a-time-before-an-empty-disk.md), which should be mended first.
+
+## Tests
+An expected failure in `test/backup/test_disks_swapped_in_an_outage.py`.
+
+## Cost
+None, since nothing has changed.
