@@ -47,6 +47,17 @@ The median rate is 4% lower. In the runs with 204 and 164, the cores waited 29 a
 
 The median rate is 8% lower. In the run with 190, the cores waited 26 s for their host.
 
+`ace7100` has all the fixes that touch this job:
+
+| | `8dac77e` | `ace7100` |
+|---|---|---|
+| Thousands of transactions a second | 220, 192, 218 | 197, 196, 201 |
+| p99, ms | 5.2, 7.7, 5.2 | 6.1, 5.6, 5.3 |
+| The primary's CPU for each transaction, us | 58, 65, 58 | 67, 65, 66 |
+| Loading, s | 39, 28, 31 | 47, 51, 49 |
+
+The median rate is 9% lower, and the median load takes 58% longer. In the run with 192, the cores waited 21 s for their host.
+
 ## Formats and protocols
 
 | What changed | What an operator does |
@@ -194,3 +205,4 @@ The median rate is 8% lower. In the run with 190, the cores waited 26 s for thei
 | The primary stops or hands over while a user is being changed | The old primary waits until that floor is saved, or the save has timed out. The standby does not. If the floor was not raised yet, the client hears that the outcome is unknown |
 | A Close, or a Sync with nothing to commit, is sent by itself while storage is away, or to a deposed primary | It succeeds, so a bare Sync is no check of health. The next statement gets the error |
 | The reply to a Close or a DEALLOCATE is dropped | The connection remembers the name, up to about 10,000 of them. A statement of that name whose own reply is dropped gets `26000` |
+| Of five keepers, one died with log that it had no time for, and two were restarted before they had it | `restore --until` refuses a time within that outage |

@@ -118,7 +118,7 @@ among the README's [known issues](../../README.md#known-issues).
 |  | [A time just after a failover could not be restored once the keepers had been replaced](backup-successors-outvoted-witnesses.md) |
 |  | [Without notes, two keepers of five were taken for a majority, and a restore lacked commits](backup-two-of-five-taken-for-a-majority.md) |
 |  | [A keeper that came back with an old disk counted as a witness, and a restore lacked commits](backup-old-disk-as-a-witness.md) |
-|  | [With two old disks among five keepers, a restore lacks commits (open)](backup-two-old-disks-of-five.md) |
+|  | [With two old disks among five keepers, a restore lacks commits](backup-two-old-disks-of-five.md) |
 |  | [After a stop and one empty disk, a restore to a time before them is refused needlessly (open)](backup-a-time-before-an-empty-disk.md) |
 |  | [A keeper whose address had two spellings counted as two clocks, and as two nodes](backup-one-clock-counted-twice.md) |
 |  | [Expiry counted a backup of an abandoned history, and kept too few](backup-expiry-across-a-fork.md) |

@@ -8,8 +8,8 @@ the times between the last commit and the next `up`, in 3 runs of 3, although ev
 By reading: the next log is the first of a new writer, so its stamps are doubtful. The empty keeper has no time for it, and the other two were restarted, so AK7 asks for one more witness than there is.
 
 ## Fix
-None was tried, for lack of time to test one. The next thing to try is to accept a time up to which the notes say that the archive is complete (AN2).
-It needs an argument that the notes of an old disk never count there, or it would accept a restore that lacks commits.
+None was built. One could accept a time up to which the notes say that the archive is complete (AN2). But by AN5 the notes of an old disk may count there, if it is a copy of a
+keeper that had been stopped. With one that was away they would make a majority, and a restore could again lack commits.
 
 The fix that caused this stays, since its bug was worse: a restore that lacked commits and exited with 0. Here the error names a time that can be restored.
 

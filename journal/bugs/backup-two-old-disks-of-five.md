@@ -1,4 +1,4 @@
-# With two old disks among five keepers, a restore lacks commits (open)
+# With two old disks among five keepers, a restore lacks commits
 
 ## How it showed
 Found by the tester of the fix for [one old disk](backup-old-disk-as-a-witness.md). Two keepers of five were paused. The other three acknowledged commits and were killed, and two of those
@@ -6,14 +6,13 @@ came back with copies of their directories from 3 s before. `restore --until` a 
 The cluster had every row. With one old disk, or none, the restore is refused.
 
 ## Cause
-By reading: `check_some_node_was_on_time` allows for one old disk at most. Four doubtful stamps exceed a minority and one, although two keepers were away and two have forgotten.
+`check_some_node_was_on_time` allowed for one old disk at most. Four doubtful stamps exceed a minority and one, although two keepers were away and two have forgotten.
 
 ## Fix
-None was tried, for lack of time to test one. The next thing to try is to count the keepers that may have forgotten, up to a minority.
-That widens [a needless refusal](backup-a-time-before-an-empty-disk.md), which should be mended first.
+It counts the keepers that may have forgotten, up to a minority (AK7). With three keepers nothing changes, and with more it can only refuse more.
 
 ## Tests
-An expected failure in `test/backup/test_disks_swapped_in_an_outage.py`.
+`test_a_restore_has_what_was_acknowledged_or_fails_after_two_of_five_came_back_with_old_disks`.
 
 ## Cost
-None, since nothing has changed.
+With five keepers, [a needless refusal](backup-a-time-before-an-empty-disk.md) is as wide as with three.

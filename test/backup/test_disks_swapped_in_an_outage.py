@@ -1,6 +1,6 @@
 """`restore --until` a time around an outage from which keepers came back with old or empty disks.
 
-Both cases depend on when the keepers last archived, so neither is certain to fail."""
+What the archive holds depends on when the keepers last wrote to it, so the known bug is not certain to show."""
 import datetime
 import shutil
 import signal
@@ -40,7 +40,6 @@ def test_a_time_before_a_clean_stop_is_restored_although_a_disk_was_then_replace
     assert rows == [(1,)], done.stderr
 
 
-@known_bug("two old disks of five", strict=False)
 def test_a_restore_has_what_was_acknowledged_or_fails_after_two_of_five_came_back_with_old_disks(tmp_path):
     backup, archive, commits = tmp_path / "backup", tmp_path / "archive", 30
     away, majority = ["storage-0", "storage-1"], ["storage-2", "storage-3", "storage-4"]

@@ -255,17 +255,17 @@ Result<std::optional<io::WallTime>> last_dated_time(const ArchivedLog& log, Lsn 
 
 // AK7. Example: A is away. B and C acknowledge a commit and are killed. B has it on its disk, without a time.
 // C comes back with a copy of its disk from before, and fetches it as if it had been away like A.
-Result<bool> may_a_witness_have_forgotten(const ArchivedLog& log, const ArchiveQuery& query,
-                                          const ArchiveEnd& end, const StampsByNode& stamps) {
-  if (count(stamps, Punctuality::caught_up) == 0 || count_doubtful(stamps) == 0) return false;
+Result<size_t> count_possibly_old_disks(const ArchivedLog& log, const ArchiveQuery& query,
+                                        const ArchiveEnd& end, const StampsByNode& stamps) {
+  if (count(stamps, Punctuality::caught_up) == 0 || count_doubtful(stamps) == 0) return size_t{0};
   ASSIGN_OR_RETURN(const std::optional<io::WallTime> dated, last_dated_time(log, query.from, end));
-  bool has_one_died_with_it = false;
-  bool has_one_come_back_without = false;
+  size_t died_with_it = 0;
+  size_t came_back_without = 0;
   for (const auto& [node, stamp] : stamps) {
     if (!log.notes.may_have_restarted(node, dated.value_or(query.until), stamp.time)) continue;
-    (stamp.punctuality == Punctuality::caught_up ? has_one_died_with_it : has_one_come_back_without) = true;
+    ++(stamp.punctuality == Punctuality::caught_up ? died_with_it : came_back_without);
   }
-  return has_one_died_with_it && has_one_come_back_without;
+  return died_with_it == 0 ? 0 : std::min(came_back_without, std::max<size_t>(log.notes.minority(), 1));
 }
 
 // Whether most voters have log there and no notes, as in the middle of an upgrade. Former keepers do not
@@ -353,8 +353,7 @@ Status check_some_node_was_on_time(const ArchivedLog& log, const ArchiveQuery& q
     }
   }
   if (count(stamps, Punctuality::on_time) > 0) return {};
-  ASSIGN_OR_RETURN(const bool may_have_forgotten, may_a_witness_have_forgotten(log, query, end, stamps));
-  const size_t old_disks = may_have_forgotten ? 1 : 0;
+  ASSIGN_OR_RETURN(const size_t old_disks, count_possibly_old_disks(log, query, end, stamps));
   // Keepers that saw it within a second of the log before were not away, however many have caught up since.
   // Example: all stamps are doubtful just after a failover, and the keepers are replaced later.
   const auto was_there = [&](const Stamp& stamp) {

@@ -11,9 +11,8 @@
 //        an error, since they may also have been frozen with that log on its way to them.
 //   AK6. A stamp that alone decides is not believed if its node's notes say that its clock was wrong, and by
 //        enough to matter, or that it could not check it.
-//   AK7. If a keeper died with log that it has no time for, one other that was restarted before it stamped
-//   that
-//        log is no witness. It may have acknowledged it too, and have come back with an old disk.
+//   AK7. If a keeper died with log that it has no time for, up to a minority that were restarted before they
+//        stamped it are no witnesses. They may have acknowledged it too, and have come back with old disks.
 #pragma once
 
 #include "storage/backup/rebuild/archived_log.h"
