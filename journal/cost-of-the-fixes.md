@@ -205,4 +205,4 @@ The median rate is 9% lower, and the median load takes 58% longer. In the run wi
 | The primary stops or hands over while a user is being changed | The old primary waits until that floor is saved, or the save has timed out. The standby does not. If the floor was not raised yet, the client hears that the outcome is unknown |
 | A Close, or a Sync with nothing to commit, is sent by itself while storage is away, or to a deposed primary | It succeeds, so a bare Sync is no check of health. The next statement gets the error |
 | The reply to a Close or a DEALLOCATE is dropped | The connection remembers the name, up to about 10,000 of them. A statement of that name whose own reply is dropped gets `26000` |
-| Of five keepers, one died with log that it had no time for, and two were restarted before they had it | `restore --until` refuses a time within that outage |
+| Of five keepers, one died with log that it had no time for, and two were restarted before they had it | `restore --until` refuses a time within that outage. After a clean stop and one emptied disk, it refuses the idle time before the stop too, as with three keepers |

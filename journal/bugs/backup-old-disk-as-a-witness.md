@@ -16,6 +16,8 @@ The keeper could instead disown the time of all that it fetches before it is adm
 
 ## What remains
 Without notes from within 5 s of that stamp, as when the archive was out of reach then, the restart does not show. That is part of the known issue "times without a witness".
+The tester of the fix for [two old disks](backup-two-old-disks-of-five.md) showed it on real processes, with the backup servers down for 9 s: the last 2 to 6 commits were missing in 3 restores of 4 with
+three keepers, and in 5 of 6 with five. A fix is left to try: take a keeper to have restarted unless a note shows that it ran on past its stamp. That would refuse more, also the second test below as it stands.
 
 ## Tests
 `ArchiveClocks.AKeeperThatMayHaveComeBackWithAnOldDiskIsNoWitness`, which also has the expected failure without notes. The test after it guards against needless refusals.
