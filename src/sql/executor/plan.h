@@ -58,6 +58,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
+  // It calls a stored function or fires a trigger, whose statements may read and write any table. So it runs
+  // only on the task of its session, and each row is written whole before the next is computed.
+  bool calls_functions = false;
   bool has_time_literals = false;  // Such as 'today', whose meaning depends on the time or its zone.
   SearchPath search_path;          // As it was when it was made.
   bool is_reusable = true;         // Otherwise it depends on the state of its session.
