@@ -31,9 +31,9 @@ struct LockSet {
     locks.reserve(others.size());
     for (const auto& other : others) locks.push_back(static_cast<const TreelessObject&>(*other).lock);
     if (!table) return transaction.lock(locks.front(), mode);
-    if (mode != LockMode::exclusive) return transaction.lock_tree(table->tree, mode);
+    if (mode != LockMode::exclusive) return transaction.lock_tree(table->lock_tree(), mode);
     return transaction.lock_tree_before_dropping(
-        table->tree, mode, table == object ? table->trees() : std::vector<TreeId>(), locks);
+        table->lock_tree(), mode, table == object ? table->trees() : std::vector<TreeId>(), locks);
   }
 
   std::shared_ptr<const Object> object;
@@ -93,7 +93,7 @@ std::shared_ptr<const Object> CatalogView::lock(ObjectId id, LockMode mode, Sequ
 
 bool CatalogView::has_locked_table_of(const Sequence& sequence) const {
   const auto* table = schema_->find<Table>(sequence.owning_column().id);
-  return table != nullptr && transaction_.has_locked_tree(table->tree);
+  return table != nullptr && transaction_.has_locked_tree(table->lock_tree());
 }
 
 // Unlike a tree's lock, that of another object does not tell the transaction which commit has released it.
@@ -132,7 +132,7 @@ void CatalogView::keep_past_savepoints(const Sequence& sequence) {
 
   // DDL has the sequence and is waiting for our table, so we may not wait for it in turn.
   if (const auto table = catalog_.current()->table(sequence.owning_column().id))
-    transaction_.keep_tree_locked(table->tree);
+    transaction_.keep_tree_locked(table->lock_tree());
 }
 
 void CatalogView::store(std::shared_ptr<const Object> object) {

@@ -47,19 +47,30 @@ void fields(auto& io, MaybeConst<IndexColumn> auto& key) {
 }
 void fields(auto& io, MaybeConst<Index> auto& index) {
   io(index.id, index.name, index.kind, index.tree, index.columns, index.predicate, index.included,
-     index.method);
+     index.method, index.inherited_from, index.is_valid);
 }
-void fields(auto& io, MaybeConst<Check> auto& check) { io(check.id, check.name, check.text, check.is_valid); }
+void fields(auto& io, MaybeConst<Check> auto& check) {
+  io(check.id, check.name, check.text, check.is_valid, check.inherited_from);
+}
 
 void fields(auto& io, MaybeConst<ForeignKey> auto& key) {
   io(key.id, key.name, key.columns, key.parent, key.parent_columns, key.parent_index, key.on_update,
-     key.on_delete, key.matches_full, key.is_deferrable, key.is_initially_deferred, key.is_valid);
+     key.on_delete, key.matches_full, key.is_deferrable, key.is_initially_deferred, key.is_valid,
+     key.inherited_from);
+}
+
+void fields(auto& io, MaybeConst<PartitionKey> auto& key) { io(key.strategy, key.columns); }
+void fields(auto& io, MaybeConst<BoundValue> auto& value) { io(value.kind, value.key, value.text); }
+
+void fields(auto& io, MaybeConst<PartitionBound> auto& bound) {
+  io(bound.table, bound.table_tree, bound.from, bound.to, bound.listed);
 }
 
 void fields(auto& io, MaybeConst<Table> auto& table) {
   io(table.tree, table.columns, table.dropped_numbers, table.fields, table.indexes, table.checks,
      table.foreign_keys);
   if (table.primary_key() == nullptr) io(table.row_ids);
+  io(table.partition_key, table.partition_of);
 }
 
 void fields(auto& io, MaybeConst<Sequence> auto& sequence) {

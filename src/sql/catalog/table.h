@@ -1,8 +1,12 @@
 // The definition of a table, with all that belongs to it.
 //   T1. Its defaults and checks name relations by id (references.h).
-//   T2. The lock on `tree` stands for the whole table, its indexes included.
+//   T2. The lock on lock_tree() stands for the whole table, its indexes included. A partitioned table and its
+//       partitions have one such lock between them.
 //   T3. A column keeps its number, and no other ever gets it. Drivers cache a column's name by that number,
 //       and would otherwise write to the column that had moved up.
+//   T4. A partitioned table holds no rows, so its trees stay empty. Each of its partitions has its columns,
+//   in
+//       the same positions, and a copy of each of its constraints and valid indexes.
 #pragma once
 
 #include <algorithm>
@@ -89,13 +93,16 @@ struct Index {
   std::string predicate = {};           // SQL. Empty unless the index is partial.
   std::vector<uint16_t> included = {};  // Positions. They are only shown, since every scan fetches the row.
   std::string method = "btree";
+  ObjectId inherited_from{};  // In a partition: the partitioned table's, of which it is the copy (T4).
+  bool is_valid = true;       // Otherwise it is a partitioned table's, and a partition may lack its copy.
 };
 
 struct Check {
   ObjectId id{};
   std::string name;
-  std::string text;      // SQL.
-  bool is_valid = true;  // Otherwise it was added as NOT VALID, and older rows may break it.
+  std::string text;           // SQL.
+  bool is_valid = true;       // Otherwise it was added as NOT VALID, and older rows may break it.
+  ObjectId inherited_from{};  // As for an index.
 };
 
 // The letters are those of pg_constraint.
@@ -122,7 +129,36 @@ struct ForeignKey {
   bool matches_full = false;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
-  bool is_valid = true;  // As for a check.
+  bool is_valid = true;       // As for a check.
+  ObjectId inherited_from{};  // As for an index.
+};
+
+// The letters are those of pg_partitioned_table.
+enum class PartitionStrategy : char { none = 0, range = 'r', list = 'l' };
+
+struct PartitionKey {
+  PartitionStrategy strategy = PartitionStrategy::none;
+  std::vector<int16_t> columns;  // By their numbers (T3).
+};
+
+// One value in FOR VALUES. The numbers are stored.
+struct BoundValue {
+  enum class Kind : uint8_t { minimum, value, maximum, null };
+
+  Kind kind = Kind::value;
+  std::string key;   // As in a primary key (sql/rows/key_format.h).
+  std::string text;  // As a client in UTC sees it.
+};
+
+// What makes a table a partition.
+struct PartitionBound {
+  bool is_default() const { return from.empty() && listed.empty(); }
+
+  ObjectId table{};  // The partitioned one. It keeps its tree for good.
+  TreeId table_tree{};
+  std::vector<BoundValue> from;  // These two have one for each column of the key.
+  std::vector<BoundValue> to;
+  std::vector<BoundValue> listed;
 };
 
 struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
@@ -143,6 +179,9 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   }
   // Its own and those of its secondary indexes.
   std::vector<TreeId> trees() const;
+  bool is_partitioned() const { return partition_key.strategy != PartitionStrategy::none; }
+  bool is_partition() const { return partition_of.table != ObjectId{}; }
+  TreeId lock_tree() const { return is_partition() ? partition_of.table_tree : tree; }
 
   TreeId tree{};
   std::vector<Column> columns;
@@ -151,6 +190,8 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<Index> indexes;  // The primary key, if there is one, comes first.
   std::vector<Check> checks;   // By name, the order in which they are tried.
   std::vector<ForeignKey> foreign_keys;
+  PartitionKey partition_key;
+  PartitionBound partition_of;
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
   // Whether this process has changed the primary key of any row (operators/row_lock.h).
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);

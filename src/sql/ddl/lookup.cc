@@ -257,7 +257,8 @@ void require_no_pending_checks(const SessionState& session, const Table& table) 
 
 void require_no_open_query(SessionState& session, const Table& table) {
   require_no_pending_checks(session, table);
-  if (!session.cursors.any_reads(table.tree) && !session.block.portals().any_reads(table.tree)) return;
+  if (!session.cursors.any_reads(table.lock_tree()) && !session.block.portals().any_reads(table.lock_tree()))
+    return;
   fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)", table.name);
 }
 

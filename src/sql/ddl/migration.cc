@@ -70,7 +70,7 @@ class Migration {
       execution_.session().search_path();  // Now, so that the helpers only read it.
       execution_.set_has_helpers(true);
       const absl::Cleanup alone = [this] { execution_.set_has_helpers(false); };
-      assign(build_online(execution_, old().tree, follow_rows(), conversion, alteration_.final_mode,
+      assign(build_online(execution_, old().lock_tree(), follow_rows(), conversion, alteration_.final_mode,
                           unused_trees_, alteration_.sequences, progress));
     }
     lock();
@@ -81,7 +81,7 @@ class Migration {
  private:
   const Table& old() const { return alteration_.old; }
   void lock() {
-    or_fail(transaction_.lock_tree_before_dropping(old().tree, alteration_.final_mode, unused_trees_,
+    or_fail(transaction_.lock_tree_before_dropping(old().lock_tree(), alteration_.final_mode, unused_trees_,
                                                    alteration_.sequences));
   }
 

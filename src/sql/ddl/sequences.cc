@@ -39,7 +39,7 @@ void set_owning_column(Sequence& sequence, const SequenceOptions& options, Sessi
 
 void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  const auto& [schema, name, position] = statement.sequence;
+  const auto& [schema, name, position, is_only] = statement.sequence;
   if (statement.if_not_exists &&
       !claim_name(session, lock_target_namespace(session, schema), name, /*if_not_exists=*/true))
     return;

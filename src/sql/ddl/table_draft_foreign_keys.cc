@@ -114,7 +114,7 @@ void TableDraft::validate_before_locking() {
     const auto parent = std::static_pointer_cast<const Table>(catalog.lock(key.parent, LockMode::shared));
     if (!parent || std::ranges::count(parent->indexes, key.parent_index, &Index::id) == 0) return false;
     if (std::ranges::count(old_->foreign_keys, id, &ForeignKey::id) == 0)
-      or_fail(execution_.transaction().lock_tree(old_->tree, LockMode::sole_writer));
+      or_fail(execution_.transaction().lock_tree(old_->lock_tree(), LockMode::sole_writer));
     validate_reference({*old_, key, parent.get()}, execution_);
     return true;
   });

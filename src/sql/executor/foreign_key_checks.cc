@@ -64,7 +64,7 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
     if (passes(item)) return true;
     if (has_many && !is_deferred(item) &&
-        std::ranges::count(plan.written_tables, item.reference->parent.tree) == 0)
+        std::ranges::count(plan.written_tables, item.reference->parent.lock_tree()) == 0)
       require(item);
     return false;
   };

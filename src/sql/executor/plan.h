@@ -19,6 +19,7 @@
 
 namespace spillway::sql {
 
+class PartitionMap;
 class SystemCatalog;
 struct SystemRelation;
 
@@ -54,8 +55,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<TreeId> written_tables;    // Those of them whose rows it may change or lock.
   std::vector<const StoredView*> views;  // To be locked too.
   std::vector<const Expression*> foldable;
-  std::vector<KeyHint> hints;               // Known from the parameters alone.
-  std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
+  std::vector<std::shared_ptr<PartitionMap>> partition_maps;  // Of the partitioned tables that it uses.
+  std::vector<KeyHint> hints;                                 // Known from the parameters alone.
+  std::vector<uint32_t> hinted_parameters;                    // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool needs_view = false;
   // It calls a stored function or fires a trigger, whose statements may read and write any table. So it runs

@@ -107,7 +107,7 @@ void require_current_rows(Execution& execution, const Sequence& sequence) {
   const ObjectChanges& changes = execution.session().catalog.changes();
   const auto* table = execution.schema().find<Table>(sequence.owning_column().id);
   if (table == nullptr || (!changes.contains(table->id) && !changes.contains(sequence.id))) return;
-  or_fail(execution.transaction().lock_tree(table->tree, LockMode::sole_writer));  // COMMENT has not.
+  or_fail(execution.transaction().lock_tree(table->lock_tree(), LockMode::sole_writer));  // COMMENT has not.
   if (!or_fail(execution.transaction().has_changed_since_snapshot(table->tree))) return;
   fail(Status(Code::conflict, "setval would go back, and the table has changed since the snapshot"));
 }

@@ -364,6 +364,10 @@ AccessPath choose_access_path(Planner& planner, const TableSlots& slots, Express
   return single;
 }
 
+KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions conditions, const Index& key) {
+  return PathBuilder(IndexedValues(slots, planner), conditions).through(key, {}).search;
+}
+
 OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
                           Planner& planner) {
   if (!path.alternatives.empty()) {

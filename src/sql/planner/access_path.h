@@ -36,6 +36,9 @@ struct AccessPath {
 AccessPath choose_access_path(Planner& planner, const TableSlots& slots, Expressions conditions,
                               std::span<const OrderKey> order = {});
 
+// What the conditions ask of a key on these columns of the table. It need not have such an index.
+KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions conditions, const Index& key);
+
 OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
                           Planner& planner);
 

@@ -68,14 +68,14 @@ const Table& Planner::use_table(const ast::ObjectName& name) {
 }
 
 void Planner::use_table(const Table& table) {
-  if (std::ranges::count(plan_.tables, table.tree) == 0) plan_.tables.push_back(table.tree);
+  if (std::ranges::count(plan_.tables, table.lock_tree()) == 0) plan_.tables.push_back(table.lock_tree());
   plan_.is_query = true;
 }
 
 // NOWAIT and SKIP LOCKED are about rows. Were the table locked only with the first row, a wait for an index
 // build would pass for a locked row.
 void Planner::lock_rows_of(const Table& table) {
-  plan_.written_tables.push_back(table.tree);
+  plan_.written_tables.push_back(table.lock_tree());
   if (plan_.writes_as.empty()) plan_.writes_as = "SELECT FOR UPDATE";
   ++row_locks_;
 }

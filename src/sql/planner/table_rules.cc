@@ -168,7 +168,7 @@ const Expression* plan_domain_rules(const Table& table, size_t position, Planner
 }
 
 TableWriter plan_writer(const Table& table, Planner& planner) {
-  planner.plan().written_tables.push_back(table.tree);
+  planner.plan().written_tables.push_back(table.lock_tree());
   std::vector<const Expression*> checks;
   checks.reserve(table.checks.size());
   for (const Check& check : table.checks) checks.push_back(plan_check(check, table, planner));

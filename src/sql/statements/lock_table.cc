@@ -60,7 +60,7 @@ class RelationLocker {
     const auto* table = relation.as<Table>();
     Transaction& transaction = session_.transaction;
     const Status locked = table != nullptr
-                              ? transaction.lock_tree(table->tree, mode_, LockWait::no_wait)
+                              ? transaction.lock_tree(table->lock_tree(), mode_, LockWait::no_wait)
                               : transaction.lock(relation.as<StoredView>()->lock, mode_, LockWait::no_wait);
     if (locked.is(Code::lock_unavailable))
       fail(sqlstate::lock_not_available, R"(could not obtain lock on relation "{}")", relation.name);

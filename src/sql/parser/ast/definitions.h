@@ -46,11 +46,33 @@ struct ColumnDef {
 
 struct TableElement : OneOf<ColumnDef, ConstraintDef> {};
 
+// PARTITION BY.
+struct PartitionKeyDef {
+  bool is_list;
+  Identifiers columns;
+};
+
+// FOR VALUES. All are empty for DEFAULT. MINVALUE and MAXVALUE arrive as the names of columns.
+struct PartitionBoundDef {
+  Exprs from;
+  Exprs to;
+  Exprs listed;
+};
+
+// PARTITION OF, ATTACH PARTITION or DETACH PARTITION, with the relation that is named after those words.
+struct PartitionClause {
+  ObjectName relation;
+  const PartitionBoundDef* bound;  // Null for DETACH, and for an index.
+  bool concurrently = false;
+};
+
 struct CreateTableStmt {
   ObjectName table;
   List<TableElement> elements;
   List<Option> storage_options;
   bool if_not_exists;
+  const PartitionKeyDef* partition_key = nullptr;
+  const PartitionClause* partition_of = nullptr;  // Then its columns have no types.
 };
 
 struct IndexItem {
@@ -168,6 +190,7 @@ struct AlterTableStmt {
   List<AlterAction> actions;
   bool if_exists;
   ObjectType type = ObjectType::table;
+  const PartitionClause* partition = nullptr;  // In place of any actions.
 };
 
 // RENAME TO, SET SCHEMA or OWNER TO.

@@ -15,10 +15,9 @@ ast::ObjectName Transformer::object_name(RawNodes parts) {
   return {text(parts.size() == 2 ? string_of(*parts.front()) : ""), text(string_of(*parts.back()))};
 }
 
-// No table inherits from another, so ONLY means nothing.
 ast::ObjectName Transformer::table_name(const PgQuery__RangeVar& table) {
   reject(is_given(table.catalogname), "a name qualified by a database");
-  return {text(table.schemaname), text(table.relname), table.location + 1};
+  return {text(table.schemaname), text(table.relname), table.location + 1, table.inh == 0};
 }
 
 ast::List<ast::ObjectName> Transformer::table_names(RawNodes list) {
