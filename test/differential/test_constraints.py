@@ -3,8 +3,6 @@ from random import Random
 
 import pytest
 
-from harness.marks import known_bug
-
 from .twins import Statement
 
 RULES = ["NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"]
@@ -94,7 +92,14 @@ def test_foreign_keys(twins, seed, schema):
             check(twins, f"SELECT * FROM {table}")
 
 
-@known_bug("a domain in CREATE TABLE AS")
-def test_create_table_as_keeps_the_domain_of_a_cast(twins):
-    twins.check("CREATE DOMAIN amount int CHECK (VALUE > 0); CREATE TABLE t AS SELECT 1::amount AS a")
+@pytest.mark.parametrize("query", [
+    "SELECT 1::amount", "SELECT a FROM s", "SELECT a FROM v", "SELECT a::int FROM s", "SELECT a + 1 FROM s", "VALUES (1::amount), (2::amount)",
+    "SELECT a FROM s UNION SELECT a FROM v", "SELECT a FROM s UNION ALL SELECT 1", "SELECT a FROM s EXCEPT SELECT 2::amount",
+    "SELECT coalesce(a, a) FROM s", "SELECT coalesce(a, 1) FROM s", "SELECT greatest(a, a) FROM s", "SELECT nullif(a, 2) FROM s",
+    "SELECT CASE WHEN a > 1 THEN a ELSE a END FROM s", "SELECT CASE WHEN a > 1 THEN a END FROM s", "SELECT (SELECT a FROM s)",
+    "SELECT a FROM s GROUP BY a", "SELECT max(a) FROM s", "WITH c AS (SELECT a FROM v) SELECT DISTINCT a FROM c ORDER BY a",
+    "SELECT s.a FROM s FULL JOIN v ON s.a = v.a", "SELECT a FROM s JOIN v USING (a)", "SELECT a FROM (SELECT a, rank() OVER () FROM s) q"])
+def test_create_table_as_keeps_a_domain_where_postgres_does(twins, query):
+    twins.check("CREATE DOMAIN amount int CHECK (VALUE > 0); CREATE TABLE s (a amount); CREATE VIEW v AS SELECT a FROM s")
+    twins.check(f"CREATE TABLE t AS {query}")
     twins.check("INSERT INTO t VALUES (0)")

@@ -26,14 +26,6 @@ class TableFiller final : public RowSink {
   EntryQueue entries_;
 };
 
-// Zero unless it is a table's column as it stands, and that has one.
-ObjectId domain_of(const ResultColumn& output, const Schema& schema) {
-  const auto* source = schema.find<Table>(ObjectId{output.table_oid});
-  const std::optional<size_t> position =
-      source == nullptr ? std::nullopt : source->position_of_column(output.column_number);
-  return position ? source->columns[*position].domain : ObjectId{};
-}
-
 class CreateTableAs final : public Command {
  public:
   CreateTableAs(const ast::CreateTableAsStmt& statement, std::unique_ptr<Command> query)
@@ -62,7 +54,7 @@ class CreateTableAs final : public Command {
     TableDraft draft(execution, name_space, statement_.table.name);
     for (size_t i = 0; i < outputs.size(); ++i) {
       draft.add_plain_column(i < statement_.columns.size() ? statement_.columns[i] : outputs[i].name,
-                             outputs[i].type, domain_of(outputs[i], *execution.plan().schema));
+                             outputs[i].type, ObjectId{outputs[i].domain});
     }
     const ObjectId id = draft.table().id;
     draft.create();

@@ -20,6 +20,7 @@ struct ResultColumn {
   Type type;
   uint32_t table_oid = 0;  // These two are zero unless it is a plain column of a table.
   int16_t column_number = 0;
+  uint32_t domain = 0;  // See Expression.
 };
 
 // What must be confirmed before a reply may reach the client.

@@ -99,6 +99,7 @@ struct Expression {
   Dependencies depends_on = {};
   uint32_t index = 0;
   Type type = {};
+  uint32_t domain = 0;  // Over `type`, or zero. Only a table that is made from a query asks for it.
   Evaluator evaluator = nullptr;
   Expressions arguments = {};
   Value constant = {};

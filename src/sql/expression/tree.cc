@@ -47,6 +47,23 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
   return make_node({.kind = column, .index = index, .type = type, .name = arena.copy(name)}, {}, arena);
 }
 
+const Expression* make_column_for(uint32_t index, const Expression& value, std::string_view name,
+                                  Arena& arena) {
+  return with_domain(make_column(index, value.type, name, arena), value.domain, arena);
+}
+
+const Expression* with_domain(const Expression* value, uint32_t domain, Arena& arena) {
+  if (value->domain == domain) return value;
+  Expression node = *value;
+  node.domain = domain;
+  return arena.make(node);
+}
+
+uint32_t common_domain(Expressions values) {
+  const auto differs = [&](const Expression* value) { return value->domain != values.front()->domain; };
+  return values.empty() || std::ranges::any_of(values, differs) ? 0 : values.front()->domain;
+}
+
 const Expression* make_external(const External& function, std::string_view name, Type type,
                                 Expressions arguments, Arena& arena) {
   const auto call = [](const Expression& self, EvaluationContext& context) {

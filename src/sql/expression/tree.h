@@ -15,6 +15,12 @@ namespace spillway::sql {
 // These copy what they are given into the arena.
 const Expression* make_constant(Type type, Value value, Arena& arena);
 const Expression* make_column(uint32_t index, Type type, std::string_view name, Arena& arena);
+// A column that holds what `value` gave.
+const Expression* make_column_for(uint32_t index, const Expression& value, std::string_view name,
+                                  Arena& arena);
+const Expression* with_domain(const Expression* value, uint32_t domain, Arena& arena);
+// Zero unless all have the same.
+uint32_t common_domain(Expressions values);
 // The call counts as volatile.
 const Expression* make_external(const External& function, std::string_view name, Type type,
                                 Expressions arguments, Arena& arena);

@@ -184,6 +184,7 @@ PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
       std::make_unique<InnerQuery>(std::move(query.root), query.first, own.argument_slots));
   PlannedSubquery planned{owned.get(), {}, own.arguments, own.has_volatile_subquery};
   for (const ResultColumn& column : query.columns) planned.column_types.push_back(column.type);
+  if (!query.columns.empty()) planned.domain = query.columns.front().domain;
   return planned;
 }
 

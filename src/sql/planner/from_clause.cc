@@ -20,8 +20,9 @@ NamedValues output_of(const PlannedQuery& query, Arena& arena) {
   NamedValues columns;
   for (const ResultColumn& column : query.columns) {
     const Slot slot = query.first + static_cast<Slot>(columns.size());
-    columns.push_back({column.name, make_column(slot, column.type, column.name, arena), column.table_oid,
-                       column.column_number});
+    const Expression* value = make_column(slot, column.type, column.name, arena);
+    columns.push_back(
+        {column.name, with_domain(value, column.domain, arena), column.table_oid, column.column_number});
   }
   return columns;
 }

@@ -56,7 +56,7 @@ FromClause::Part FromClause::read_full_join(const ast::JoinRef& join) {
       outputs[side].push_back({planner_.add_slots(1), column.value});
       origins.push_back(sides[side].origin_of(*column.value).value_or(SlotOrigin{}));
       return output =
-                 make_column(outputs[side].back().slot, column.value->type, column.name, planner_.arena());
+                 make_column_for(outputs[side].back().slot, *column.value, column.name, planner_.arena());
     });
   }
   const size_t width = planner_.add_slots(0) - first;

@@ -43,7 +43,7 @@ const Expression* Grouping::over_groups(const Expression& expression) {
       add_key(&node);
     }
     if (const Assignment* key = find_key(node)) {
-      return make_column(key->slot, node.type, label_of(node), planner_.arena());
+      return make_column_for(key->slot, node, label_of(node), planner_.arena());
     }
     if (!origin) return nullptr;
     fail(sqlstate::grouping_error,

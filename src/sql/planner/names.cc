@@ -11,7 +11,8 @@ NamedValues columns_of(const Table& table, Slot first, Arena& arena) {
   NamedValues columns;
   for (const Column& column : table.columns) {
     const auto position = static_cast<Slot>(columns.size());
-    columns.push_back({column.name, make_column(first + position, column.type, column.name, arena),
+    const Expression* value = make_column(first + position, column.type, column.name, arena);
+    columns.push_back({column.name, with_domain(value, static_cast<uint32_t>(column.domain), arena),
                        static_cast<uint32_t>(table.id), table.number_of_column(position)});
   }
   return columns;

@@ -17,7 +17,7 @@ namespace spillway::sql {
 
 // An input or output column of a query.
 struct NamedValue {
-  ResultColumn describe() const { return {name, value->type, table_oid, column_number}; }
+  ResultColumn describe() const { return {name, value->type, table_oid, column_number, value->domain}; }
 
   std::string name;
   const Expression* value = nullptr;

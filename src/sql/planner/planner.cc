@@ -174,7 +174,7 @@ const Expression* Planner::pass_inward(const Expression* value, std::string_view
       query.arguments.push_back(value);
       query.argument_slots.push_back(add_slots(1));
     }
-    value = make_column(query.argument_slots[position], value->type, name, arena());
+    value = make_column_for(query.argument_slots[position], *value, name, arena());
   }
   return value;
 }

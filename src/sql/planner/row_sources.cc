@@ -42,7 +42,10 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   auto values = std::make_unique<Values>();
   values->rows.resize(rows.size());
   for (Slot i = 0; i < columns.size(); ++i) {
-    query.columns.push_back({fmt::format("column{}", i + 1), planner.binder().unify(columns[i], "VALUES")});
+    const uint32_t domain = common_domain(columns[i]);
+    query.columns.push_back({.name = fmt::format("column{}", i + 1),
+                             .type = planner.binder().unify(columns[i], "VALUES"),
+                             .domain = domain});
     for (size_t row = 0; row < rows.size(); ++row) {
       values->rows[row].push_back({query.first + i, planner.fold(columns[i][row])});
     }
@@ -75,10 +78,15 @@ UnionSides align_for_union(PlannedQuery left, PlannedQuery right, Planner& plann
   for (Slot i = 0; i < width; ++i) {
     const auto value_in = [&](const PlannedQuery& side) {
       if (side.untyped[i] != nullptr) return side.untyped[i];
-      return make_column(side.first + i, side.columns[i].type, side.columns[i].name, planner.arena());
+      const ResultColumn& column = side.columns[i];
+      return with_domain(make_column(side.first + i, column.type, column.name, planner.arena()),
+                         column.domain, planner.arena());
     };
     std::array values{value_in(sides[0]), value_in(sides[1])};
-    query.columns.push_back({sides[0].columns[i].name, planner.binder().unify(values, "UNION")});
+    const uint32_t domain = common_domain(values);
+    query.columns.push_back({.name = sides[0].columns[i].name,
+                             .type = planner.binder().unify(values, "UNION"),
+                             .domain = domain});
     for (const size_t side : {0, 1}) outputs[side].push_back({query.first + i, planner.fold(values[side])});
   }
   query.left = with_projection(std::move(sides[0].root), outputs[0]);

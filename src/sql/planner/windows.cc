@@ -93,7 +93,7 @@ const Expression* Windows::over_drawn_keys(const Expression& expression) const {
   return rewrite(expression, planner_.arena(), [&](const Expression& node) -> const Expression* {
     if (!node.depends_on.is_volatile) return &node;
     for (const auto& [slot, key] : drawn_keys_) {
-      if (equivalent(*key, node)) return make_column(slot, node.type, to_string(node), planner_.arena());
+      if (equivalent(*key, node)) return make_column_for(slot, node, to_string(node), planner_.arena());
     }
     return nullptr;
   });

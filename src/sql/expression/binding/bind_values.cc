@@ -131,7 +131,7 @@ const Expression* NodeBinder::bind(const ast::TypeCast& cast) {
   const auto* array = cast.operand->as<ast::ArrayExpr>();
   const Expression* value = type.is_array && array != nullptr ? bind(*array, type.element())
                                                               : cast_explicitly(bind(*cast.operand), type);
-  return domain == 0 ? value : scope_.constrain(value, domain);
+  return with_domain(domain == 0 ? value : scope_.constrain(value, domain), domain, arena_);
 }
 
 const Expression* NodeBinder::cast_explicitly(const Expression* operand, Type type) {
@@ -199,6 +199,7 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
   results[0] =
       choice.otherwise != nullptr ? bind(*choice.otherwise) : make_constant(unknown, Value::null(), arena_);
   forbid_sets_since(earlier_set_calls, "CASE");
+  const uint32_t domain = common_domain(results);
   const Type type = binder_.unify(results, "CASE");
 
   Operands branches;
@@ -206,20 +207,21 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
     branches.insert(branches.end(), {conditions[index], results[index + 1]});
   }
   branches.push_back(results[0]);
-  return make_case(type, branches, arena_);
+  return with_domain(make_case(type, branches, arena_), domain, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::FirstOf& first) {
   using Kind = ast::FirstOf::Kind;
   const size_t earlier_set_calls = set_calls_;
   Operands choices = bind_all(first.arguments);
+  const uint32_t domain = common_domain(choices);
   const Type type = binder_.unify(choices, first.keyword());
   if (first.kind == Kind::coalesce) {
     forbid_sets_since(earlier_set_calls, "COALESCE");
-    return make_coalesce(type, choices, arena_);
+    return with_domain(make_coalesce(type, choices, arena_), domain, arena_);
   }
-  return make_extreme(first.kind == Kind::greatest ? Extreme::greatest : Extreme::least, type, choices,
-                      arena_);
+  const Extreme extreme = first.kind == Kind::greatest ? Extreme::greatest : Extreme::least;
+  return with_domain(make_extreme(extreme, type, choices, arena_), domain, arena_);
 }
 
 }  // namespace spillway::sql
