@@ -65,6 +65,10 @@ inner nodes, and a release of a table's page makes three.
 
 ## Wrong guesses
 
+- We thought that no index would need a mark as invalid, since a quarantined page already fails each search that reaches it. But an index that
+  0.2.0 spoiled has no such page, and one that let a duplicate in cannot be built anew. It went on missing rows. So the upgrade's check now commits
+  that mark as soon as it finds a disagreement. Searches go around the index, and a unique check or a foreign key that needs it gets `XX001`.
+  Marking every old index until it is checked would close the rest of the gap, and would stop every upgraded ledger for hours.
 - We meant `--without-proof` to be the consent for lost rows too. But in 0.2.0 that flag took more rows, and a script that passes it would now have
   given rows up. Consent has flags of its own.
 - We meant to find stray pages by following pointers from the roots. A split between reading a parent and its child hides a whole subtree from such

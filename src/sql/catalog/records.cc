@@ -47,7 +47,7 @@ void fields(auto& io, MaybeConst<IndexColumn> auto& key) {
 }
 void fields(auto& io, MaybeConst<Index> auto& index) {
   io(index.id, index.name, index.kind, index.tree, index.columns, index.predicate, index.included,
-     index.method, index.inherited_from, index.is_valid);
+     index.method, index.inherited_from, index.is_valid, index.is_sound);
 }
 void fields(auto& io, MaybeConst<Check> auto& check) {
   io(check.id, check.name, check.text, check.is_valid, check.inherited_from);

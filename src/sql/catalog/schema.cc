@@ -186,6 +186,8 @@ std::vector<const Sequence*> Schema::sequences_of(ObjectId table) const {
   return sequences;
 }
 
-bool Schema::hides(const Index& index) const { return std::ranges::binary_search(hidden_indexes_, index.id); }
+bool Schema::hides(const Index& index) const {
+  return !index.is_sound || std::ranges::binary_search(hidden_indexes_, index.id);
+}
 
 }  // namespace spillway::sql

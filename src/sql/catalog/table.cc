@@ -67,6 +67,7 @@ bool differ_only_in_names(const Table& one, const Table& other) {
   };
   return one.trees() == other.trees() && one.fields == other.fields &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
+         std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
 }

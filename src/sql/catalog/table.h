@@ -95,6 +95,9 @@ struct Index {
   std::string method = "btree";
   ObjectId inherited_from{};  // In a partition: the partitioned table's, of which it is the copy (T4).
   bool is_valid = true;       // Otherwise it is a partitioned table's, and a partition may lack its copy.
+  // Otherwise it was found to disagree with its table. Until it is built anew no search uses it, and whatever
+  // needs its word on a key fails.
+  bool is_sound = true;
 };
 
 struct Check {

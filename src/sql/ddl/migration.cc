@@ -153,7 +153,9 @@ class Migration {
     auto next = trees.begin();
     if (table_.tree == TreeId{}) table_.tree = *next++;
     for (Index& index : table_.indexes) {
-      if (index.tree == TreeId{}) index.tree = index.is_primary() ? table_.tree : *next++;
+      if (index.tree != TreeId{}) continue;
+      index.tree = index.is_primary() ? table_.tree : *next++;
+      index.is_sound = true;
     }
   }
 
@@ -179,6 +181,7 @@ void create_storage(Execution& execution, Table& table) {
   table.tree = or_fail(execution.transaction().create_tree());
   for (Index& index : table.indexes) {
     index.tree = index.is_primary() ? table.tree : or_fail(execution.transaction().create_tree());
+    index.is_sound = true;
   }
 }
 

@@ -100,7 +100,7 @@ Reference::Reference(const Table& its_child, const ForeignKey& its_key, const Ta
   }
   size_t most_parts = 0;
   for (const Index& index : child.indexes) {
-    const size_t parts = index.is_simple() ? leading_parts(index, child_columns).size() : 0;
+    const size_t parts = index.is_simple() && index.is_sound ? leading_parts(index, child_columns).size() : 0;
     if (parts > most_parts) child_index = &index;
     most_parts = std::max(most_parts, parts);
   }
@@ -111,6 +111,7 @@ bool Reference::encode_parent_key(const Value* child_row, std::string& parent_ke
   const auto nulls =
       std::ranges::count_if(child_columns, [&](uint16_t column) { return child_row[column].is_null(); });
   if (nulls > 0) return !key.matches_full || nulls == std::ssize(child_columns);
+  if (!parent_index.is_sound) fail_invalid_index(parent, parent_index);
   for (size_t i = 0; i < places.size(); ++i)
     append_key(key_field(parent, parent_index.columns[i]), child_row[child_columns[places[i]]], parent_key);
   return true;

@@ -45,7 +45,10 @@ class IndexUpgrade {
       if (std::exchange(tree_, tree) != tree) key_.clear();
       Findings& findings = findings_[table];
       RETURN_IF_ERROR(run_guarded([&] {
-        check_tree(tools_.catalog, tree, key_, findings, [this](Bytes next) { advance_to(next); });
+        check_tree(tools_.catalog, tree, key_, findings, [&, id = table](Bytes next) {
+          withdraw(id, findings).ignore();  // The next batch tries again.
+          advance_to(next);
+        });
       }));
       mend(table, findings).ignore();  // The other tables need not wait for an operator.
       tree_ = TreeId{raw(tree) + 1};
@@ -78,13 +81,24 @@ class IndexUpgrade {
     notes_.write_note(txn::Note::rows_compared, note, io::after(patience_with_notes)).ignore();
   }
 
+  Status withdraw(ObjectId table, const Findings& findings) {
+    if (std::ranges::includes(withdrawn_, findings.bad_indexes)) return {};
+    RETURN_IF_ERROR(invalidate_indexes(tools_, table, findings.bad_indexes));
+    withdrawn_.insert(findings.bad_indexes.begin(), findings.bad_indexes.end());
+    return {};
+  }
+
   // Damaged rows give no wrong answer, and their repair builds all indexes anew.
   Status mend(ObjectId id, Findings& findings) {
     const std::shared_ptr<const Table> table = tools_.catalog.current()->table(id);
     std::erase_if(findings.bad_indexes, [&](ObjectId index) {
       return !table || std::ranges::count(table->indexes, index, &Index::id) == 0;
     });
+    for (const Index& index : table ? std::span(table->indexes) : std::span<const Index>()) {
+      if (!index.is_sound) findings.bad_indexes.insert(index.id);  // It may have come to agree since.
+    }
     if (findings.bad_indexes.empty()) return {};
+    RETURN_IF_ERROR(withdraw(id, findings));
     const Result<std::string> report = rebuild_indexes(tools_, id, findings.bad_indexes);
     if (!report.ok()) {
       trouble_ = fmt::format(R"(cannot mend an index that disagrees with table "{}": {})",
@@ -103,6 +117,7 @@ class IndexUpgrade {
   std::string key_;
   io::Instant next_note_ = io::after(interval_of_notes);
   std::map<ObjectId, Findings> findings_;
+  std::set<ObjectId> withdrawn_;
 };
 
 }  // namespace

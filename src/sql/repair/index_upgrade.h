@@ -4,6 +4,7 @@
 // anew.
 //   IU1. It gives way to clients. It notes how far it has come, and the next primary goes on from there.
 //   IU2. That note never passes an index that disagrees and has not been mended.
+//   IU3. An index goes out of use with the batch that finds it to disagree.
 #pragma once
 
 #include <string>

@@ -50,8 +50,11 @@ class RepairSession {
     const auto check = [this] { return state_.transaction.check_interrupt(); };
     const io::InterruptScope interruptible(check);
     migrate(execution_, {"REINDEX", *old_, origins, LockMode::exclusive, {}, salvaged_rows}, table, planner);
-    state_.catalog.store(std::move(table));
+    store(std::move(table));
   }
+
+  void store(Table table) { state_.catalog.store(std::move(table)); }
+  void exclude_others() { state_.catalog.lock(old_->id, LockMode::exclusive); }
 
   void commit() {
     state_.block.commit();
@@ -129,6 +132,21 @@ Status run_guarded(absl::FunctionRef<void()> work) {
   } catch (const std::bad_alloc&) {
     return {Code::overloaded, "out of memory"};
   }
+}
+
+Status invalidate_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes) {
+  return run_guarded([&] {
+    RepairSession session(tools, table);
+    Table changed = session.table();
+    bool has_changed = false;
+    for (Index& index : changed.indexes) {
+      if (indexes.contains(index.id)) has_changed |= std::exchange(index.is_sound, false);
+    }
+    if (!has_changed) return;
+    session.exclude_others();
+    session.store(std::move(changed));
+    session.commit();
+  });
 }
 
 Result<std::string> rebuild_indexes(const RebuildTools& tools, ObjectId table,

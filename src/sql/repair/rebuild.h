@@ -22,6 +22,9 @@ struct RebuildTools {
   mutable int32_t next_backend_id = INT32_MAX;  // Those of clients count upward.
 };
 
+// Takes indexes out of use that disagree with their table, since building them anew may take long, or fail.
+Status invalidate_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes);
+
 // Both return a report for the operator. They fail as invalid_argument if they refuse, and the first as
 // corrupt if the table is damaged too.
 Result<std::string> rebuild_indexes(const RebuildTools& tools, ObjectId table,

@@ -76,6 +76,15 @@ void check_key_size(const Index& index, Bytes key) {
        max_key_bytes, index.name);
 }
 
+void fail_invalid_index(const Table& table, const Index& index) {
+  SqlError error(sqlstate::data_corrupted,
+                 fmt::format(R"(index "{}" disagrees with its table, and cannot tell whether a key exists)",
+                             index.name));
+  error.hint = "It is being built anew. `spillway status` says if a duplicate must be deleted first.";
+  error.table = table.name;
+  throw error;
+}
+
 void fail_stray_entry(const Table& table, const Index& index) {
   SqlError error(sqlstate::data_corrupted,
                  fmt::format(R"(index "{}" points to a row that does not exist)", index.name));

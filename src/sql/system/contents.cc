@@ -313,7 +313,7 @@ void fill_indexes(RowWriter& writer) {
                   {"indisunique", index.is_unique()},
                   {"indisprimary", index.is_primary()},
                   {"indimmediate", true},
-                  {"indisvalid", true},
+                  {"indisvalid", index.is_valid && index.is_sound},
                   {"indisready", true},
                   {"indislive", true},
                   {"indkey", column_numbers(*table, {.columns = all_parts_of(index)}, writer, 0)},

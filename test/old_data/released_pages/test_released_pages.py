@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from harness import Cluster, eventually
-from harness.marks import known_bug
 from harness.rig import private_network
 
 from .fixture import FLAGS, HERE, NEW_ROWS, spoil
@@ -28,10 +27,12 @@ def test_indexes_are_mended_and_leaked_pages_freed_also_across_a_failover():
         cluster.up()
         eventually(lambda: 'an index that disagrees with table "doubled"' in cluster.run("status", check=False).stdout)
         assert cluster.sql("SELECT id FROM lacking WHERE code = 'code of lacking'") == [(1,)]
-        eventually(lambda: cluster.sql("INSERT INTO surplus VALUES (2, 'code of surplus') ON CONFLICT DO NOTHING RETURNING id"))
+        eventually(lambda: cluster.sql("INSERT INTO surplus VALUES (2, 'code of surplus') ON CONFLICT DO NOTHING RETURNING id"),
+                   tolerate=psycopg.errors.DataCorrupted)
 
         cluster.sql("DELETE FROM doubled WHERE id = 2")
         eventually(lambda: "the check after the upgrade has ended" in cluster.logs() and cluster.status()["health"] == "healthy")
+        assert cluster.sql("SELECT count(*) FROM pg_index WHERE NOT indisvalid") == [(0,)]
         cluster.run("verify-rows")
         cluster.run("verify")
 
@@ -40,11 +41,15 @@ def test_indexes_are_mended_and_leaked_pages_freed_also_across_a_failover():
         assert set(cluster.sql("SELECT * FROM new")) == NEW_ROWS
 
 
-@known_bug("an old duplicate")
 def test_an_index_that_has_let_a_duplicate_in_gives_no_wrong_answer():
-    with upgraded("released") as cluster, contextlib.suppress(psycopg.errors.DataCorrupted):
+    with upgraded("released") as cluster:
         eventually(lambda: 'table "doubled"' in cluster.run("status", check=False).stdout)
         assert len(cluster.sql("SELECT id FROM doubled WHERE code = 'code of doubled'")) == 2
+        cluster.kill(cluster.primary()["name"])
+        cluster.up()
+        assert len(cluster.sql("SELECT id FROM doubled WHERE code = 'code of doubled'")) == 2
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            cluster.sql("INSERT INTO doubled VALUES (3, 'a code that it may lack')")
 
 
 def test_a_leaked_leaf_is_not_adopted_by_a_table_that_was_damaged_before_the_upgrade():

@@ -135,6 +135,7 @@ std::pair<Bytes, Bytes> TableWriter::entry_in(const Index& index, const Value* r
     check_key_size(index, buffers.key);
     return {buffers.key, buffers.value};
   }
+  if (!index.is_sound && index.is_unique()) fail_invalid_index(table_, index);
   format_of(index).encode(row, buffers.key, buffers.index_key);
   return {buffers.index_key, index_value(index, buffers.key)};
 }
