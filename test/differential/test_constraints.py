@@ -93,7 +93,8 @@ def test_foreign_keys(twins, seed, schema):
 
 
 @pytest.mark.parametrize("query", [
-    "SELECT 1::amount", "SELECT a FROM s", "SELECT a FROM v", "SELECT a::int FROM s", "SELECT a + 1 FROM s", "VALUES (1::amount), (2::amount)",
+    "SELECT 1::amount", "SELECT a FROM s", "SELECT a FROM v", "SELECT a::int FROM s", "SELECT a + 1 FROM s",
+    "VALUES (1::amount), (2::amount)",
     "SELECT a FROM s UNION SELECT a FROM v", "SELECT a FROM s UNION ALL SELECT 1", "SELECT a FROM s EXCEPT SELECT 2::amount",
     "SELECT coalesce(a, a) FROM s", "SELECT coalesce(a, 1) FROM s", "SELECT greatest(a, a) FROM s", "SELECT nullif(a, 2) FROM s",
     "SELECT CASE WHEN a > 1 THEN a ELSE a END FROM s", "SELECT CASE WHEN a > 1 THEN a END FROM s", "SELECT (SELECT a FROM s)",
