@@ -63,8 +63,8 @@ struct BlockingCalls::Queue {
   bool is_closed = false;
 };
 
-BlockingCalls::BlockingCalls(size_t most_threads)
-    : queue_(std::make_shared<Queue>(most_threads, available_cores())) {}
+BlockingCalls::BlockingCalls(size_t most_threads, Cores cores)
+    : queue_(std::make_shared<Queue>(most_threads, std::move(cores))) {}
 
 BlockingCalls::~BlockingCalls() {
   const std::lock_guard lock(queue_->mutex);
@@ -82,7 +82,13 @@ std::shared_ptr<BlockingCalls::Job> BlockingCalls::submit(Call call) {
       std::thread([queue = queue_] { queue->serve(); }).detach();
       ++queue_->threads;
     } catch (const std::system_error&) {
-      CHECK(queue_->threads > 0 && "the system lets this process start no thread");
+      if (queue_->threads == 0) {  // BC1.
+        queue_->waiting.pop_back();
+        lock.unlock();
+        job->call();
+        job->finished.wake();
+        return job;
+      }
     }
   }
   lock.unlock();

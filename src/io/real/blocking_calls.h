@@ -1,6 +1,6 @@
 // BlockingCalls has threads of its own for system calls that may not return, and that the ring cannot make
 // or cannot leave behind. Any task or thread may call it.
-//   BC1. No worker ever waits: only the calling task does.
+//   BC1. Only the calling task waits, and not its worker, unless the system refuses even the first thread.
 //   BC2. A call that has been given up holds a thread if it had begun, and otherwise nothing. So what a hung
 //        disk can pile up is bounded by the number of threads.
 //   BC3. Nobody waits for the threads, not even the destructor.
@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "base/status.h"
+#include "io/real/cores.h"
 #include "io/tasks/clock.h"
 
 namespace spillway::io {
@@ -21,8 +22,8 @@ class BlockingCalls {
   // It must own all that it touches, since it may outlive its caller.
   using Call = absl::AnyInvocable<void()>;
 
-  // Threads are started as they are needed. They may run on the cores that the calling thread has now.
-  explicit BlockingCalls(size_t most_threads);
+  // Threads are started as they are needed.
+  explicit BlockingCalls(size_t most_threads, Cores cores = available_cores());
   BlockingCalls(const BlockingCalls&) = delete;
   BlockingCalls& operator=(const BlockingCalls&) = delete;
   ~BlockingCalls();

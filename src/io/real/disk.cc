@@ -1,8 +1,8 @@
 #include "io/real/disk.h"
 
 #include <fcntl.h>
-#include <sanitizer/linux_syscall_hooks.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -10,6 +10,7 @@
 #include "io/real/descriptor.h"
 #include "io/real/disk_call.h"
 #include "io/real/ring.h"
+#include "io/real/system_calls.h"
 #include "io/real/temporary_files.h"
 #include "io/tasks/task.h"
 
@@ -21,16 +22,29 @@ namespace fs = std::filesystem;
 constexpr mode_t owner_only = 0600;
 constexpr size_t most_threads = 64;
 
-template <typename Prepare>
-int perform(Prepare prepare) {
+// These say nothing about the disk. io_uring gives the first on XFS now and then, and the last if it cannot
+// start a thread.
+bool was_not_attempted(int result) { return result == -EAGAIN || result == -EINTR || result == -ECANCELED; }
+
+int perform(const BlockingOperation& operation) {
   const DiskCall counted;
-  return Ring::of_this_task().perform(prepare);
+  int result = Ring::of_this_task().perform(operation);
+  if (!was_not_attempted(result)) return result;
+  // Asking the ring again would fail for as long as the process is at its limit of threads.
+  static BlockingCalls second_attempts(most_threads);
+  second_attempts.run([&] { result = call_and_wait(operation); });
+  return result;
 }
 
 // For what the ring cannot do. On the worker, a hung disk would stop all its tasks, whatever they are about.
 void perform_aside(BlockingCalls& calls, absl::FunctionRef<void()> call) {
   const DiskCall counted;
   calls.run(call);
+}
+
+Status lack_of(std::string_view feature, const std::string& path) {
+  return error(Code::io_error, "the file system of {} does not offer {}; use ext4, XFS or btrfs", path,
+               feature);
 }
 
 bool is_link_to_neighbour(const fs::directory_entry& entry) {
@@ -49,21 +63,12 @@ class RealFile final : public File {
 
   // Closing a removed file frees its blocks, which takes too long to do on a worker.
   ~RealFile() override {
-    if (!in_task()) return;
-    // The sanitizer does not see the ring, and would take the descriptor's next life for a race with this
-    // one.
-    if constexpr (__has_feature(thread_sanitizer)) __sanitizer_syscall_pre_close(file_.number());
-    Ring::of_this_task().queue(nullptr, [&](io_uring_sqe* entry) {
-      io_uring_prep_close(entry, file_.release());
-      io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
-    });
+    if (in_task()) Ring::of_this_task().start(operation::Close{file_.release()}, nullptr);
   }
 
   Status read(uint64_t offset, std::span<char> buffer) override {
     while (!buffer.empty()) {
-      const int result = perform([&](io_uring_sqe* entry) {
-        io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);
-      });
+      const int result = perform(operation::Read{file_.number(), offset, buffer});
       RETURN_IF_ERROR(check_disk_call(result, "reading", path_));
       if (result == 0) return error(Code::corrupt, "{} ends before byte {}", path_, offset);
       offset += result;
@@ -77,14 +82,12 @@ class RealFile final : public File {
     std::vector<Completion> completions(requests.size());
     for (size_t i = 0; i < requests.size(); ++i) {
       const auto& [offset, buffer] = requests[i];
-      Ring::of_this_task().queue(&completions[i], [&](io_uring_sqe* entry) {
-        io_uring_prep_read(entry, file_.number(), buffer.data(), buffer.size(), offset);
-      });
+      Ring::of_this_task().start(operation::Read{file_.number(), offset, buffer}, &completions[i]);
     }
     // Unbounded: D4.
     for (Completion& completion : completions) completion.arrived.wait_ignoring_cancellation();
     for (size_t i = 0; i < requests.size(); ++i) {
-      const int count = completions[i].result;
+      const int count = was_not_attempted(completions[i].result) ? 0 : completions[i].result;
       RETURN_IF_ERROR(check_disk_call(count, "reading", path_));
       RETURN_IF_ERROR(read(requests[i].offset + count, requests[i].buffer.subspan(count)));
     }
@@ -97,26 +100,20 @@ class RealFile final : public File {
   Status write_durably(uint64_t offset, Bytes bytes) override { return write_all(offset, bytes, RWF_DSYNC); }
 
   Status sync() override {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_fsync(entry, file_.number(), IORING_FSYNC_DATASYNC);
-    };
-    return check_disk_call(perform(prepare), "syncing", path_);
+    return check_disk_call(perform(operation::Sync{.file = file_.number(), .is_only_data = true}), "syncing",
+                           path_);
   }
 
   Status allocate(uint64_t offset, uint64_t bytes) override {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_fallocate(entry, file_.number(), 0, static_cast<off_t>(offset),
-                              static_cast<off_t>(bytes));
-    };
-    return check_disk_call(perform(prepare), "allocating", path_);
+    const int result = perform(operation::Allocate{file_.number(), 0, offset, bytes});
+    if (result == -EOPNOTSUPP) return lack_of("fallocate", path_);
+    return check_disk_call(result, "allocating", path_);
   }
 
   Status punch_hole(uint64_t offset, uint64_t bytes) override {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_fallocate(entry, file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                              static_cast<off_t>(offset), static_cast<off_t>(bytes));
-    };
-    return check_disk_call(perform(prepare), "punching a hole in", path_);
+    return check_disk_call(perform(operation::Allocate{
+                               file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes}),
+                           "punching a hole in", path_);
   }
 
   Status truncate(uint64_t size) override {
@@ -149,10 +146,7 @@ class RealFile final : public File {
  private:
   Status write_all(uint64_t offset, Bytes bytes, int flags) {
     while (!bytes.empty()) {
-      const int result = perform([&](io_uring_sqe* entry) {
-        io_uring_prep_write(entry, file_.number(), bytes.data(), bytes.size(), offset);
-        entry->rw_flags = flags;
-      });
+      const int result = perform(operation::Write{file_.number(), offset, bytes, flags});
       RETURN_IF_ERROR(check_disk_call(result == 0 ? -EIO : result, "writing", path_));
       offset += result;
       bytes.remove_prefix(result);
@@ -167,9 +161,8 @@ class RealFile final : public File {
 
 Result<Descriptor> open_path(const std::string& path, int flags) {
   const mode_t mode = (flags & O_CREAT) != 0 ? owner_only : 0;
-  const int result = perform([&](io_uring_sqe* entry) {
-    io_uring_prep_openat(entry, AT_FDCWD, path.c_str(), flags | O_CLOEXEC, mode);
-  });
+  const int result = perform(operation::Open{path.c_str(), flags | O_CLOEXEC, mode});
+  if (result == -EINVAL && (flags & O_DIRECT) != 0) return lack_of("direct I/O", path);
   RETURN_IF_ERROR(check_disk_call(result, "opening", path));
   return Descriptor(result);
 }
@@ -188,13 +181,11 @@ class FileSystemDisk final : public Disk {
   }
 
   Status rename(const std::string& from, const std::string& to) override {
-    const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_rename(entry, from.c_str(), to.c_str()); };
-    return check_disk_call(perform(prepare), "renaming", from);
+    return check_disk_call(perform(operation::Rename{from.c_str(), to.c_str()}), "renaming", from);
   }
 
   Status remove(const std::string& path) override {
-    const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_unlink(entry, path.c_str(), 0); };
-    return check_disk_call(perform(prepare), "removing", path);
+    return check_disk_call(perform(operation::Unlink{path.c_str(), 0}), "removing", path);
   }
 
   // Syncs the parent even if the directory exists: whoever made it may have died before doing so.
@@ -213,16 +204,14 @@ class FileSystemDisk final : public Disk {
   }
 
   Status remove_directory(const std::string& directory) override {
-    const auto prepare = [&](io_uring_sqe* entry) {
-      io_uring_prep_unlink(entry, directory.c_str(), AT_REMOVEDIR);
-    };
-    return check_disk_call(perform(prepare), "removing", directory);
+    return check_disk_call(perform(operation::Unlink{directory.c_str(), AT_REMOVEDIR}), "removing",
+                           directory);
   }
 
   Status sync_directory(const std::string& directory) override {
     ASSIGN_OR_RETURN(const Descriptor opened, open_path(directory, O_RDONLY | O_DIRECTORY));
-    const auto prepare = [&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, opened.number(), 0); };
-    return check_disk_call(perform(prepare), "syncing", directory);
+    return check_disk_call(perform(operation::Sync{.file = opened.number(), .is_only_data = false}),
+                           "syncing", directory);
   }
 
   Result<std::vector<std::string>> list(const std::string& directory) override {

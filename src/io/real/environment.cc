@@ -1,7 +1,6 @@
 #include "io/real/environment.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -63,11 +62,8 @@ RealEnvironment::~RealEnvironment() {
   for (const auto& thread : threads_) thread->stop();
 }
 
-// The ring hands every madvise to one of the kernel's threads.
 void RealEnvironment::populate(std::span<char> memory) {
-  Ring::of_this_task().perform([&](io_uring_sqe* entry) {
-    io_uring_prep_madvise(entry, memory.data(), std::ssize(memory), MADV_POPULATE_WRITE);
-  });
+  Ring::of_this_task().perform(operation::Populate{memory});
 }
 
 uint64_t RealEnvironment::random() {

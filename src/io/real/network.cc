@@ -12,6 +12,7 @@
 
 #include "io/real/delay_line.h"
 #include "io/real/descriptor.h"
+#include "io/real/multishot.h"
 #include "io/real/resolver.h"
 #include "io/real/ring.h"
 #include "io/tasks/task.h"
@@ -79,9 +80,7 @@ class TcpSocket final : public Socket {
     note_sending();
     while (!bytes.empty()) {
       const int result = try_while_peer_lives(deadline, [&](Deadline until) {
-        return Ring::of_this_task().perform(until, [&](io_uring_sqe* entry) {
-          io_uring_prep_send(entry, socket_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-        });
+        return Ring::of_this_task().perform(socket_, operation::Send{bytes}, until);
       });
       if (result < 0) return socket_error(-result, "writing to", peer_);
       bytes.remove_prefix(result);
@@ -116,10 +115,8 @@ class TcpSocket final : public Socket {
       if (const std::optional<int> result = multishot_->read(buffer, deadline)) return *result;
       multishot_ = nullptr;
     }
-    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
-      io_uring_prep_recv(entry, socket_.number(), buffer.data(), buffer.size(), 0);
-      if (probably_empty_) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
-    });
+    const int result =
+        Ring::of_this_task().perform(socket_, operation::Receive{buffer, probably_empty_}, deadline);
     if (result > 0) {
       const bool is_small = std::cmp_less(result, std::min(buffer.size(), ProvidedBuffers::buffer_bytes));
       small_messages_ = is_small ? small_messages_ + 1 : 0;
@@ -168,9 +165,7 @@ class TcpListener final : public Listener {
   Result<std::unique_ptr<Socket>> accept(Deadline deadline) override {
     if (is_cancelled()) return socket_error(ECANCELED, "accepting on", address_);
     SocketAddress peer;
-    const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
-      io_uring_prep_accept(entry, socket_.number(), peer.raw(), &peer.size, SOCK_CLOEXEC);
-    });
+    const int result = Ring::of_this_task().perform(socket_, operation::Accept{&peer}, deadline);
     if (result < 0) return socket_error(-result, "accepting on", address_);
     return std::make_unique<TcpSocket>(Descriptor(result), peer.to_address());
   }
@@ -186,9 +181,7 @@ Result<Descriptor> connect_to(SocketAddress remote, const Address& address, Dead
   if (is_cancelled()) return socket_error(ECANCELED, "connecting to", address);
   Descriptor socket(::socket(remote.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!socket.is_valid()) return socket_error(errno, "connecting to", address);
-  const int result = Ring::of_this_task().perform(deadline, [&](io_uring_sqe* entry) {
-    io_uring_prep_connect(entry, socket.number(), remote.raw(), remote.size);
-  });
+  const int result = Ring::of_this_task().perform(socket, operation::Connect{&remote}, deadline);
   if (result < 0) return socket_error(-result, "connecting to", address);
   return socket;
 }

@@ -34,10 +34,11 @@ void WorkerThread::stop() {
 }
 
 void WorkerThread::run() {
+  const std::unique_ptr<Ring> owned = Ring::open(doorbell_.number(), available_cores());
   if (const Status seated = seat_.core ? confine_this_thread({*seat_.core}) : Status(); !seated.ok()) {
     spdlog::warn("{}", seated);
   }
-  Ring ring(doorbell_.number());
+  Ring& ring = *owned;
   Worker::set_current(&worker_);
   while (!stopping_.load(std::memory_order_relaxed)) {
     worker_.run_turn();
