@@ -76,6 +76,7 @@ class View {
   Result<bool> was_erased_since(TreeId tree, Bytes key) const;
 
  private:
+  friend class ParallelScan;
   friend class Transaction;
   struct Release {
     void operator()(txn::ReadView* view) const;

@@ -131,6 +131,11 @@ Result<std::vector<std::string>> Forest::split_keys(RootId root, page::KeySpan k
   return find_split_keys(parts_->workshop.navigator, root, keys, ranges, deadline);
 }
 
+Result<std::string> Forest::for_each_sibling_leaf(RootId root, page::KeySpan keys, io::Deadline deadline,
+                                                  absl::FunctionRef<void(Bytes, PageId)> visit) {
+  return btree::for_each_sibling_leaf(parts_->workshop.navigator, root, keys, deadline, visit);
+}
+
 RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_->history}; }
 
 Prefetcher& Forest::prefetcher() { return parts_->workshop.prefetcher; }

@@ -81,6 +81,9 @@ class Forest {
   // Ascending keys inside `keys` that cut them into about so many ranges of similar size. It reads no leaf.
   Result<std::vector<std::string>> split_keys(RootId root, page::KeySpan keys, size_t ranges,
                                               io::Deadline deadline);
+  // See btree/access/split_keys.h.
+  Result<std::string> for_each_sibling_leaf(RootId root, page::KeySpan keys, io::Deadline deadline,
+                                            absl::FunctionRef<void(Bytes, PageId)> visit);
   RangeReader range_reader();
   Prefetcher& prefetcher();
 

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t leaves_of_a_lookup = 2;
 constexpr size_t max_leaves_ahead = 128;
 
+// One copy of the page then costs less than one for each entry.
+constexpr size_t entries_worth_a_whole_copy = 65;
+
 // After a mass erasure one leaf stands for any number of old rows. They are rewound a part at a time.
 constexpr size_t max_rewound_bytes = 4 * MiB;
 
@@ -30,6 +33,7 @@ void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn positi
   lower_ = keys.lower;
   upper_ = keys.upper;
   finished_ = keys.is_empty();
+  is_part_of_scan_ = false;
   leaf_ = no_hint;
   leaf_version_ = no_lsn;
   leaves_read_ = 0;
@@ -63,7 +67,9 @@ Status RangeReader::copy_next_leaf(size_t wanted, io::Deadline deadline) {
   const bool ascending = order_ == Order::ascending;
   Destination destination{.root = root_, .key = ascending ? lower_ : upper_, .just_before_key = !ascending};
   ReadAhead ahead{.keys = remaining(), .skipped = leaves_ahead_ - std::min<size_t>(leaves_ahead_, 1)};
-  if (leaves_read_ >= leaves_of_a_lookup) {
+  if (is_part_of_scan_) {
+    destination.need = pool::Need::scan();
+  } else if (leaves_read_ >= leaves_of_a_lookup) {
     destination.need = pool::Need::scan();
     // Topping up only when half is used keeps the fetches in batches.
     if (const size_t window = leaves_to_read_ahead(); ahead.skipped <= window / 2) {
@@ -107,6 +113,18 @@ void RangeReader::copy_entries(const page::Page& leaf, size_t wanted) {
   }
 
   entries_.resize(end - first);
+  if (end - first >= entries_worth_a_whole_copy) {
+    if (copied_.size() < leaf.extent()) copied_.resize(leaf.extent());
+    copy_bytes(copied_.data(), {leaf.data(), leaf.extent()});
+    page::Entry* entry = entries_.data();
+    const char* const copy = copied_.data();
+    for (size_t i = first; i < end; ++i) {
+      const auto [key, value] = leaf.entry(i);
+      const char* const cell = copy + (key.data() - leaf.data());
+      *entry++ = {{cell, key.size()}, {cell + key.size(), value.size()}};
+    }
+    return;
+  }
   size_t total_bytes = 0;
   for (size_t i = first; i < end; ++i) total_bytes += page::Page::footprint(leaf.entry(i));
   if (copied_.size() < total_bytes) copied_.resize(total_bytes);

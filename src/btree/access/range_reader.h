@@ -25,6 +25,9 @@ class RangeReader {
   // `position` is max_lsn for the latest state of each leaf. The keys are copied.
   void start(RootId root, page::KeySpan keys, Order order, Lsn position);
 
+  // After start(): the range is a part of a long scan, whose owner reads ahead.
+  void leave_read_ahead_to_caller() { is_part_of_scan_ = true; }
+
   // The next entries, in the order asked for: about `wanted` at most, and perhaps none even though
   // more follow. Rows that have been erased since the position come on top, 4 MiB of them at most.
   // They are valid until the next call.
@@ -62,6 +65,7 @@ class RangeReader {
   std::string lower_;
   std::string upper_;
   bool finished_ = true;
+  bool is_part_of_scan_ = false;
 
   PageId leaf_ = no_hint;
   Lsn leaf_version_ = no_lsn;

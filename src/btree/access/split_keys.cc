@@ -1,5 +1,7 @@
 #include "btree/access/split_keys.h"
 
+#include <algorithm>
+
 #include "btree/access/node.h"
 #include "io/tasks/preemption.h"
 
@@ -51,6 +53,22 @@ Result<std::vector<std::string>> find_split_keys(Navigator& navigator, RootId ro
     }));
   }
   return chosen;
+}
+
+Result<std::string> for_each_sibling_leaf(Navigator& navigator, RootId root, page::KeySpan keys,
+                                          io::Deadline deadline,
+                                          absl::FunctionRef<void(Bytes, PageId)> visit) {
+  Result<pool::SharedPage> found = navigator.find({.root = root, .key = keys.lower, .level = 1}, deadline);
+  if (found.status().is(Code::not_found)) {
+    visit(keys.lower, page_of(root));
+    return std::string(keys.upper);
+  }
+  ASSIGN_OR_RETURN(const pool::SharedPage parent, std::move(found));
+  for (size_t index = child_index(*parent, keys.lower);
+       index < parent->size() && keys.is_below_upper(parent->key(index)); ++index) {
+    visit(std::max(parent->key(index), keys.lower), child_at(*parent, index));
+  }
+  return std::string(keys.intersection(parent->fences()).upper);
 }
 
 }  // namespace spillway::btree

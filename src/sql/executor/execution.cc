@@ -40,6 +40,16 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   if (!view_) take_view(plan);
 }
 
+void Execution::start_helping(const Execution& owner, ScanShare& share) {
+  plan_ = owner.plan_;
+  parameters_ = owner.parameters_;
+  own_ = std::make_unique<Scratch>();
+  own_->frame = owner.scratch_->frame;
+  scratch_ = own_.get();
+  time_ = owner.time_;
+  scan_share_ = &share;
+}
+
 void Execution::follow_time_zone() {
   time_.of_literals = time_.for_literals();
   time_.zone = session_.settings.time_zone();

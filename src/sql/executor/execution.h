@@ -18,11 +18,13 @@
 namespace spillway::sql {
 
 class Profile;
+class ScanConsumer;
 class Schema;
 class SessionState;
 class Settings;
 class Workspace;
 struct Plan;
+struct ScanShare;
 
 using Slot = uint32_t;
 
@@ -40,6 +42,8 @@ class Execution {
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters,
              const std::optional<LiteralTime>& literal_time);
+  // In place of start(), for a helper of a parallel scan. It has a copy of the owner's frame, and no view.
+  void start_helping(const Execution& owner, ScanShare& share);
   // For a cursor or a portal that goes on after SET TIME ZONE.
   void follow_time_zone();
   void finish();
@@ -62,6 +66,10 @@ class Execution {
   // While other tasks evaluate its expressions, as in an online build.
   bool has_helpers() const { return has_helpers_; }
   void set_has_helpers(bool has_helpers) { has_helpers_ = has_helpers; }
+  // See operators/scan_helpers.h. The first is null except in a helper.
+  ScanShare* scan_share() const { return scan_share_; }
+  ScanConsumer* scan_consumer() const { return scan_consumer_; }
+  void set_scan_consumer(ScanConsumer* consumer) { scan_consumer_ = consumer; }
   // Null except under EXPLAIN ANALYZE.
   Profile* profile() const { return profile_; }
   void set_profile(Profile* profile) { profile_ = profile; }
@@ -78,6 +86,8 @@ class Execution {
   FunctionHost* host_;
   const Plan* plan_ = nullptr;
   Profile* profile_ = nullptr;
+  ScanShare* scan_share_ = nullptr;
+  ScanConsumer* scan_consumer_ = nullptr;
   std::span<const Value> parameters_;
   std::optional<View> view_;
   std::unique_ptr<Scratch> borrowed_;

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "io/tasks/task.h"
+#include "sql/expression/tree.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -11,6 +12,27 @@ size_t deepest_of(std::span<const OperatorPointer> operators) {
   size_t deepest = 0;
   for (const OperatorPointer& each : operators) deepest = std::max(deepest, each->depth());
   return deepest;
+}
+
+// A stable function may ask the session, except for those on times, which only read the TimeContext.
+bool is_parallel_safe(const Expression* expression) {
+  const auto is_time = [](const Expression* node) {
+    return category_of(node->type.element()) == TypeCategory::date_time;
+  };
+  const auto is_safe = [&](const Expression& node) {
+    if (node.subquery != nullptr || node.external != nullptr || !is_parallel_safe(node.element)) return false;
+    if (node.stability != Stability::stable) return node.stability == Stability::immutable;
+    return is_time(&node) || std::ranges::any_of(node.arguments, is_time);
+  };
+  bool are_all_safe = true;
+  if (expression != nullptr)
+    visit(*expression, [&](const Expression& node) { return are_all_safe = are_all_safe && is_safe(node); });
+  return are_all_safe;
+}
+
+bool is_parallel_safe(std::span<const Assignment> assignments) {
+  return std::ranges::all_of(assignments,
+                             [](const Assignment& each) { return is_parallel_safe(each.value); });
 }
 
 void check_depth(const Operator& root) {

@@ -50,6 +50,9 @@ class Operator {
   virtual void explain(Explanation& explanation) const = 0;
   // The most operators on a path down from this one.
   virtual size_t depth() const = 0;
+  // Whether helpers may each run a copy of it, over their shares of one scan (operators/scan_helpers.h). Then
+  // each of its rows comes from one row of one Scan, by expressions that are parallel safe.
+  virtual bool is_parallel_safe() const { return false; }
 
  private:
   virtual std::unique_ptr<Rows> make_rows(Execution& execution) const = 0;
@@ -63,6 +66,10 @@ struct Assignment {
   Slot slot;
   const Expression* value;
 };
+
+// Whether any task may evaluate it, any number of times, while the session waits. Null is safe.
+bool is_parallel_safe(const Expression* expression);
+bool is_parallel_safe(std::span<const Assignment> assignments);
 
 // Evaluates expressions for one operator. Results hold until reset().
 class Evaluation {

@@ -1,5 +1,6 @@
 #include "sql/executor/profile.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sql/executor/operator.h"
@@ -59,6 +60,15 @@ bool Profile::measure_lookup(const Operator& source, absl::FunctionRef<bool()> f
   if (found) ++measurements.rows;
   measurements.time_to_first_row = measurements.time;
   return found;
+}
+
+void Profile::add_rows_of(const Profile& helper) {
+  for (const auto& [source, measured] : helper.measurements_) measurements_[source].rows += measured.rows;
+}
+
+void Profile::note_helpers(const Operator& scan, size_t helpers) {
+  size_t& most = measurements_[&scan].helpers;
+  most = std::max(most, helpers);
 }
 
 Measurements Profile::find(const Operator& source) const {

@@ -21,6 +21,7 @@ struct Measurements {
   io::Duration time_to_first_row{0};
   io::Duration time{0};
   PageReads reads;
+  size_t helpers = 0;  // The most that a scan has had at a time.
 };
 
 class Profile {
@@ -35,6 +36,9 @@ class Profile {
   // For a shortcut that finds the operator's one row, or none, without opening it.
   bool measure_lookup(const Operator& source, absl::FunctionRef<bool()> find_row);
   Measurements find(const Operator& source) const;
+  // For a parallel scan. The time and the pages of the helpers are in the owner's figures already.
+  void add_rows_of(const Profile& helper);
+  void note_helpers(const Operator& scan, size_t helpers);
 
  private:
   const bool is_timed_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <string>
@@ -33,6 +34,7 @@ class Workspace {
   // The running worker's.
   ScratchPool& scratch_pool() { return scratch_pools_[io::worker_index() % scratch_pools_.size()]; }
   ScanQueue& scan_queue() { return scan_queue_; }
+  std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
   RowShareTable& row_shares() { return row_shares_; }
 
  private:
@@ -43,6 +45,7 @@ class Workspace {
   io::WorkerSet& workers_;
   TemporarySpace temporary_space_;
   ScanQueue scan_queue_;
+  std::atomic<size_t> scan_helper_count_ = 0;
   RowShareTable row_shares_;
   MemoryBudget memory_;
   std::vector<ScratchPool> scratch_pools_;
@@ -61,6 +64,7 @@ class MemoryGrant {
   // For one that cannot: it may have half of everything, and then fails with 53200.
   void use(size_t bytes, std::string_view purpose);
   void release();
+  size_t fair_share() const;
 
  private:
   static constexpr size_t step_bytes = 64 * KiB;
@@ -69,7 +73,6 @@ class MemoryGrant {
   bool grow_within(size_t limit_bytes, MemoryNeed need) {
     return used_bytes_ <= limit_bytes && share_.try_resize(used_bytes_, need);
   }
-  size_t fair_share() const;
 
   Workspace& workspace_;
   MemoryShare share_;

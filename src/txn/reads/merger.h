@@ -15,6 +15,10 @@ class Merger {
  public:
   // `keys` must have an upper bound. They are copied.
   void start(btree::Forest& forest, const Stack& stack, page::KeySpan keys, btree::Order order);
+  // After start(). See RangeReader.
+  void leave_read_ahead_to_caller() {
+    for (PartReader& reader : readers_) reader.range.leave_read_ahead_to_caller();
+  }
 
   // About `wanted` entries at most, and perhaps none even though more follow. They are valid until
   // the next call. `stack` is the one given to start(), made anew; no spill may lie in between.

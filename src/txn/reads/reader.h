@@ -23,6 +23,7 @@ class Scan;
 class ReadView {
  public:
   Reader& reader() const { return *reader_; }
+  Lsn position() const { return position_; }
   void retain() { ++references_; }
   bool records_reads() const { return records_reads_; }
 

@@ -36,6 +36,7 @@ class Stack {
   bool needs_committed() const { return draft_ == nullptr || draft_->kind == Draft::Kind::changes; }
   void add_committed(const Layout& layout, Lsn position);
 
+  btree::Forest& forest() const { return *forest_; }
   const Draft* draft() const { return draft_; }
   Step step() const { return step_; }
   std::span<const Part> parts() const { return parts_; }

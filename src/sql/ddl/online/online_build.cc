@@ -8,8 +8,8 @@
 #include "io/tasks/sync.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/online/change_recorder.h"
-#include "sql/ddl/online/helper_tasks.h"
 #include "sql/ddl/online/writer_throttle.h"
+#include "sql/executor/helper_tasks.h"
 
 namespace spillway::sql {
 namespace {

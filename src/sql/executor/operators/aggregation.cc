@@ -1,9 +1,11 @@
 #include "sql/executor/operators/aggregation.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "sql/executor/explanation.h"
-#include "sql/executor/operators/group_table.h"
+#include "sql/executor/operators/groups.h"
+#include "sql/executor/operators/scan_helpers.h"
 #include "sql/rows/key_format.h"
 #include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"
@@ -18,6 +20,43 @@ void evaluate_inputs(std::span<const Aggregate> aggregates, Evaluation& evaluate
   }
 }
 
+// For as long as the input is being read. `employ` is what to do with helpers.
+template <typename Employ>
+class AggregatedInput final : public ScanConsumer {
+ public:
+  AggregatedInput(const Aggregation& plan, Execution& execution, Employ employ)
+      : ScanConsumer(execution), plan_(plan), employ_(employ) {}
+
+  bool accepts_helpers() const override {
+    const auto can_be_split = [](const Aggregate& aggregate) {
+      const AggregateCall& call = aggregate.call;
+      return !call.distinct && !call.depends_on_order && is_parallel_safe(call.argument) &&
+             is_parallel_safe(call.filter);
+    };
+    return std::ranges::all_of(plan_.aggregates, can_be_split) && is_parallel_safe(plan_.keys) &&
+           plan_.input->is_parallel_safe();
+  }
+  void employ(ScanHelpers& helpers) override { employ_(helpers); }
+
+ private:
+  const Aggregation& plan_;
+  Employ employ_;
+};
+
+std::vector<Accumulator> aggregate_input(const Aggregation& plan, Execution& execution,
+                                         Evaluation& evaluation) {
+  const std::span<const Aggregate> aggregates = plan.aggregates;
+  std::vector<Accumulator> accumulators(aggregates.size());
+  Value* const frame = execution.frame();
+  const std::unique_ptr<Rows> input = plan.input->open(execution);
+  for (input->start(); input->next(); evaluation.reset()) {
+    evaluate_inputs(aggregates, evaluation, frame);
+    for (size_t index = 0; const auto& [call, slot] : aggregates)
+      call.add(accumulators[index++], frame[slot]);
+  }
+  return accumulators;
+}
+
 class SingleGroupRows final : public Rows {
  public:
   SingleGroupRows(const Aggregation& plan, Execution& execution)
@@ -27,115 +66,110 @@ class SingleGroupRows final : public Rows {
 
   bool next() override {
     if (std::exchange(is_done_, true)) return false;
-    const std::span<const Aggregate> aggregates = plan_.aggregates;
-    std::vector<Accumulator> accumulators(aggregates.size());
-    Value* frame = execution_.frame();
-    const std::unique_ptr<Rows> input = plan_.input->open(execution_);
-    for (input->start(); input->next(); evaluation_.reset()) {
-      evaluate_inputs(aggregates, evaluation_, frame);
-      for (size_t index = 0; const auto& [call, slot] : aggregates)
-        call.add(accumulators[index++], frame[slot]);
-    }
-    for (size_t index = 0; const auto& [call, slot] : aggregates) {
-      frame[slot] = call.result(accumulators[index++], evaluation_.arena());
+    std::vector<Accumulator> of_helpers;
+    AggregatedInput consumer(plan_, execution_, [&](ScanHelpers& helpers) { employ(helpers, of_helpers); });
+    std::vector<Accumulator> accumulators = aggregate_input(plan_, execution_, evaluation_);
+    merge(accumulators, std::move(of_helpers));
+    for (size_t index = 0; const auto& [call, slot] : plan_.aggregates) {
+      execution_.frame()[slot] = call.result(accumulators[index++], evaluation_.arena());
     }
     return true;
   }
 
  private:
+  void employ(ScanHelpers& helpers, std::vector<Accumulator>& totals) const {
+    totals.resize(plan_.aggregates.size());
+    io::Mutex mutex;
+    helpers.run([&](Execution& helper) {
+      Evaluation evaluation(helper);
+      std::vector<Accumulator> own = aggregate_input(plan_, helper, evaluation);
+      const std::lock_guard held(mutex);
+      merge(totals, std::move(own));
+    });
+  }
+
+  void merge(std::vector<Accumulator>& totals, std::vector<Accumulator> more) const {
+    for (size_t index = 0; index < more.size(); ++index)
+      plan_.aggregates[index].call.merge(totals[index], std::move(more[index]));
+  }
+
   const Aggregation& plan_;
   Execution& execution_;
   Evaluation evaluation_;
   bool is_done_ = false;
 };
 
-class Groups {
- public:
-  Groups(const Aggregation& plan, Execution& execution)
-      : plan_(plan),
-        execution_(execution),
-        evaluation_(execution),
-        first_groups_(plan, execution, execution.settings().work_memory_bytes()) {
-    const std::unique_ptr<Rows> input = plan.input->open(execution);
-    for (input->start(); input->next(); evaluation_.reset()) add_row();
-    if (runs_) {
-      later_groups().spill_to(*runs_);
-      runs_->finish();
-      has_spilled_record_ = runs_->next();
-    } else if (!plan.is_grouped && first_groups_.size() == 0) {
-      first_groups_.add_empty_group();
-    }
+// For each row, it leaves the grouping values and the aggregates' inputs in their slots, and passes their
+// key.
+template <typename AddRow>
+void group_input(const Aggregation& plan, Execution& execution, AddRow add_row) {
+  Evaluation evaluation(execution);
+  Value* const frame = execution.frame();
+  std::string key;
+  const std::unique_ptr<Rows> input = plan.input->open(execution);
+  for (input->start(); input->next(); evaluation.reset()) {
+    evaluation.assign(plan.keys);
+    evaluate_inputs(plan.aggregates, evaluation, frame);
+    key.clear();
+    for (const auto& [slot, value] : plan.keys) append_key({value->type}, frame[slot], key);
+    add_row(key);
   }
-
-  bool next() {
-    check_for_interrupts();
-    evaluation_.reset();
-    if (emit_next(first_groups_, first_emitted_)) return true;
-    if (has_spilled_record_) {
-      later_groups_->load_one_group(*runs_, has_spilled_record_);
-      later_emitted_ = 0;
-    }
-    return later_groups_ && emit_next(*later_groups_, later_emitted_);
-  }
-
- private:
-  void add_row() {
-    Value* const frame = execution_.frame();
-    evaluation_.assign(plan_.keys);
-    evaluate_inputs(plan_.aggregates, evaluation_, frame);
-    key_.clear();
-    for (const auto& [slot, value] : plan_.keys) append_key({value->type}, frame[slot], key_);
-    GroupTable* table = &first_groups_;
-    if (!table->add_row(key_)) (table = &later_groups())->add_row(key_);
-    if (!table->is_full()) [[likely]] {
-      return;
-    }
-    if (table == &first_groups_ && !table->is_closed()) return table->close();
-    table->spill_to(runs_ ? *runs_ : runs_.emplace(execution_, table->combiner()));
-  }
-
-  GroupTable& later_groups() {
-    if (!later_groups_)
-      later_groups_.emplace(plan_, execution_, execution_.settings().work_memory_bytes() / 4);
-    return *later_groups_;
-  }
-
-  bool emit_next(const GroupTable& table, size_t& emitted) {
-    if (emitted == table.size()) return false;
-    table.emit(emitted++, evaluation_.arena());
-    return true;
-  }
-
-  const Aggregation& plan_;
-  Execution& execution_;
-  Evaluation evaluation_;
-  std::string key_;
-
-  // No group is in both. The first table stays closed even if it has had to spill.
-  GroupTable first_groups_;
-  std::optional<GroupTable> later_groups_;
-  std::optional<CombinedRuns> runs_;
-
-  size_t first_emitted_ = 0;
-  size_t later_emitted_ = 0;
-  bool has_spilled_record_ = false;
-};
+}
 
 class GroupedRows final : public Rows {
  public:
   GroupedRows(const Aggregation& plan, Execution& execution) : plan_(plan), execution_(execution) {}
 
-  void start() override { groups_.reset(); }
+  void start() override {
+    own_.reset();
+    shared_.reset();
+  }
 
   bool next() override {
-    if (!groups_) groups_.emplace(plan_, execution_);
-    return groups_->next();
+    if (!own_) read_input();
+    arena_.reset();
+    return shared_ ? shared_->next(arena_) : own_->next(arena_);
   }
 
  private:
+  void read_input() {
+    own_.emplace(plan_, execution_, execution_.settings().work_memory_bytes());
+    AggregatedInput consumer(plan_, execution_, [this](ScanHelpers& helpers) { employ(helpers); });
+    group_input(plan_, execution_, [this](Bytes key) { own_->add_row(key); });
+    if (shared_) share_own_groups();
+  }
+
+  void employ(ScanHelpers& helpers) {
+    if (!shared_) {
+      // So many tables must not each claim a fair share.
+      memory_bytes_ = std::min(execution_.settings().work_memory_bytes(),
+                               MemoryGrant(execution_.workspace()).fair_share());
+      shared_.emplace(plan_, execution_, memory_bytes_, helpers.count());
+    }
+    share_own_groups();
+    helpers.run([&](Execution& helper) {
+      GroupTable table(plan_, helper, memory_bytes_ / helpers.count());
+      group_input(plan_, helper, [&](Bytes key) {
+        table.add_row(key);
+        if (table.is_full()) [[unlikely]] {
+          shared_->take(table);
+        }
+      });
+      shared_->take(table);
+    });
+  }
+
+  void share_own_groups() {
+    shared_->take(*own_);
+    own_.emplace(plan_, execution_, memory_bytes_);
+  }
+
   const Aggregation& plan_;
   Execution& execution_;
-  std::optional<Groups> groups_;
+  Arena arena_;
+  std::optional<Groups> own_;
+  std::optional<SharedGroups> shared_;
+  size_t memory_bytes_ = 0;  // For `shared_`, and as much again for the helpers' own tables.
 };
 
 }  // namespace

@@ -1,6 +1,5 @@
-// Aggregation serves aggregates, GROUP BY and DISTINCT. The groups that come first fill one hash table,
-// and stay there. The others go to a smaller one. Whenever that is full they are spilled as they are, partly
-// aggregated, and at the end the parts are combined.
+// Aggregation serves aggregates, GROUP BY and DISTINCT. If a scan in its input takes helpers, each of those
+// aggregates the rows that it reads, and the results are merged.
 #pragma once
 
 #include <vector>

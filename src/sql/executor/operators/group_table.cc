@@ -19,7 +19,7 @@ constexpr uint32_t whole_group = UINT32_MAX;
 constexpr size_t bytes_around_an_entry = 96;
 
 // A hash table uses the low bits.
-auto& shard_of(auto& shards, size_t hash) { return shards[(hash >> 56) % shards.size()]; }
+size_t shard_of_hash(size_t hash) { return (hash >> 56) % GroupTable::shard_count; }
 
 }  // namespace
 
@@ -35,26 +35,61 @@ GroupTable::GroupTable(const Aggregation& plan, Execution& execution, size_t mem
   for (const Assignment& key : plan.keys) key_slots_.push_back(key.slot);
 }
 
-bool GroupTable::add_row(Bytes key) {
+size_t GroupTable::shard_of_key(Bytes key) { return shard_of_hash(KeyHash()(key)); }
+
+template <typename PackKey>
+std::optional<size_t> GroupTable::find_or_add_group(Bytes key, PackKey pack_key) {
   const size_t hash = KeyHash()(key);
-  auto& groups = shard_of(groups_, hash);
+  auto& groups = groups_[shard_of_hash(hash)];
   auto found = groups.find(key, hash);
   if (found == groups.end()) {
-    if (is_closed_) return false;
-    pack_slots(frame_, key_slots_, packed_);
-    found = groups.emplace(arena_.copy(key), add_group(packed_)).first;
+    if (is_closed_) return std::nullopt;
+    found = groups.emplace(arena_.copy(key), add_group(pack_key())).first;
     use_memory(key.size() + bytes_around_an_entry);
   }
+  return found->second * plan_.aggregates.size();
+}
 
-  const size_t first = found->second * plan_.aggregates.size();
+template <typename Change>
+void GroupTable::accumulate(size_t position, Change change) {
+  Accumulator& accumulator = accumulators_[position];
+  const size_t before = accumulator.value_bytes.capacity();
+  change(accumulator);
+  if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
+}
+
+bool GroupTable::add_row(Bytes key) {
+  const std::optional<size_t> first = find_or_add_group(key, [this] {
+    pack_slots(frame_, key_slots_, packed_);
+    return Bytes(packed_);
+  });
+  if (!first) return false;
   for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
-    const auto& [call, slot] = plan_.aggregates[index];
-    if (call.distinct && !is_new_input(key, index)) continue;
-    Accumulator& accumulator = accumulators_[first + index];
-    const size_t before = accumulator.value_bytes.capacity();
-    call.add(accumulator, frame_[slot]);
-    if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
+    const Aggregate& aggregate = plan_.aggregates[index];
+    if (aggregate.call.distinct && !is_new_input(key, index)) continue;
+    accumulate(*first + index,
+               [&](Accumulator& state) { aggregate.call.add(state, frame_[aggregate.slot]); });
   }
+  return true;
+}
+
+void GroupTable::for_each_partial_group(size_t shard, absl::FunctionRef<void(const Record&)> visit) {
+  CHECK(distinct_inputs_[shard].empty());
+  for (const auto& [key, group] : groups_[shard]) {
+    check_for_interrupts();
+    pack_group(group, packed_);
+    visit({key, packed_});
+  }
+}
+
+bool GroupTable::add_partial_group(const Record& record) {
+  Decoder group(record.payload);
+  CHECK(group.get<uint32_t>() == whole_group);
+  const Bytes packed_key = group.get_raw(group.get<uint32_t>());
+  const std::optional<size_t> first = find_or_add_group(record.key, [&] { return packed_key; });
+  if (!first) return false;
+  for (size_t position = *first; const Aggregate& aggregate : plan_.aggregates)
+    accumulate(position++, [&](Accumulator& state) { aggregate.call.merge(state, read_accumulator(group)); });
   return true;
 }
 
@@ -77,7 +112,7 @@ bool GroupTable::is_new_input(Bytes group_key, size_t aggregate) {
   key_ = group_key;
   Encoder(key_).put(static_cast<uint32_t>(aggregate));
   append_key({call.argument->type}, frame_[slot], key_);
-  auto& inputs = shard_of(distinct_inputs_, KeyHash()(key_));
+  auto& inputs = distinct_inputs_[shard_of_key(key_)];
   const bool is_new = !inputs.contains(key_);
   if (is_new) {
     pack_slots(frame_, {&slot, 1}, packed_);

@@ -17,12 +17,19 @@ namespace spillway::sql {
 
 class GroupTable {
  public:
+  static constexpr size_t shard_count = 16;
+  static size_t shard_of_key(Bytes key);
+
   GroupTable(const Aggregation& plan, Execution& execution, size_t memory_limit_bytes);
 
   // Takes the grouping values and each aggregate's input from their slots. `key` is the encoding of those
   // values. Returns false, and does nothing, if the table is closed and lacks that group.
   bool add_row(Bytes key);
   void add_empty_group();
+  // These two move groups between tables, as the records of a spill. No aggregate may be DISTINCT.
+  void for_each_partial_group(size_t shard, absl::FunctionRef<void(const Record&)> visit);
+  bool add_partial_group(const Record& record);
+  void clear();
 
   size_t size() const { return packed_keys_.size(); }
   bool is_full() const { return is_full_; }
@@ -43,13 +50,17 @@ class GroupTable {
   };
   // One large table would keep the worker for many milliseconds whenever it grew.
   template <typename Mapped>
-  using ShardedMap = std::array<HashMap<Bytes, Mapped, KeyHash>, 16>;
+  using ShardedMap = std::array<HashMap<Bytes, Mapped, KeyHash>, shard_count>;
 
   size_t add_group(Bytes packed_key);
+  // Where its accumulators begin. Nothing if the table is closed and lacks it.
+  template <typename PackKey>
+  std::optional<size_t> find_or_add_group(Bytes key, PackKey pack_key);
+  template <typename Change>
+  void accumulate(size_t position, Change change);
   bool is_new_input(Bytes group_key, size_t aggregate);
   void use_memory(size_t bytes);
   void pack_group(size_t group, std::string& payload) const;
-  void clear();
 
   const Aggregation& plan_;
   Value* const frame_;

@@ -4,7 +4,9 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/operators/long_range.h"
 #include "sql/executor/operators/lookahead.h"
+#include "sql/executor/operators/scan_helpers.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
@@ -23,24 +25,31 @@ class Entries {
 
   void start(EvaluationContext& context) {
     cursor_.reset();
+    long_range_.reset();
+    bytes_until_long_ = 0;
     ranges_.compute(scan_.search, context);
     opened_ = 0;
     prefetched_ = 1;
   }
 
   bool next() {
+    if (bytes_until_long_ < 0 && next_of_long_range()) [[unlikely]] {
+      return true;
+    }
     while (!cursor_ || !or_fail(cursor_->next())) {
       if (opened_ == ranges_.size()) return false;
       if (open_next_range()) return true;
     }
     key_ = cursor_->key();
     value_ = cursor_->value();
+    bytes_until_long_ -= std::ssize(key_) + std::ssize(value_);
     return true;
   }
 
   // Goes on with the first entry beyond `last` that still exists. False if it has not moved.
   bool pass_over_erased(Bytes last) {
     if (!cursor_ || ranges_.size() != 1) return false;
+    bytes_until_long_ = std::max<int64_t>(bytes_until_long_, 0);  // `key_` goes with the cursor.
     KeyRange rest = ranges_.range(0).value();
     const bool is_forward = scan_.direction == Direction::forward;
     const auto successor_of = [](Bytes key) { return std::string(key) + '\0'; };
@@ -82,6 +91,32 @@ class Entries {
     }
   }
 
+  // False if the cursor is to give the next entry. Short scans never come here, and read no setting.
+  [[gnu::noinline]] bool next_of_long_range() {
+    if (!long_range_) {
+      const int64_t threshold_bytes = LongRange::threshold_bytes(scan_, execution_).value_or(INT64_MAX);
+      if (threshold_bytes > bytes_alone_) {
+        bytes_until_long_ = threshold_bytes - std::exchange(bytes_alone_, threshold_bytes);
+        return false;
+      }
+      const std::string begin = std::string(key_) + '\0';
+      long_range_ = std::make_unique<LongRange>(scan_, execution_,
+                                                KeyRange{begin, ranges_.range(opened_ - 1).value().end});
+      cursor_.reset();
+    }
+    if (const std::optional<Cursor::Row> row = long_range_->next()) {
+      key_ = row->key;
+      value_ = row->value;
+      return true;
+    }
+    if (const auto rest = long_range_->rest()) cursor_.emplace(or_fail(execution_.view().scan(tree_, *rest)));
+    long_range_.reset();
+    // There were no helpers to be had, or they gained nothing. That may change.
+    bytes_alone_ += std::min(bytes_alone_, longest_step_bytes);
+    bytes_until_long_ = bytes_alone_;
+    return false;
+  }
+
   // True if the range is a single key, and that was found.
   bool open_next_range() {
     check_for_interrupts();
@@ -97,9 +132,12 @@ class Entries {
     if (const auto range = ranges_.range(position)) {
       if (!turn_) turn_ = execution_.workspace().scan_queue().wait_for_turn(execution_.settings().user());
       cursor_.emplace(or_fail(execution_.view().scan(tree_, *range, scan_.direction)));
+      bytes_until_long_ = bytes_alone_ = LongRange::least_threshold_bytes;
     }
     return false;
   }
+
+  static constexpr int64_t longest_step_bytes = 64 * MiB;
 
   const Scan& scan_;
   Execution& execution_;
@@ -110,9 +148,46 @@ class Entries {
   size_t prefetched_ = 0;
   std::optional<ScanQueue::Turn> turn_;  // Asked for once, however often the scan starts again.
   std::optional<Cursor> cursor_;
+  int64_t bytes_alone_ = 0;                // How much the cursor reads before helpers are asked for.
+  int64_t bytes_until_long_ = 0;           // What is left of that.
+  std::unique_ptr<LongRange> long_range_;  // In place of the cursor.
   std::string found_;
   Bytes key_;
   Bytes value_;
+};
+
+// The entries that fall to one helper.
+class SharedEntries {
+ public:
+  SharedEntries(const Scan& scan, Execution& execution)
+      : reader_(&execution.scan_share()->scan == &scan ? &execution.scan_share()->reader : nullptr) {}
+
+  void start(EvaluationContext& /*context*/) { CHECK(row_ == nullptr); }
+
+  bool next() {
+    if (++position_ >= rows_.size() && !next_batch()) return false;
+    row_ = &rows_[position_];
+    return true;
+  }
+
+  void pass_over_erased() {}
+  Bytes key() const { return row_->key; }
+  Bytes value() const { return row_->value; }
+
+ private:
+  bool next_batch() {
+    if (reader_ == nullptr) return false;
+    position_ = 0;
+    while ((rows_ = or_fail(reader_->next_rows())).empty()) {
+      if (!or_fail(reader_->next_part())) return false;
+    }
+    return true;
+  }
+
+  ParallelScan::Reader* const reader_;
+  std::span<const Cursor::Row> rows_;
+  size_t position_ = 0;
+  const Cursor::Row* row_ = nullptr;
 };
 
 // The rows that a secondary index's entries point to. They are fetched in batches, which begin
@@ -195,8 +270,7 @@ class ScanRows final : public Rows {
   ScanRows(const Scan& scan, Execution& execution)
       : scan_(scan),
         execution_(execution),
-        row_(execution.frame() + scan.slots.first),
-        stored_(execution.frame() + scan.slots.key()),
+        frame_(execution.frame()),
         evaluation_(execution),
         source_(scan, execution) {}
 
@@ -208,10 +282,8 @@ class ScanRows final : public Rows {
   bool next() override {
     while (source_.next()) {
       check_for_interrupts();
-      stored_[0] = Value::of_bytes(source_.key());
-      stored_[1] = Value::of_bytes(source_.value());
-      scan_.reader.read(source_.key(), source_.value(), row_);
-      if constexpr (std::is_same_v<Source, IndexedRows>) source_.check(row_);
+      scan_.load_row(source_.key(), source_.value(), frame_);
+      if constexpr (std::is_same_v<Source, IndexedRows>) source_.check(frame_ + scan_.slots.first);
       if (scan_.filter == nullptr) return true;
       evaluation_.reset();
       if (evaluation_.holds(scan_.filter)) return true;
@@ -224,8 +296,7 @@ class ScanRows final : public Rows {
  private:
   const Scan& scan_;
   Execution& execution_;
-  Value* const row_;
-  Value* const stored_;
+  Value* const frame_;
   Evaluation evaluation_;
   Source source_;
 };
@@ -233,8 +304,14 @@ class ScanRows final : public Rows {
 }  // namespace
 
 std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {
+  if (execution.scan_share() != nullptr) return std::make_unique<ScanRows<SharedEntries>>(*this, execution);
   if (is_secondary()) return std::make_unique<ScanRows<IndexedRows>>(*this, execution);
   return std::make_unique<ScanRows<Entries>>(*this, execution);
+}
+
+// The owner works out the bounds. But a subquery in them would run its own scans under this one's consumer.
+bool Scan::is_parallel_safe() const {
+  return sql::is_parallel_safe(filter) && sql::is_parallel_safe(searched);
 }
 
 void Scan::explain(Explanation& explanation) const {

@@ -21,17 +21,26 @@ struct TableSlots {
 };
 
 struct Scan final : Operator {
-  Scan(TableSlots row_slots, RowReader row_reader) : slots(row_slots), reader(std::move(row_reader)) {}
+  Scan(TableSlots row_slots, RowReader row_reader)
+      : slots(row_slots), key_slot(slots.key()), reader(std::move(row_reader)) {}
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
   size_t depth() const override { return 1; }
+  bool is_parallel_safe() const override;
+
+  void load_row(Bytes key, Bytes value, Value* frame) const {
+    frame[key_slot] = Value::of_bytes(key);
+    frame[key_slot + 1] = Value::of_bytes(value);
+    reader.read(key, value, frame + slots.first);
+  }
 
   TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }
   bool is_secondary() const { return index != nullptr && !index->is_primary(); }
   bool has_whole_unique_key() const { return index != nullptr && search.names_unique_keys_of(*index); }
 
-  TableSlots slots;
+  const TableSlots slots;
+  const Slot key_slot;
   RowReader reader;  // It gives the columns of a secondary index too, which are checked against its entry.
   std::string alias;
   const Index* index = nullptr;  // Null for the whole table, in no promised order.

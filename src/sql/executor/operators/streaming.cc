@@ -36,6 +36,9 @@ struct Filter final : Operator {
     explanation.input(*input);
   }
   size_t depth() const override { return 1 + input->depth(); }
+  bool is_parallel_safe() const override {
+    return sql::is_parallel_safe(condition) && input->is_parallel_safe();
+  }
 
   OperatorPointer input;
   const Expression* condition = nullptr;
@@ -66,6 +69,9 @@ struct Projection final : Operator {
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
   size_t depth() const override { return 1 + input->depth(); }
+  bool is_parallel_safe() const override {
+    return sql::is_parallel_safe(assignments) && input->is_parallel_safe();
+  }
 
   OperatorPointer input;
   std::vector<Assignment> assignments;
@@ -130,6 +136,7 @@ struct Concatenation final : Operator {
     for (const OperatorPointer& input : inputs) explanation.input(*input);
   }
   size_t depth() const override { return 1 + deepest_of(inputs); }
+  bool is_parallel_safe() const override { return std::ranges::all_of(inputs, &Operator::is_parallel_safe); }
 
   std::vector<OperatorPointer> inputs;
 };

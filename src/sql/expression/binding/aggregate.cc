@@ -196,6 +196,7 @@ bool is_aggregate_name(std::string_view name) {
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
   AggregateCall call{.name = binder.arena().copy(name),
                      .type = int8,
+                     .depends_on_order = false,
                      .step = add_nothing,
                      .combine = combine_sums,
                      .finish = finish_count};
@@ -217,6 +218,7 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
   if (name == "sum" || name == "avg") {
     call.step = summing_step(chosen->parameters[0]);
     if (call.step == add_floating || call.step == add_interval) call.combine = combine_kept;
+    call.depends_on_order = call.step == add_floating;
     call.finish = name == "sum" ? finish_sum : finish_average;
   } else {
     // False sorts before true, so bool_or is a maximum and bool_and a minimum.

@@ -47,6 +47,7 @@ struct AggregateCall {
   const Expression* argument = nullptr;  // For count(*), a constant.
   const Expression* filter = nullptr;    // The executor applies FILTER, if any, and DISTINCT.
   bool distinct = false;
+  bool depends_on_order = true;  // Of its inputs. So does a sum of floating-point numbers, by its rounding.
   void (*step)(const AggregateCall&, Accumulator&, Value) = nullptr;
   void (*combine)(const AggregateCall&, Accumulator&, const Accumulator&) = nullptr;  // Neither is empty.
   Value (*finish)(const AggregateCall&, const Accumulator&, Arena&) = nullptr;

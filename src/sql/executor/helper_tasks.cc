@@ -1,4 +1,4 @@
-#include "sql/ddl/online/helper_tasks.h"
+#include "sql/executor/helper_tasks.h"
 
 #include <mutex>
 
@@ -7,11 +7,12 @@
 
 namespace spillway::sql {
 
-HelperTasks::HelperTasks(Execution& execution)
+HelperTasks::HelperTasks(Execution& execution, OnFailure on_failure)
     : transaction_(execution.transaction()),
       workers_(execution.workspace().workers()),
       account_(MemoryContext::current().account),
       home_worker_(io::worker_index()),
+      on_failure_(on_failure),
       started_(workers_) {}
 
 void HelperTasks::start(std::function<void()> work, std::function<void()> on_failure) {
@@ -32,6 +33,11 @@ void HelperTasks::run_all(size_t count, absl::FunctionRef<void(size_t)> work) {
   rethrow_failure();
 }
 
+Status HelperTasks::check_interrupt() const {
+  if (has_failed_.load(std::memory_order_relaxed)) return error(Code::cancelled, "the statement has failed");
+  return transaction_.check_interrupt();
+}
+
 void HelperTasks::rethrow_failure() const {
   std::unique_lock guard(latch_);
   const std::exception_ptr failure = failure_;
@@ -43,7 +49,7 @@ bool HelperTasks::run(absl::FunctionRef<void()> work) {
   const ChargedTo session(account_);
   try {
     const auto refusal = MemoryRefusal::allowed();
-    const auto check = [this] { return transaction_.check_interrupt(); };
+    const auto check = [this] { return check_interrupt(); };
     const io::InterruptScope interruptible(check);
     work();
     return true;
@@ -51,7 +57,8 @@ bool HelperTasks::run(absl::FunctionRef<void()> work) {
     const std::lock_guard guard(latch_);
     if (!failure_) failure_ = std::current_exception();
   }
-  transaction_.cancel();  // HT1.
+  has_failed_ = true;  // HT1.
+  if (on_failure_ == OnFailure::cancel_statement) transaction_.cancel();
   return false;
 }
 

@@ -1,9 +1,9 @@
 // HelperTasks runs parts of one statement in other tasks, on other workers. They draw on the session's
 // memory, and stop when the statement does.
-//   HT1. The first that throws cancels the statement, which stops the others and ends any wait for a lock.
-//        What it threw is then the statement's error.
+//   HT1. The first that throws stops the others. What it threw is then the statement's error.
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <functional>
 
@@ -15,7 +15,10 @@ namespace spillway::sql {
 
 class HelperTasks {
  public:
-  explicit HelperTasks(Execution& execution);
+  // Only cancelling the statement ends a wait for a lock. Without that, it can catch the error and go on.
+  enum class OnFailure : uint8_t { cancel_statement, stop_helpers };
+
+  explicit HelperTasks(Execution& execution, OnFailure on_failure = OnFailure::cancel_statement);
 
   size_t worker_count() const { return workers_.worker_count(); }
 
@@ -26,6 +29,8 @@ class HelperTasks {
   // Calls work(0) to work(count - 1) side by side, and returns when all have. Helpers may call it too.
   void run_all(size_t count, absl::FunctionRef<void(size_t)> work);
 
+  // What their preemption points ask.
+  Status check_interrupt() const;
   void rethrow_failure() const;
 
  private:
@@ -35,6 +40,8 @@ class HelperTasks {
   io::WorkerSet& workers_;
   MemoryAccount* const account_;
   const size_t home_worker_;
+  const OnFailure on_failure_;
+  std::atomic<bool> has_failed_ = false;
   mutable Latch latch_;
   std::exception_ptr failure_;
   io::TaskGroup started_;
