@@ -19,6 +19,7 @@ namespace spillway {
 namespace txn {
 class ReadView;
 class Scan;
+struct SharedSnapshot;
 }  // namespace txn
 
 class Cursor {
@@ -57,8 +58,15 @@ class Cursor {
   const Row* batch_end_;
 };
 
+// The committed rows of one moment, for Transaction::import_snapshot(). Any task may copy it. It keeps those
+// rows readable for as long as it lives, which must not be longer than the Database does.
+using Snapshot = std::shared_ptr<const txn::SharedSnapshot>;
+
 class View {
  public:
+  // It does not include this transaction's writes.
+  Result<Snapshot> export_snapshot() const;
+
   // False if the key is absent. Otherwise its value replaces the content of `value`.
   Result<bool> get(TreeId tree, Bytes key, std::string& value) const;
 

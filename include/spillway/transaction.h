@@ -109,6 +109,9 @@ class Transaction {
   // Changes the open transaction. The isolation level is fixed by the first read or write.
   Status set_options(const TransactionOptions& options);
   bool is_open() const;
+  // Makes that the transaction's one snapshot. Only before its first read or write, and not under
+  // read_committed.
+  Status import_snapshot(Snapshot snapshot);
 
   // Ends the transaction, whatever it returns. With outcome_unknown the writes may or may not
   // survive; with any other error they certainly do not.

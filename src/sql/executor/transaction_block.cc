@@ -140,6 +140,20 @@ void TransactionBlock::adopt_settings() {
   options_ = wanted;
 }
 
+void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view name,
+                                       std::optional<ObjectId> database) {
+  constexpr std::string_view too_late = "SET TRANSACTION SNAPSHOT must be called before any query";
+  if (has_queried_ || !marks_.empty()) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
+  if (options_.isolation == Isolation::read_committed) {
+    sql::fail(sqlstate::feature_not_supported,
+              "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
+  }
+  const Status imported = transaction_.import_snapshot(all.find(name, database));
+  if (imported.is(Code::invalid_argument)) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
+  or_fail(imported);
+  has_queried_ = true;
+}
+
 Status TransactionBlock::remember_sealed() {
   if (!awaits_witnesses_) [[likely]] {
     return {};
@@ -202,6 +216,7 @@ void TransactionBlock::undo_all() {
   catalog_.roll_back_to({});
   settings_.rollback();
   transaction_.rollback();
+  exported_snapshots_.clear();
   end_sharing();
   advisory_locks_.release_since({});
   claim_.reset();
@@ -215,6 +230,7 @@ void TransactionBlock::end() {
   end_sharing();
   advisory_locks_.release_since({});
   catalog_.forget_snapshot();
+  exported_snapshots_.clear();
   revoked_users_.clear();
   sealed_changes_.keep_first(0);
   claim_.reset();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <forward_list>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,7 @@
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/advisory_holds.h"
 #include "sql/executor/cursors.h"
+#include "sql/executor/exported_snapshots.h"
 #include "sql/executor/foreign_key_checks.h"
 #include "sql/executor/portals.h"
 #include "sql/settings/settings.h"
@@ -79,6 +81,9 @@ class TransactionBlock {
   // After AND CHAIN has set the modes. No failure takes those back.
   void note_chained() { first_options_ = options_; }
   void note_query() { has_queried_ = true; }
+  // They end with the transaction (ES1).
+  std::forward_list<ExportedSnapshots::Listing>& exported_snapshots() { return exported_snapshots_; }
+  void import_snapshot(ExportedSnapshots& all, std::string_view name, std::optional<ObjectId> database);
   // That user's sessions end if this commits.
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
   SealedChanges& sealed_changes() { return sealed_changes_; }
@@ -138,6 +143,7 @@ class TransactionBlock {
   Cursors& cursors_;
   RowShareTable& share_table_;
   std::unique_ptr<Sharing> sharing_;
+  std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
 
   State state_ = State::none;
   bool has_queried_ = false;

@@ -13,6 +13,7 @@
 #include "base/memory_budget.h"
 #include "io/environment.h"
 #include "io/tasks/task.h"
+#include "sql/executor/exported_snapshots.h"
 #include "sql/executor/row_shares.h"
 #include "sql/executor/scan_queue.h"
 #include "sql/executor/scratch.h"
@@ -35,6 +36,7 @@ class Workspace {
   ScratchPool& scratch_pool() { return scratch_pools_[io::worker_index() % scratch_pools_.size()]; }
   ScanQueue& scan_queue() { return scan_queue_; }
   std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
+  ExportedSnapshots& exported_snapshots() { return exported_snapshots_; }
   RowShareTable& row_shares() { return row_shares_; }
 
  private:
@@ -47,6 +49,7 @@ class Workspace {
   ScanQueue scan_queue_;
   std::atomic<size_t> scan_helper_count_ = 0;
   RowShareTable row_shares_;
+  ExportedSnapshots exported_snapshots_;
   MemoryBudget memory_;
   std::vector<ScratchPool> scratch_pools_;
 };

@@ -65,6 +65,7 @@ void set_default(const ast::SetDefaultStmt& statement, Execution& execution) {
                (parameter != nullptr && !parameter->is_privileged);
       }));
     case transaction:
+    case snapshot:
     case session_characteristics:
       unsupported("a default for the modes of a transaction, other than by their parameters");
   }

@@ -32,6 +32,11 @@ void set(const ast::SetStmt& statement, SessionState& session) {
     case transaction:
       warn_outside_block(session, "SET TRANSACTION");
       return set_transaction_modes(session, statement.modes, "", statement.local);
+    case snapshot:
+      reject(statement.local, "SET LOCAL TRANSACTION SNAPSHOT");
+      warn_outside_block(session, "SET TRANSACTION");
+      return session.block.import_snapshot(session.workspace.exported_snapshots(), statement.values.front(),
+                                           session.search_path().database());
     case session_characteristics:
       return set_transaction_modes(session, statement.modes, "default_", statement.local);
   }

@@ -170,6 +170,20 @@ Value blocking_pids(Call call, int64_t pid) {
   return Array::pack(pids, call.arena());
 }
 
+std::string export_snapshot(Call call) {
+  const Execution& execution = Execution::of(call.context);
+  SessionState& session = execution.session();
+  reject(execution.has_helpers(), "pg_export_snapshot in a change of a table");
+  if (session.block.has_savepoints())
+    fail(sqlstate::active_sql_transaction, "cannot export a snapshot from a subtransaction");
+  Snapshot snapshot = or_fail(execution.has_view() ? execution.view().export_snapshot()
+                                                   : or_fail(session.transaction.view()).export_snapshot());
+  return session.block.exported_snapshots()
+      .emplace_front(session.workspace.exported_snapshots(), std::move(snapshot),
+                     session.search_path().database(), session.random_bits())
+      .name();
+}
+
 // False, with a warning, if there is no such session.
 bool send_signal(SessionState& caller, int64_t pid, std::string_view verb, void (Activity::*send)()) {
   const User& user = caller.settings.user();
@@ -267,6 +281,7 @@ Routines session_control_routines() {
   return {
       {"pg_blocking_pids", {int4}, Type(int4).array(), strict<blocking_pids>, each_time},
       {"pg_cancel_backend", {int4}, boolean, strict<cancel_backend>, each_time},
+      {"pg_export_snapshot", {}, text, strict<export_snapshot>, each_time},
       {"pg_reload_conf", {}, boolean, strict<reload_configuration>, each_time},
       {"pg_stat_clear_snapshot", {}, text, strict<clear_snapshot>, each_time},
       {"pg_terminate_backend", {int4}, boolean, strict<terminate_backend>, each_time},

@@ -37,6 +37,12 @@ void View::Release::operator()(txn::ReadView* view) const {
   view->reader().release(view);
 }
 
+Result<Snapshot> View::export_snapshot() const {
+  const auto refusal = MemoryRefusal::forbidden();
+  txn::Reader& reader = view_->reader();
+  return reader.context().gate().pass(reader.export_snapshot(*view_));
+}
+
 Result<bool> View::get(TreeId tree, Bytes key, std::string& value) const {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();

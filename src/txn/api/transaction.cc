@@ -127,6 +127,11 @@ void Transaction::release_buffers() {
 void Transaction::cancel() { session_->context().cancel(); }
 Status Transaction::check_interrupt() const { return session_->context().interrupt().check(); }
 
+Status Transaction::import_snapshot(Snapshot snapshot) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->reader().import_snapshot(std::move(snapshot));
+}
+
 Result<View> Transaction::view(ViewPurpose purpose) {
   const auto refusal = MemoryRefusal::forbidden();
   if (purpose == ViewPurpose::locking) session_->context().note_lock();

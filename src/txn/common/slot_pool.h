@@ -39,6 +39,9 @@ class SlotPool {
     return loan;
   }
 
+  // Returns once every visit that was under way has ended.
+  void await_visitors() { const std::lock_guard guard(latch_); }
+
   template <typename Predicate>
   bool any_of(Predicate predicate) {
     const std::shared_lock guard(latch_);

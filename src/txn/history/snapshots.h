@@ -39,6 +39,15 @@ class Snapshots {
 
   Loan new_slot() { return slots_.borrow(); }
 
+  // For a position that another slot covers now, but may cease to. A horizon() that has passed the new slot
+  // while it was empty must not come to the other only after that.
+  Loan new_slot_at(Lsn position) {
+    Loan slot = new_slot();
+    slot->advance(position);
+    slots_.await_visitors();
+    return slot;
+  }
+
   // Snapshots before `ignored_before` do not count.
   Lsn horizon(Lsn ignored_before = no_lsn) {
     Lsn oldest = tail_.durable();
@@ -52,6 +61,13 @@ class Snapshots {
  private:
   const log::TailView& tail_;
   SlotPool<SnapshotSlot> slots_;
+};
+
+// A snapshot that several transactions read. Each keeps it alive, so its one slot covers them all.
+struct SharedSnapshot {
+  const Snapshots* database;
+  Lsn position;
+  Snapshots::Loan slot;
 };
 
 }  // namespace spillway::txn

@@ -20,6 +20,10 @@ constexpr int most_waits_for_hints = 8;
 // Such a wait heeds no timeout or cancel request. The read that follows does, and waits for the rest.
 constexpr io::Duration longest_wait_for_hints = std::chrono::milliseconds(20);
 
+Status outlived_view() {
+  return error(Code::invalid_argument, "the view or cursor has outlived its transaction or savepoint");
+}
+
 }  // namespace
 
 Reader::Caches::Caches(Engine& engine)
@@ -71,6 +75,29 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   return view;
 }
 
+Result<Snapshot> Reader::export_snapshot(const ReadView& view) {
+  if (!view.is_live_) return outlived_view();
+  context_.gate().depend_on(view.position_);
+  Snapshots& snapshots = context_.engine().snapshots();
+  return std::make_shared<const SharedSnapshot>(SharedSnapshot{
+      &snapshots, view.position_, snapshots.new_slot_at(std::min(view.position_, view.pinned_))});
+}
+
+Status Reader::import_snapshot(Snapshot snapshot) {
+  RETURN_IF_ERROR(context_.check_open());
+  if (!snapshot || snapshot->database != &context_.engine().snapshots())
+    return error(Code::invalid_argument, "that is no snapshot of this database");
+  if (context_.options().isolation == Isolation::read_committed)
+    return error(Code::invalid_argument, "a snapshot cannot be imported under read_committed");
+  if (has_begun_reading_ || !context_.writes().empty())
+    return error(Code::invalid_argument, "a snapshot cannot be imported after the first read or write");
+  slot_->pin(context_.tail());
+  snapshot_ = snapshot->position;
+  imported_ = std::move(snapshot);
+  has_begun_reading_ = true;
+  return {};
+}
+
 void Reader::release(ReadView* view) {
   CHECK(view->references_ > 0);
   if (--view->references_ > 0) return;
@@ -87,7 +114,7 @@ void Reader::update_pin() {
 
 Result<Tree*> Reader::enter(const ReadView& view, TreeId tree) {
   if (!view.is_live_) [[unlikely]] {
-    return error(Code::invalid_argument, "the view or cursor has outlived its transaction or savepoint");
+    return outlived_view();
   }
   RETURN_IF_ERROR(context_.enter());
   return context_.use_tree(tree, TreeMode::read);
@@ -394,6 +421,7 @@ void Reader::end_transaction() {
   erased_keys_.reset();
   past_layouts_.clear();
   snapshot_.reset();
+  imported_.reset();
   has_begun_reading_ = false;
   slot_->unpin();
 }

@@ -1,7 +1,8 @@
 // Reader takes a session's snapshots, and serves the reads that lock no row.
 //   D1. A snapshot is the durable end of the log, so that reading never waits for the log, unless
 //       the session already depends on something later. Then it is the very end.
-//   D2. Every live view is covered by the session's SnapshotSlot.
+//   D2. Every live view is covered by the session's SnapshotSlot, or by that of the snapshot that it has
+//   imported.
 #pragma once
 
 #include <memory>
@@ -75,6 +76,8 @@ class Reader {
   Lsn transaction_snapshot();
   std::optional<Lsn> transaction_snapshot_if_taken() const { return snapshot_; }
   bool has_begun_reading() const { return has_begun_reading_; }
+  Result<Snapshot> export_snapshot(const ReadView& view);
+  Status import_snapshot(Snapshot snapshot);
 
   enum class Freshness : uint8_t { by_isolation, latest, latest_unrecorded };
   Result<ReadView*> open_view(Freshness freshness);
@@ -135,6 +138,7 @@ class Reader {
   Context& context_;
   Snapshots::Loan slot_;
   std::optional<Lsn> snapshot_;
+  Snapshot imported_;
   bool has_begun_reading_ = false;
   std::vector<TreeId> trees_read_;
   std::vector<ReadView*> live_views_;  // Oldest first.

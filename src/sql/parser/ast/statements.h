@@ -75,6 +75,7 @@ struct SetStmt {
     reset_all,
     transaction,              // SET TRANSACTION, with `modes`.
     session_characteristics,  // Likewise.
+    snapshot,                 // SET TRANSACTION SNAPSHOT, with one value.
   };
 
   Kind kind;

@@ -43,7 +43,7 @@ ast::SetStmt::Kind kind_of(PgQuery__VariableSetKind kind, std::string_view name)
     case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
       return reset_all;
     default:
-      reject(name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT");
+      if (name == "TRANSACTION SNAPSHOT") return snapshot;
       return name == "TRANSACTION" ? transaction : session_characteristics;
   }
 }
@@ -205,7 +205,7 @@ ast::FetchStmt Transformer::fetch(const PgQuery__FetchStmt& raw) {
 ast::SetStmt Transformer::set(const PgQuery__VariableSetStmt& raw) {
   ast::SetStmt made{.kind = kind_of(raw.kind, raw.name), .name = text(raw.name), .local = raw.is_local != 0};
   const RawNodes arguments = nodes(raw.args, raw.n_args);
-  if (raw.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
+  if (raw.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI && made.kind != ast::SetStmt::Kind::snapshot) {
     made.modes = options(arguments);
     return made;
   }
