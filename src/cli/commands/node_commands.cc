@@ -215,6 +215,9 @@ void add_database(Commands& commands) {
       ->type_name("DIR");
   add_size(command, "--local-cache", settings.local_cache_bytes, "The memory that it gives to pages")
       ->required();
+  add_size(command, "--history-limit", settings.limits.history_bytes,
+           "How much log a snapshot lasts for. That is kept in --dir, and leaves a quarter of the free disk")
+      ->default_str("256GiB");
   add_size(command, "--temporary-file-limit", settings.temporary_file_bytes,
            "For all sorts together; by default half of the free disk");
   add_addresses(command, "--storage-nodes", settings.storage_nodes,

@@ -17,8 +17,9 @@ struct Limits {
   size_t all_write_sets_bytes = 96 * MiB;
   // So many of a transaction's row locks stay in memory. The others spill with its writes.
   size_t resident_row_locks = 256;
-  // How far behind the end of the log a snapshot may fall.
-  uint64_t history_bytes = 8 * GiB;
+  // How far behind the end of the log a snapshot may fall, if the disk has room. That is nearly three hours
+  // at 120,000 transactions a second.
+  uint64_t history_bytes = 256 * GiB;
 };
 
 }  // namespace spillway::txn

@@ -12,6 +12,8 @@ namespace {
 constexpr auto check_interval = std::chrono::milliseconds(20);
 constexpr auto poll_interval = std::chrono::microseconds(200);
 constexpr auto longest_standstill = std::chrono::seconds(2);
+// At the reference ledger's rate the task is behind for longer than this before any commit would wait at all.
+constexpr auto patience_of_short_commits = std::chrono::seconds(1);
 constexpr uint64_t write_bytes = 1 * MiB;
 constexpr uint64_t discard_bytes = 8 * MiB;
 
@@ -42,7 +44,7 @@ void SpilledHistory::wait_until_safe(Lsn position, Append append) {
   const bool is_short = append == Append::small && !io::is_long_work();
   Lsn reached = safe_until_;
   io::Deadline patience_ends = io::after(longest_standstill);
-  while (reached < position && reached != stuck_at_.load() && !(is_short && is_crawling_.load())) {
+  while (reached < position && reached != stuck_at_.load() && !(is_short && is_far_behind())) {
     is_awaited_.set();
     if (!io::sleep_for(poll_interval).ok()) return;
     if (const Lsn before = std::exchange(reached, safe_until_.load()); reached != before) {
@@ -53,13 +55,23 @@ void SpilledHistory::wait_until_safe(Lsn position, Append append) {
   }
 }
 
+bool SpilledHistory::is_far_behind() const { return io::now() >= short_waits_end_.load(); }
+
+Lsn SpilledHistory::oldest_needed() {
+  return snapshots_.horizon(std::max(back_from(tail_.end(), limit_bytes_), given_up_before_));
+}
+
 void SpilledHistory::save_what_is_needed() {
-  const Lsn needed = snapshots_.horizon(back_from(tail_.end(), limit_bytes_));
+  const Lsn needed = oldest_needed();
   if (needed >= end_.load()) restart_at(needed);
 
-  const Lsn log_end = tail_.end();
-  if (log_end - end_.load() > tail_.capacity_bytes() / 4) {
-    const Status saved = save_until(log_end, needed);
+  const auto is_behind = [this] { return tail_.end() - end_.load() > tail_.capacity_bytes() / 4; };
+  if (is_behind()) {
+    const io::Deadline patience_ends = io::after(patience_of_short_commits);
+    if (short_waits_end_.load() == io::no_deadline) short_waits_end_ = patience_ends;
+    const Status saved = save_until(tail_.end(), needed);
+    // Having given up is not having caught up.
+    if (saved.ok() && !is_behind()) short_waits_end_ = io::no_deadline;
     if (!saved.ok()) {
       if (!failing_) spdlog::warn("old snapshots will fail, since their history cannot be saved: {}", saved);
       restart_at(tail_.end());
@@ -93,8 +105,6 @@ Status SpilledHistory::save_until(Lsn position, Lsn needed) {
     replace_file(std::make_shared<io::ScratchFile>(std::move(file), limit_bytes_));
   }
   std::string buffer;
-  const io::Instant start = io::now();
-  const Lsn first = end_;
   for (Lsn from = end_; from < position; from = end_) {
     buffer.resize(std::min({position - from, write_bytes, limit_bytes_}));
     if (!tail_.read(from, buffer)) return error(Code::overloaded, "the log moved on too fast");
@@ -104,37 +114,37 @@ Status SpilledHistory::save_until(Lsn position, Lsn needed) {
     RETURN_IF_ERROR(file_->append(buffer));
     end_ = to;
     safe_until_ = to;
-    judge_pace(to - first, io::now() - start);
   }
   return {};
 }
 
-// A verdict stands until there is a new one, so that commits do not wait afresh for each save.
-void SpilledHistory::judge_pace(uint64_t bytes, io::Duration time) {
-  const double least_bytes_per_second = static_cast<double>(tail_.capacity_bytes()) / 8;
-  if (static_cast<double>(bytes) >= least_bytes_per_second * io::to_seconds(time)) {
-    is_crawling_ = false;
-  } else if (time >= longest_standstill && !is_crawling_.exchange(true)) {
-    spdlog::warn("old snapshots may fail, since the disk of {} is too slow for their history", directory_);
-  }
-}
-
-Status SpilledHistory::make_room_until(Lsn position, Lsn needed) {
+Status SpilledHistory::make_room_until(Lsn position, Lsn& needed) {
   while (true) {
     const Lsn begin = begin_;
-    const uint64_t file_bytes = position - begin;
-    if (file_bytes > limit_bytes_) return {};  // The ring has closed, and grows no more.
+    const uint64_t file_bytes = std::min(position - begin, limit_bytes_);
     ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_.disk().free_bytes(directory_));
-    if (file_bytes / 3 <= free_bytes) return {};
+    const bool has_room = file_bytes / 3 <= free_bytes;
+    const uint64_t unneeded_bytes = std::clamp(needed, begin, end_.load()) - begin;
+    if (has_room && (unneeded_bytes < discard_bytes || !can_discard_)) return {};
 
     // In whole blocks, so that none is left between two holes.
     const uint64_t from = begin - origin_.load();
-    const uint64_t unneeded = std::clamp(needed, begin, begin + discard_bytes) - origin_.load();
-    const uint64_t to = unneeded - unneeded % io::ScratchFile::content_bytes;
-    if (to <= from)
+    const uint64_t unneeded_end = from + std::min(unneeded_bytes, discard_bytes);
+    const uint64_t to = unneeded_end - unneeded_end % io::ScratchFile::content_bytes;
+    if (to > from) {
+      begin_ = origin_.load() + to;
+      const Status discarded = file_->discard(from, to);
+      can_discard_ = discarded.ok();
+      if (has_room) return {};  // One piece for each write, so that the log does not run away meanwhile.
+      RETURN_IF_ERROR(discarded);
+      continue;
+    }
+    if (needed < end_.load()) given_up_before_ = needed + 1;  // H3.
+    needed = oldest_needed();
+    if (needed >= end_.load() || needed < given_up_before_)
       return error(Code::disk_full, "it has its share of the disk, with {}", format_size(file_bytes));
-    begin_ = origin_.load() + to;
-    RETURN_IF_ERROR(file_->discard(from, to));
+    spdlog::warn("the oldest snapshot will fail, since its history has its share of the disk, with {}",
+                 format_size(file_bytes));
   }
 }
 

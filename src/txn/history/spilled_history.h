@@ -4,12 +4,12 @@
 //   H2. The file is a ring of at most `limit_bytes`. A snapshot that falls further behind, or that
 //       the disk has no room for, fails as snapshot_too_old. Commits go on either way.
 //   H3. The file leaves a quarter of the space that would be free without it, since any user can hold a
-//       snapshot, and the node needs that disk for its sorts and its roster. When it has reached that share,
-//       it gives back what no snapshot needs any more, before it fails those that are left.
+//       snapshot, and the node needs that disk for its sorts and its roster. It gives back what no snapshot
+//       needs any more. If that is not enough, snapshots fail one by one, the oldest first.
 //   H4. Only the background task waits for the disk. A commit waits for that task, and only while it makes
 //       progress. If the disk hangs, the log moves on without it, and it is the old snapshots that fail.
-//   H5. Nor does a disk that crawls set the pace of short commits. Bulk work may need its own snapshot,
-//       and waits.
+//   H5. History gives way before payments do: once that task has been behind for a second, no short commit
+//       waits for it until it has caught up. Bulk work may need its own snapshot, and waits.
 #pragma once
 
 #include <atomic>
@@ -56,8 +56,9 @@ class SpilledHistory final : public btree::History {
   std::shared_ptr<io::ScratchFile> current_file() const;
   void replace_file(std::shared_ptr<io::ScratchFile> file);
   Status save_until(Lsn position, Lsn needed);
-  void judge_pace(uint64_t bytes, io::Duration time);
-  Status make_room_until(Lsn position, Lsn needed);
+  Lsn oldest_needed();
+  bool is_far_behind() const;
+  Status make_room_until(Lsn position, Lsn& needed);
 
   io::Environment& environment_;
   const log::TailView& tail_;
@@ -66,8 +67,10 @@ class SpilledHistory final : public btree::History {
   const uint64_t limit_bytes_;
 
   io::Event is_awaited_;
-  std::atomic<Lsn> stuck_at_ = max_lsn;    // H4: nobody waits for safe_until_ to move from here.
-  std::atomic<bool> is_crawling_ = false;  // H5.
+  std::atomic<Lsn> stuck_at_ = max_lsn;  // H4: nobody waits for safe_until_ to move from here.
+  std::atomic<io::Deadline> short_waits_end_ = io::no_deadline;  // H5.
+  Lsn given_up_before_ = no_lsn;                                 // H3.
+  bool can_discard_ = true;                                      // Not every file system can.
   bool failing_ = false;
   mutable Latch file_latch_;
   std::shared_ptr<io::ScratchFile> file_;  // Only the background task changes it.

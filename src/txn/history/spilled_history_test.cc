@@ -152,6 +152,45 @@ TEST(SpilledHistory, TheFileGrowsToThreeTimesWhatItLeavesFreeAndNoFurther) {
   });
 }
 
+void append_empty_groups(log::Tail& tail, SpilledHistory& history, uint64_t bytes) {
+  page::GroupBuilder builder;
+  const Bytes group = builder.finish();
+  for (const Lsn end = tail.end() + bytes; tail.end() < end; tail.advance_durable(tail.end())) {
+    history.keep_up();
+    log::Tail::Reservation space = must(tail.reserve(4 * KiB, io::no_deadline));
+    while (space.bytes() >= group.size()) tail.append(space, group);
+  }
+}
+
+TEST(SpilledHistory, AFullDiskFailsOnlyTheOldestSnapshotAndAnEmptyOneIsNotFilledForNothing) {
+  io::Simulation simulation(1);
+  io::Machine& machine = simulation.add_machine("machine", 1);
+  machine.disk().set_capacity(1 * MiB);
+  simulation.run([&] {
+    machine.run([&] {
+      log::Tail tail(Lsn{8}, 256 * KiB);
+      Snapshots snapshots(tail);
+      const Snapshots::Loan forgotten = snapshots.new_slot(), audit = snapshots.new_slot();
+      const Lsn older = forgotten->pin(tail);
+      SpilledHistory history(machine, tail, snapshots, "/", 8 * GiB);
+      append_empty_groups(tail, history, 2 * MiB);
+      const Lsn younger = audit->pin(tail);
+      append_empty_groups(tail, history, 2 * MiB);
+      std::string all(tail.end() - younger, ' ');
+      EXPECT_CODE(history.read(older, all), Code::snapshot_too_old);
+      EXPECT_OK(history.read(younger, all));
+
+      machine.disk().set_capacity(1 * GiB);
+      for (int round = 0; round < 20; ++round) {
+        audit->advance(back_from(tail.end(), 1 * MiB));
+        append_empty_groups(tail, history, 1 * MiB);
+      }
+      EXPECT_OK(history.read(back_from(tail.end(), 1 * MiB), std::span(all).first(1 * MiB)));
+      EXPECT_LT(metric_of(history, "history_file_bytes"), 11 * MiB);
+    });
+  });
+}
+
 TEST(SpilledHistory, SnapshotsThatOverlapNeedRoomOnlyForTheirOwnHistory) {
   for (const uint64_t limit_bytes : {8 * GiB, 5 * MiB}) {  // The second ring is lapped.
     io::Simulation simulation(1);
