@@ -74,7 +74,8 @@ Result<std::string> Repairs::repair_table(std::string_view name, Consent consent
         name);
   }
   Findings findings;
-  RETURN_IF_ERROR(run_guarded([&] { check_table(tools_.catalog, **table, findings); }));
+  RETURN_IF_ERROR(
+      run_guarded([&] { check_table(tools_.catalog, tools_.workspace.workers(), **table, findings); }));
   if (findings.problems.empty())
     return fmt::format(R"(Table "{}" is whole, and agrees with its indexes. Nothing was changed.)", name);
   ASSIGN_OR_RETURN(std::string report, findings.has_bad_rows
@@ -92,7 +93,9 @@ std::string Repairs::finish(std::string report) {
   return report;
 }
 
-Result<std::string> Repairs::check_rows() { return sql::check_rows(tools_.catalog); }
+Result<std::string> Repairs::check_rows() {
+  return sql::check_rows(tools_.catalog, tools_.workspace.workers());
+}
 
 Status Repairs::check_trees_exist() const {
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {

@@ -9,6 +9,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/indexes.h"
+#include "sql/repair/index_sums.h"
 #include "sql/rows/index_format.h"
 #include "sql/rows/row_format.h"
 #include "sql/types/codecs/codec.h"
@@ -21,6 +22,34 @@ namespace {
 constexpr size_t batch_lookups = 256;
 constexpr size_t batch_bytes = 4 * MiB;
 constexpr size_t most_named_problems = 50;
+constexpr int attempts_by_sums = 3;
+
+constexpr std::string_view unreadable = "cannot be read";
+constexpr std::string_view lacking = "lacks a row";
+constexpr std::string_view stray = "has an entry without its row";
+
+void note_problem(std::string problem, Findings& findings) {
+  std::vector<std::string>& problems = findings.problems;
+  if (problems.size() > most_named_problems || std::ranges::count(problems, problem) > 0) return;
+  problems.push_back(problems.size() < most_named_problems ? std::move(problem)
+                                                           : "There are more. Mend these, and check again");
+}
+
+void note_bad_index(const Catalog& catalog, const Table& table, const Index& index, std::string_view fault,
+                    Findings& findings) {
+  findings.bad_indexes.insert(index.id);
+  note_problem(fmt::format(R"(index "{}" of table "{}" {})", index.name, full_name(catalog, table), fault),
+               findings);
+}
+
+void note_comparison(const Catalog& catalog, const TableComparison& compared, Findings& findings) {
+  findings.rows += compared.rows;
+  for (const IndexComparison& each : compared.indexes) {
+    if (each.is_unreadable) note_bad_index(catalog, *compared.table, *each.index, unreadable, findings);
+    if (each.lacks_a_row) note_bad_index(catalog, *compared.table, *each.index, lacking, findings);
+    if (each.has_stray_entry) note_bad_index(catalog, *compared.table, *each.index, stray, findings);
+  }
+}
 
 class RowCheck {
  public:
@@ -33,7 +62,7 @@ class RowCheck {
     } catch (const SqlError& failure) {
       if (failure.state != sqlstate::data_corrupted) throw;
       if (tree != table.tree)
-        return note_index(table, *std::ranges::find(table.indexes, tree, &Index::tree), "cannot be read");
+        return note_index(table, *std::ranges::find(table.indexes, tree, &Index::tree), unreadable);
       findings_.has_bad_rows = true;
       note(fmt::format(R"(table "{}" cannot be read to its end: {})", full_name(catalog_, table),
                        failure.message));
@@ -111,9 +140,9 @@ class RowCheck {
     for (const auto& [index, entry_key, row_key] : lookups) {
       Result<bool> found = view.get(index->tree, entry_key, value_);
       if (found.status().is(Code::corrupt)) {
-        note_index(table, *index, "cannot be read");  // The other indexes are still checked.
+        note_index(table, *index, unreadable);  // The other indexes are still checked.
       } else if (!or_fail(std::move(found)) || value_ != index_value(*index, row_key)) {
-        note_index(table, *index, "lacks a row");
+        note_index(table, *index, lacking);
       }
     }
     return has_more;
@@ -140,7 +169,7 @@ class RowCheck {
         reader.read(lookup.row_key, value_, row.data());
         plan_->format_of(table, index).encode(row.data(), lookup.row_key, expected);
       }
-      if (expected != lookup.entry_key) note_index(table, index, "has an entry without its row");
+      if (expected != lookup.entry_key) note_index(table, index, stray);
     }
     return lookups.size() == batch_lookups;
   }
@@ -148,16 +177,9 @@ class RowCheck {
   void go_past(Bytes key) { from_.assign(key).push_back('\0'); }
 
   void note_index(const Table& table, const Index& index, std::string_view fault) {
-    findings_.bad_indexes.insert(index.id);
-    note(fmt::format(R"(index "{}" of table "{}" {})", index.name, full_name(catalog_, table), fault));
+    note_bad_index(catalog_, table, index, fault, findings_);
   }
-
-  void note(std::string problem) {
-    std::vector<std::string>& problems = findings_.problems;
-    if (problems.size() > most_named_problems || std::ranges::count(problems, problem) > 0) return;
-    problems.push_back(problems.size() < most_named_problems ? std::move(problem)
-                                                             : "There are more. Mend these, and check again");
-  }
+  void note(std::string problem) { note_problem(std::move(problem), findings_); }
 
   Catalog& catalog_;
   Transaction transaction_;
@@ -205,15 +227,22 @@ void check_tree(Catalog& catalog, TreeId tree, Bytes from, Findings& findings,
     RowCheck(catalog, from, findings).run(*table, tree, after_batch);
 }
 
-void check_table(Catalog& catalog, const Table& table, Findings& findings) {
+void check_table(Catalog& catalog, io::WorkerSet& workers, const Table& table, Findings& findings) {
+  for (int attempt = 0; attempt < attempts_by_sums; ++attempt) {
+    const Result<TableComparison> compared = compare_by_sums(catalog, workers, table.id);
+    if (compared.ok()) return note_comparison(catalog, *compared, findings);
+    if (compared.status().is(Code::corrupt) || compared.status().is(Code::snapshot_too_old)) break;
+    if (!compared.status().is(Code::conflict)) fail(compared.status());
+  }
   for (const TreeId tree : table.trees()) check_tree(catalog, tree, {}, findings, [](Bytes) {});
 }
 
-Result<std::string> check_rows(Catalog& catalog) {
+Result<std::string> check_rows(Catalog& catalog, io::WorkerSet& workers) {
   try {
     Findings findings;
     for (const auto schema = catalog.current(); const Table* listed : schema->tables()) {
-      if (const auto table = catalog.current()->table(listed->id)) check_table(catalog, *table, findings);
+      if (const auto table = catalog.current()->table(listed->id))
+        check_table(catalog, workers, *table, findings);
     }
     if (findings.problems.empty())
       return fmt::format("{} rows are whole, and agree with their indexes", findings.rows);

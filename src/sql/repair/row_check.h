@@ -1,5 +1,7 @@
 // Compares every table with its indexes, and reads every long row, beside the traffic. A leaf that has lost
 // a change is sound by itself, so the check of the trees cannot find this (docs/guide/damaged-pages.md).
+// It goes by sums (index_sums.h). Where that fails, as on a damaged table, it looks up each row and each
+// entry, which is far slower:
 //   RK1. A row and its entries are compared within one view, so no commit can come between them.
 //   RK2. Each batch is a transaction of its own. So no snapshot grows old, and DDL waits only for one batch.
 #pragma once
@@ -11,6 +13,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "io/tasks/worker_set.h"
 #include "sql/catalog/catalog.h"
 
 namespace spillway::sql {
@@ -26,7 +29,7 @@ struct Findings {
 // key `from` on, and tells after each batch where the next begins.
 void check_tree(Catalog& catalog, TreeId tree, Bytes from, Findings& findings,
                 absl::FunctionRef<void(Bytes next)> after_batch);
-void check_table(Catalog& catalog, const Table& table, Findings& findings);
+void check_table(Catalog& catalog, io::WorkerSet& workers, const Table& table, Findings& findings);
 
 // How reports and commands name a table: `database.schema.table`, unless it is in `public` of the main
 // database.
@@ -35,6 +38,6 @@ std::string full_name(const Catalog& catalog, const Table& table);
 std::string describe_key(const Table& table, Bytes key);
 
 // Gives a sentence about what it has read. Fails as corrupt with a line for each table or index to mend.
-Result<std::string> check_rows(Catalog& catalog);
+Result<std::string> check_rows(Catalog& catalog, io::WorkerSet& workers);
 
 }  // namespace spillway::sql
