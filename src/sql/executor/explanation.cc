@@ -37,7 +37,6 @@ void Explanation::step(std::string_view title) {
   const std::optional<Measurements> measured = std::exchange(next_measurements_, std::nullopt);
   if (!measured) return;
   lines_.back() += format_actuals(*measured, profile_->is_timed());
-  if (measured->helpers > 0) detail("Workers Launched", std::to_string(measured->helpers));
   const auto& [hits, remote_reads, storage_reads] = measured->reads;
   if (shows_pages_ && hits + remote_reads + storage_reads > 0) {
     pages_line_ = fmt::format("{:{}}Pages: local hits={} remote reads={} storage reads={}", "",
@@ -68,6 +67,11 @@ void Explanation::detail(std::string_view label, Expressions expressions) {
   if (!texts.empty()) detail(label, fmt::format("{}", fmt::join(texts, ", ")));
 }
 
+void Explanation::helpers_of(const Operator& scan) {
+  const size_t helpers = profile_ == nullptr ? 0 : profile_->find(scan).helpers;
+  if (helpers > 0) detail("Workers Launched", std::to_string(helpers));
+}
+
 void Explanation::input(const Operator& input) {
   ++depth_;
   root(input);
@@ -76,8 +80,6 @@ void Explanation::input(const Operator& input) {
 
 void Explanation::root(const Operator& root) {
   if (profile_ != nullptr && !next_measurements_) next_measurements_ = profile_->find(root);
-  // A projection has no line of its own, and lends its figures to that of its input.
-  if (profile_ != nullptr) next_measurements_->helpers = profile_->find(root).helpers;
   root.explain(*this);
 }
 

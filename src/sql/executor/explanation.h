@@ -24,6 +24,7 @@ class Explanation {
   // These add nothing if there is no expression.
   void detail(std::string_view label, const Expression* expression);
   void detail(std::string_view label, Expressions expressions);
+  void helpers_of(const Operator& scan);
   void input(const Operator& input);
   // The same, without going a level deeper.
   void root(const Operator& root);

@@ -323,6 +323,7 @@ void Scan::explain(Explanation& explanation) const {
                        : fmt::format("Index Scan{} using {} on {}", backward, index->name, target));
   explanation.detail("Index Cond", searched);
   explanation.detail("Filter", filter);
+  explanation.helpers_of(*this);
 }
 
 }  // namespace spillway::sql
