@@ -1,6 +1,7 @@
 """pg_dump and pg_restore move a database between Spillway and PostgreSQL, either way."""
 import re
 
+import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
@@ -63,3 +64,15 @@ def test_a_database_moves_whole(dsn, postgres_dsn, tmp_path, origin, destination
         run("pg_restore", "--exit-on-error", *flags, *again, f"--dbname={target}", f"{tmp_path}/dump")
     assert dump(target) == dump(source)
     assert rows(target, PROBE) == rows(source, PROBE)
+
+
+def test_a_parallel_dump_shows_the_moment_of_an_exported_snapshot(dsn, postgres_dsn, tmp_path):
+    source, target = new_database(dsn, "exported"), new_database(postgres_dsn, "exported")
+    psql(source, SCHEMA)
+    before = rows(source, "TABLE wallet; TABLE books.payment")
+    with psycopg.connect(source) as exporter:
+        [(name,)] = exporter.execute("SELECT pg_export_snapshot()").fetchall()
+        psql(source, "DELETE FROM wallet WHERE id = 1")
+        run("pg_dump", "--jobs=3", "--format=directory", f"--snapshot={name}", f"--file={tmp_path}/dump", source)
+    run("pg_restore", "--no-owner", f"--dbname={target}", f"{tmp_path}/dump")
+    assert rows(target, "TABLE wallet; TABLE books.payment") == before
