@@ -76,3 +76,48 @@ def test_a_parallel_dump_shows_the_moment_of_an_exported_snapshot(dsn, postgres_
         run("pg_dump", "--jobs=3", "--format=directory", f"--snapshot={name}", f"--file={tmp_path}/dump", source)
     run("pg_restore", "--no-owner", f"--dbname={target}", f"{tmp_path}/dump")
     assert rows(target, "TABLE wallet; TABLE books.payment") == before
+
+
+PARTITIONS = """
+CREATE SCHEMA old;
+CREATE TYPE rail AS ENUM ('card', 'sepa', 'swift');
+CREATE TABLE wallet (id int PRIMARY KEY);
+CREATE TABLE entry (id bigserial, gone int, at timestamptz, wallet int REFERENCES wallet, amount int CHECK (amount <> 0),
+                    PRIMARY KEY (id, at)) PARTITION BY RANGE (at);
+ALTER TABLE entry DROP gone;
+CREATE INDEX ON entry (wallet) WHERE amount > 0;
+CREATE TABLE old.entry PARTITION OF entry (amount DEFAULT 1) FOR VALUES FROM (MINVALUE) TO ('2026-01-01');
+CREATE TABLE entry_rest PARTITION OF entry DEFAULT;
+CREATE TABLE fee (id int GENERATED ALWAYS AS IDENTITY, rail rail) PARTITION BY LIST (rail);
+CREATE TABLE bank_fee PARTITION OF fee FOR VALUES IN ('swift', 'sepa', NULL);
+INSERT INTO entry (at, amount) VALUES ('2025-05-05', 1), ('2026-05-05', 2);
+COPY fee (rail) FROM STDIN;
+sepa
+\\N
+\\.
+"""
+PARTITIONS_PROBE = """
+INSERT INTO old.entry (at) VALUES ('2020-01-01'); INSERT INTO fee (rail) VALUES ('swift');
+SELECT tableoid::regclass, * FROM entry ORDER BY id; SELECT tableoid::regclass, * FROM fee ORDER BY id;
+"""
+
+
+def test_partitions_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn):
+    ours, theirs = (new_database(server, "source") for server in (dsn, postgres_dsn))
+    for database in (ours, theirs):
+        psql(database, PARTITIONS)
+    assert dump(ours) == dump(theirs)
+    for command in [r"\d+ entry", r"\d+ old.entry", r"\d+ entry_rest", r"\d+ *fee", r"\d+ entry_pkey", r"\d entry_rest_pkey",
+                    r"\dP", r"\dt", r"\di"]:
+        script = f"SET TIME ZONE 'Asia/Tokyo';\n{command}"
+        assert psql(ours, script) == psql(theirs, script).replace("postgres", "spillway"), command
+
+
+@pytest.mark.parametrize("is_import", [False, True])
+def test_partitions_move_whole(dsn, postgres_dsn, is_import):
+    origin, destination = (postgres_dsn, dsn) if is_import else (dsn, postgres_dsn)
+    source, target = new_database(origin, "source"), new_database(destination, "target")
+    psql(source, PARTITIONS)
+    psql(target, run("pg_dump", "--no-owner", source))
+    assert dump(target) == dump(source)
+    assert rows(target, PARTITIONS_PROBE) == rows(source, PARTITIONS_PROBE)

@@ -166,14 +166,17 @@ void CatalogView::note_rewrite(TreeId from, TreeId to) {
 void CatalogView::require_snapshot_of(std::span<const TreeId> tables) {
   for (const TreeId table : tables) {
     if (transaction_.was_truncated_since_snapshot(table)) {
-      fail(Status(Code::conflict, "the table was truncated after the snapshot was taken"));
+      fail(Status(Code::conflict,
+                  "the table was truncated after the snapshot was taken, or a partition came or went"));
     }
-    const auto rewrite = rewritten_from_.find(table);
-    if (rewrite == rewritten_from_.end()) continue;
-    if (or_fail(transaction_.has_changed_since_snapshot(rewrite->second))) {
-      fail(Status(Code::conflict, "the rewritten table holds changes that are newer than the snapshot"));
-    }
-    rewritten_from_.erase(rewrite);
+    std::erase_if(rewritten_from_, [&](const std::pair<const TreeId, TreeId>& rewrite) {
+      const Table* rewritten = schema_->owner_of(rewrite.first);
+      if (rewritten == nullptr || rewritten->lock_tree() != table) return false;
+      if (or_fail(transaction_.has_changed_since_snapshot(rewrite.second))) {
+        fail(Status(Code::conflict, "the rewritten table holds changes that are newer than the snapshot"));
+      }
+      return true;
+    });
   }
 }
 

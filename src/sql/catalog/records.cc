@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/record_fields.h"
 #include "sql/catalog/sequence.h"
 #include "sql/catalog/stored_view.h"
@@ -183,7 +184,8 @@ struct Reader {
 };
 
 bool is_sound(const Object& object) {
-  if (const auto* table = object.as<Table>()) return has_sound_columns(*table) && has_sound_fields(*table);
+  if (const auto* table = object.as<Table>())
+    return has_sound_columns(*table) && has_sound_fields(*table) && has_sound_partitioning(*table);
   if (const auto* sequence = object.as<Sequence>()) {
     const CounterRange& range = sequence->range;
     return is_sound_type(sequence->type) && is_integer(sequence->type) && range.step != 0 &&

@@ -103,6 +103,7 @@ void record_dependencies(Table& table) {
     for (const ObjectId needed : {key.parent, key.parent_index})
       found.insert(ObjectDependency{.from = {key.id}, .on = {needed}});
   }
+  if (table.is_partition()) found.insert({{table.id}, {table.partition_of.table}, DependencyKind::automatic});
   table.dependencies.assign(found.begin(), found.end());
 }
 

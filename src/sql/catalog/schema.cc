@@ -187,7 +187,11 @@ std::vector<const Sequence*> Schema::sequences_of(ObjectId table) const {
 }
 
 bool Schema::hides(const Index& index) const {
-  return !index.is_sound || std::ranges::binary_search(hidden_indexes_, index.id);
+  // The entries of any index lie in the order of the primary key too, which a partition may still lack.
+  const Table* table = owner_of(index.id);
+  const Index* primary = table == nullptr ? nullptr : table->primary_key();
+  return !index.is_sound || !index.is_valid || (primary != nullptr && !primary->is_valid) ||
+         std::ranges::binary_search(hidden_indexes_, index.id);
 }
 
 }  // namespace spillway::sql

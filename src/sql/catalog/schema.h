@@ -71,7 +71,7 @@ class Schema {
   // Those that its columns own.
   std::vector<const Sequence*> sequences_of(ObjectId table) const;
 
-  // From a transaction whose snapshot is older than it (V3 in catalog_view.h), and from all if it is not
+  // From a transaction whose snapshot is older than it (V3 in catalog_view.h), and from all while it is not
   // valid.
   bool hides(const Index& index) const;
 

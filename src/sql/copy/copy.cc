@@ -211,6 +211,12 @@ std::unique_ptr<Command> plan_copy_from(const ast::CopyStmt& statement, Planner&
 std::unique_ptr<Command> plan_source(const ast::CopyStmt& statement, Planner& planner) {
   if (statement.query != nullptr) return plan_select(*statement.query, planner);
   const Table& table = planner.use_table(statement.table);
+  if (table.is_partitioned()) {
+    SqlError error(sqlstate::wrong_object_type,
+                   fmt::format(R"(cannot copy from partitioned table "{}")", table.name));
+    error.hint = "Try the COPY (SELECT ...) TO variant.";
+    throw error;
+  }
   return plan_table_scan(planner, table, listed_columns(statement, table));
 }
 

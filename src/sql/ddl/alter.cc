@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/ddl/inherited_changes.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 
@@ -85,7 +87,7 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
   const auto holder =
       lock_named(session, statement.type, statement.table, LockMode::alter, statement.if_exists);
   if (!holder) return;
-  if (const auto* view = holder->as<StoredView>()) {
+  if (const auto* view = holder->as<StoredView>(); view != nullptr && statement.partition == nullptr) {
     const ast::AlterAction& action = statement.actions.front();
     reject(action.is<ast::SetColumnDefault>(), "a default for a column of a view");
     const auto* rename = action.as<ast::Rename>();
@@ -94,14 +96,19 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
   }
   require_type(*holder, name, statement.type);
   const auto table = std::static_pointer_cast<const Table>(holder);
+  if (statement.partition != nullptr) return attach_or_detach(statement, table, execution);
   if (!statement.actions.front().is<ast::Rename>()) require_no_open_query(session, *table);
   TableDraft draft(execution, table);
+  InheritedChanges changes(execution, draft, statement.table.is_only);
   for (const Pass pass : {Pass::drops, Pass::types, Pass::columns, Pass::others}) {
     for (const ast::AlterAction& action : statement.actions) {
-      if (pass_of(action) == pass) action.visit(Alterer(draft, session));
+      if (pass_of(action) != pass) continue;
+      changes.check(action);
+      action.visit(Alterer(draft, session));
+      changes.note(action);
     }
   }
-  draft.alter("ALTER TABLE", LockMode::exclusive);
+  changes.alter("ALTER TABLE", LockMode::exclusive);
 }
 
 }  // namespace spillway::sql

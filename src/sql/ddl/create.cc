@@ -1,6 +1,8 @@
 // CREATE TABLE, CREATE INDEX, REINDEX and CREATE SCHEMA.
 
+#include "sql/ddl/inherited_changes.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/planner/table_rules.h"
@@ -12,6 +14,7 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
   const ObjectId name_space = lock_target_namespace(execution.session(), statement.table.schema);
   if (!claim_name(execution.session(), name_space, statement.table.name, statement.if_not_exists)) return;
 
+  if (statement.partition_of != nullptr) return create_partition(statement, name_space, execution);
   TableDraft draft(execution, name_space, statement.table.name);
   for (const ast::TableElement& element : statement.elements) {
     if (const auto* constraint = element.as<ast::ConstraintDef>()) {
@@ -20,6 +23,7 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
       draft.add_column(*element.as<ast::ColumnDef>());
     }
   }
+  if (statement.partition_key != nullptr) draft.set_partition_key(*statement.partition_key);
   draft.create();
 }
 
@@ -30,9 +34,17 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
       lock_table(execution.session(), statement.table, LockMode::alter);
   TableDraft draft(execution, table);
   require_no_open_query(execution.session(), draft.table());
+  if (statement.concurrently && table->is_partitioned()) {
+    SqlError error(sqlstate::feature_not_supported,
+                   fmt::format(R"(cannot create index on partitioned table "{}" concurrently)", table->name));
+    error.hint =
+        "Create it ON ONLY the table and on each partition, and use ALTER INDEX ... ATTACH PARTITION.";
+    throw error;
+  }
+  InheritedChanges changes(execution, draft, statement.table.is_only);
   if (!draft.add_index(statement)) return;
   // Readers need not leave, since their plans stay right.
-  draft.alter(statement.concurrently ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX", LockMode::sole_writer);
+  changes.alter(statement.concurrently ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX", LockMode::sole_writer);
 }
 
 void reindex(const ast::ReindexStmt& statement, Execution& execution) {
@@ -42,8 +54,13 @@ void reindex(const ast::ReindexStmt& statement, Execution& execution) {
   const auto holder = lock_named(session, type, statement.relation, LockMode::alter);
   require_type(*holder, statement.relation.name, type);
   TableDraft draft(execution, std::static_pointer_cast<const Table>(holder));
-  draft.rebuild_indexes(statement.is_table ? "" : statement.relation.name);
-  draft.alter("REINDEX", LockMode::exclusive);
+  reject(statement.concurrently && draft.table().is_partitioned(),
+         "REINDEX CONCURRENTLY of all partitions at once");
+  InheritedChanges changes(execution, draft, /*is_only=*/false);
+  const std::string_view index = statement.is_table ? "" : statement.relation.name;
+  draft.rebuild_indexes(index);
+  changes.note_rebuild(index);
+  changes.alter("REINDEX", LockMode::exclusive);
 }
 
 void create_schema(const ast::CreateSchemaStmt& statement, Execution& execution) {

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/table_draft.h"
 
 namespace spillway::sql {
@@ -175,6 +176,7 @@ class Dropper {
       if (table == nullptr) continue;
       require_no_open_query(session_, *table);
       for (const TreeId tree : table->trees()) or_fail(session_.transaction.drop_tree(tree));
+      if (!objects_.contains(table->partition_of.table)) outdate_snapshots_of_whole(*table, session_);
     }
     if (!objects_.empty()) session_.catalog.remove(std::vector(objects_.begin(), objects_.end()));
   }

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/sequences.h"
 
@@ -34,6 +36,9 @@ ObjectId droppable_id(const Object& holder, std::string_view name) {
   }
   if (holder.name == name) return holder.id;
   const Index& index = *holder.as<Table>()->find_index(name);
+  if (index.inherited_from != ObjectId{})
+    fail(sqlstate::dependent_objects_still_exist,
+         "cannot drop index {} because an index of its partitioned table requires it", name);
   if (!index.is_constraint()) return index.id;
   fail(sqlstate::dependent_objects_still_exist,
        "cannot drop index {0} because constraint {0} on table {1} requires it", name, holder.name);
@@ -48,9 +53,16 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
   for (const ast::ObjectName& name : statement.tables) {
     tables.push_back(lock_table(session, name, LockMode::exclusive, sequences));
     ids.insert(tables.back()->id);
+    if (name.is_only && tables.back()->is_partitioned())
+      fail(sqlstate::wrong_object_type, "cannot truncate only a partitioned table");
   }
   for (size_t next = 0; next < tables.size(); ++next) {
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
+    for (const Table* partition : partitions_of(*schema, *tables[next])) {
+      if (ids.insert(partition->id).second)
+        tables.push_back(std::static_pointer_cast<const Table>(
+            session.catalog.lock(partition->id, LockMode::exclusive, sequences)));
+    }
     for (const auto& [child, key] : schema->foreign_keys_to(tables[next]->id)) {
       if (!ids.insert(child->id).second) continue;
       if (!statement.cascade) {
@@ -73,6 +85,13 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
     }
   }
   return tables;
+}
+
+// If it is an index of a partitioned table.
+void add_copies_of(ObjectId id, const Schema& schema, std::vector<ObjectAddress>& targets) {
+  for (const Table* partition : partitions_of(schema, *schema.owner_of(id))) {
+    if (const Index* copy = inherited_copy(partition->indexes, id)) targets.push_back({copy->id});
+  }
 }
 
 void remove_index(SessionState& session, ObjectId id) {
@@ -105,6 +124,7 @@ void drop_objects(const ast::DropStmt& statement, Execution& execution) {
     what =
         targets.empty() ? fmt::format("{} {}", name_of(statement.type), name.name) : "one of these objects";
     targets.push_back({droppable_id(*holder, name.name)});
+    if (statement.type == ObjectType::index) add_copies_of(targets.back().id, execution.schema(), targets);
   }
   std::ranges::sort(targets);
   targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
@@ -120,6 +140,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   for (const std::shared_ptr<const Table>& table : lock_truncated(statement, session)) {
     require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
+    outdate_snapshots_of_whole(*table, session);
     if (!statement.restart_identity) continue;
 
     const std::shared_ptr<const Schema> schema = session.catalog.schema();

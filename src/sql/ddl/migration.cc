@@ -42,6 +42,14 @@ void settle_index_formats(Table& table) {
   }
 }
 
+void create_index_trees(Transaction& transaction, Table& table) {
+  for (Index& index : table.indexes) {
+    if (index.tree != TreeId{}) continue;
+    index.tree = index.is_primary() ? table.tree : or_fail(transaction.create_tree());
+    index.is_sound = true;
+  }
+}
+
 class Migration {
  public:
   Migration(Execution& execution, const Alteration& alteration, Table& table)
@@ -52,6 +60,7 @@ class Migration {
 
   void run(Planner& planner) {
     settle_row_ids(execution_, table_);
+    if (table_.is_partitioned()) return change_empty_trees();
     if (needs_rewrite()) {
       forget_storage();
     } else {
@@ -80,6 +89,20 @@ class Migration {
 
  private:
   const Table& old() const { return alteration_.old; }
+  // A partitioned table has no rows to convert, and its partitions know it by its tree.
+  void change_empty_trees() {
+    table_.tree = old().tree;
+    table_.fields = fresh_fields(table_);
+    settle_index_formats(table_);
+    create_index_trees(transaction_, table_);
+    find_unused_trees();
+    lock();
+    for (const TreeId tree : unused_trees_) or_fail(transaction_.drop_tree(tree));
+    if (alteration_.salvaged_rows == nullptr) return;
+    follow_rows();  // That closes the feed.
+    or_fail(transaction_.truncate_tree(table_.tree));
+  }
+
   void lock() {
     or_fail(transaction_.lock_tree_before_dropping(old().lock_tree(), alteration_.final_mode, unused_trees_,
                                                    alteration_.sequences));
@@ -179,10 +202,7 @@ void create_storage(Execution& execution, Table& table) {
   settle_index_formats(table);
   table.fields = fresh_fields(table);
   table.tree = or_fail(execution.transaction().create_tree());
-  for (Index& index : table.indexes) {
-    index.tree = index.is_primary() ? table.tree : or_fail(execution.transaction().create_tree());
-    index.is_sound = true;
-  }
+  create_index_trees(execution.transaction(), table);
 }
 
 void migrate(Execution& execution, const Alteration& alteration, Table& table, Planner& planner) {

@@ -102,12 +102,13 @@ void TableDraft::create() {
   store();
 }
 
-void TableDraft::alter(std::string_view command, LockMode final_mode) {
+void TableDraft::alter(std::string_view command, LockMode final_mode, absl::FunctionRef<void()> when_stored) {
   add_constraints();
   validate_constraints();
   validate_before_locking();
   migrate(execution_, {command, *old_, origins_, final_mode, locks_of_changed_sequences()}, table_, planner_);
   store();
+  when_stored();
   settle_dependents();
   settle_foreign_keys(old_->id);
 }
@@ -167,14 +168,17 @@ void TableDraft::add_check(const ast::ConstraintDef& constraint) {
                            !constraint.not_valid || !old_});
 }
 
+void TableDraft::require_no_primary_key() const {
+  if (table_.primary_key() == nullptr) return;
+  fail(sqlstate::invalid_table_definition, R"(multiple primary keys for table "{}" are not allowed)",
+       table_.name);
+}
+
 void TableDraft::add_key(const ast::ConstraintDef& constraint) {
   check_for_interrupts();
   check_storage_options(constraint.storage_options);
   const bool is_primary = constraint.kind == ast::ConstraintDef::Kind::primary_key;
-  if (is_primary && table_.primary_key() != nullptr) {
-    fail(sqlstate::invalid_table_definition, R"(multiple primary keys for table "{}" are not allowed)",
-         table_.name);
-  }
+  if (is_primary) require_no_primary_key();
   std::vector<IndexColumn> columns = key_columns(constraint);
   // CREATE TABLE makes one index of constraints that say the same.
   const bool is_repeated = std::ranges::any_of(table_.indexes, [&](const Index& index) {

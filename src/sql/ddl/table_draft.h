@@ -2,6 +2,8 @@
 // and names what has no name, as PostgreSQL does. Only new sequences are stored before create() or alter().
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -53,10 +55,30 @@ class TableDraft {
   void set_identity(const ast::SetIdentity& change);
   void drop_identity(const ast::DropIdentity& change);
 
+  // ---- Partitioned tables (table_draft_partitions.cc)
+
+  void set_partition_key(const ast::PartitionKeyDef& key);  // Of a new table.
+  // For ONLY: its partitions get no copies of them.
+  void leave_new_indexes_invalid() { are_new_indexes_valid_ = false; }
+
+  // ---- Partitions, whose table is `whole` (the same file)
+
+  void inherit_column(const Column& column);
+  void add_column_options(const ast::ColumnDef& options);  // To a new one.
+  // It has the table's columns.
+  void attach_to(const Table& whole, const PartitionBound& bound);
+  void attach_index(std::string_view name, const Table& whole, const Index& index);
+  void detach();
+  void drop_copies_missing_in(const Table& whole, bool cascade);
+  // Copies the constraints and indexes that the table lacked `before`, unless it has their like already.
+  void inherit_parts(const Table& whole, const Table& before);
+  bool has_unchecked_keys() const { return !unchecked_keys_.empty(); }
+
   // ---- These bring the rows and indexes into line, and store the definition
 
   void create();
-  void alter(std::string_view command, LockMode final_mode);
+  // `when_stored` runs before anything is dropped that depends on what the table has lost.
+  void alter(std::string_view command, LockMode final_mode, absl::FunctionRef<void()> when_stored = [] {});
 
  private:
   void follow_schema();
@@ -78,6 +100,15 @@ class TableDraft {
   std::vector<uint16_t> positions_of(ast::Identifiers columns) const;
   void settle_key_types(Index& index);
   void add_key(const ast::ConstraintDef& constraint);
+  void require_no_primary_key() const;
+  // table_draft_partitions.cc
+  void require_partition_key_in(const Index& index) const;
+  void require_outside_partition_key(size_t position, std::string_view verb) const;
+  void inherit_check(const Check& check);
+  void inherit_index(const Index& index);
+  void inherit_foreign_key(const ForeignKey& key, const Table& whole);
+  bool can_stand_for(const Index& own, const Index& index);
+  bool mean_the_same(const std::string& own_text, std::string text);
   // table_draft_foreign_keys.cc
   void add_foreign_key(const ast::ConstraintDef& constraint);
   std::shared_ptr<const Table> lock_parent(const ast::ObjectName& name);
@@ -103,6 +134,7 @@ class TableDraft {
   // Those of a new table, by column. They are read at the end, since one may name a later column's sequence.
   std::vector<std::pair<size_t, const ast::Expr*>> defaults_;
   std::vector<std::string_view> validations_;
+  bool are_new_indexes_valid_ = true;
   // These take effect on other objects only at the end, once the table is locked exclusively.
   struct Dropped {
     ObjectAddress address;  // A column, an index, or the sequence of an identity.
@@ -120,6 +152,9 @@ class TableDraft {
   ParameterTypes no_parameters_{.may_grow = false};
   Planner planner_{scratch_, no_parameters_};
 };
+
+// What a part of an index adds to the name of one that was given none.
+std::string name_of_index_key(const ast::Expr& key);
 
 // WITH (...) after a table or an index.
 void check_storage_options(ast::List<ast::Option> options);

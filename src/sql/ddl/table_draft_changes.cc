@@ -60,6 +60,7 @@ void refuse_identity(const Column& column, const Table& table) {
 
 void TableDraft::drop_column(const ast::DropColumn& drop) {
   const size_t position = target_column(table_, drop.column);
+  require_outside_partition_key(position, "drop");
   const std::string what = fmt::format("column {} of table {}", drop.column, table_.name);
   dropped_.push_back({{table_.id, table_.number_of_column(position)}, drop.cascade, what});
   const auto goes = [&](const Index& index) {
@@ -124,6 +125,7 @@ void TableDraft::spell_out_types(size_t position) {
 
 void TableDraft::set_type(const ast::SetColumnType& change) {
   const size_t position = target_column(table_, change.column);
+  require_outside_partition_key(position, "alter");
   Column& column = table_.columns[position];
   ColumnOrigin& origin = origins_[position];
   const Type from = old_->columns[*origin.column].type;

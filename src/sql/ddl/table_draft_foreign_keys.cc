@@ -60,6 +60,7 @@ void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
   if (has_constraint(constraint.name)) fail_duplicate_constraint(constraint.name);
   const std::shared_ptr<const Table> other = lock_parent(written.parent);
   const Table& parent = other ? *other : table_;
+  reject(parent.is_partitioned(), "a foreign key that refers to a partitioned table");
   const std::vector<uint16_t> columns = positions_of(constraint.columns);
   std::vector<uint16_t> parent_columns;
   for (const std::string_view name : written.columns)

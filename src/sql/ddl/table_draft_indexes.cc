@@ -26,12 +26,12 @@ void check_index_method(const ast::CreateIndexStmt& statement) {
   }
 }
 
-std::string name_of_key(const ast::Expr& key) {
+}  // namespace
+
+std::string name_of_index_key(const ast::Expr& key) {
   const std::string name = ast::column_name({&key});
   return name == "?column?" ? "expr" : name;
 }
-
-}  // namespace
 
 bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   check_index_method(statement);
@@ -50,7 +50,7 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   std::vector<std::string> names;
   for (const ast::IndexItem& item : statement.columns) {
     index.columns.push_back(read_index_part(item, index));
-    names.push_back(name_of_key(item.key));
+    names.push_back(name_of_index_key(item.key));
   }
   SessionState& session = execution_.session();
   if (statement.if_not_exists && !claim_name(session, table_.parent, statement.name, /*if_not_exists=*/true))
@@ -118,6 +118,8 @@ void TableDraft::insert_index(Index index, std::vector<std::string> part_names) 
     fail(sqlstate::too_many_columns, "cannot use more than {} columns in an index", max_index_columns);
   }
   settle_key_types(index);
+  require_partition_key_in(index);
+  index.is_valid = are_new_indexes_valid_;
   index.id = execution_.session().catalog.catalog().new_id();
   for (const IndexColumn& part : index.columns) {
     if (index.is_primary()) table_.columns[part.column].not_null = true;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "sql/executor/partition_map.h"
+#include "sql/executor/plan.h"
 #include "sql/types/array.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
@@ -37,17 +39,22 @@ std::vector<const Expression*> KeyHint::expressions() const {
   return all;
 }
 
-void KeyHint::add_to(KeyBatch& keys, EvaluationContext& context) const {
+void KeyHint::add_to(KeyBatch& keys, EvaluationContext& context, const Plan& plan) const {
   try {
+    std::optional<TreeId> visited = tree;
+    for (const std::shared_ptr<PartitionMap>& map : plan.partition_maps) {
+      if (map->has_tree(tree)) visited = map->tree_for(*this, context);
+    }
+    if (!visited) return;
     if (is_whole_key) {
       keys.buffer().clear();
-      if (append_key_parts(search.equal, context, keys.buffer())) keys.add(tree, keys.buffer());
+      if (append_key_parts(search.equal, context, keys.buffer())) keys.add(*visited, keys.buffer());
       return;
     }
     KeyRanges ranges;
     ranges.compute(search, context);
     const std::optional<KeyRange> range = ranges.size() == 1 ? ranges.range(0) : std::nullopt;
-    if (range) keys.transaction().prefetch_scan(tree, *range, direction);
+    if (range) keys.transaction().prefetch_scan(*visited, *range, direction);
   } catch (const SqlError&) {
     return;
   }

@@ -17,6 +17,8 @@
 
 namespace spillway::sql {
 
+struct Plan;
+
 struct KeyPart {
   KeyField field;
   const Expression* value = nullptr;
@@ -56,9 +58,9 @@ struct KeyHint {
 
   // The start of a scan is asked for at once. An error in the key is ignored: the statement raises it, if it
   // gets that far.
-  void add_to(KeyBatch& keys, EvaluationContext& context) const;
+  void add_to(KeyBatch& keys, EvaluationContext& context, const Plan& plan) const;
 
-  TreeId tree{};
+  TreeId tree{};              // That of a partitioned table stands for those of its partitions.
   KeySearch search;           // Without a list or a pattern.
   bool is_whole_key = false;  // Otherwise it is where a scan in this direction begins.
   Direction direction = Direction::forward;

@@ -18,7 +18,7 @@ struct ParameterEvaluation {
 
 void Plan::add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const {
   ParameterEvaluation evaluation(parameters);
-  for (const KeyHint& hint : hints) hint.add_to(keys, evaluation.context);
+  for (const KeyHint& hint : hints) hint.add_to(keys, evaluation.context, *this);
 }
 
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {

@@ -169,7 +169,8 @@ bool SessionState::lock_if_it_still_fits(const Plan& plan) {
   return std::ranges::all_of(plan.tables, [&](TreeId tree) {
     const Table* const now = catalog.schema()->owner_of(tree);
     const auto id_of = [](const auto& reference) { return reference.second->id; };
-    return now != nullptr && differ_only_in_names(*plan.schema->owner_of(tree), *now) &&
+    return now != nullptr && !now->is_partitioned() &&
+           differ_only_in_names(*plan.schema->owner_of(tree), *now) &&
            std::ranges::equal(plan.schema->foreign_keys_to(now->id),
                               catalog.schema()->foreign_keys_to(now->id), {}, id_of, id_of);
   });

@@ -5,6 +5,7 @@
 #include "sql/executor/operators/alternatives.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/partitions.h"
 
 namespace spillway::sql {
 namespace {
@@ -378,6 +379,7 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
     }
     return all;
   }
+  if (slots.table->is_partitioned()) return make_partition_scan(slots, alias, path, planner);
   std::vector<bool> wanted;
   for (Slot slot = slots.first; slot < slots.key(); ++slot) wanted.push_back(planner.is_used(slot));
   if (path.index != nullptr && !path.index->is_primary()) {

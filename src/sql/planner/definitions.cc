@@ -90,8 +90,8 @@ std::string DefinitionWriter::constraint(const ForeignKey& key) const {
 
 std::string DefinitionWriter::create_index(const Index& index) const {
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING {} {}{}", index.is_unique() ? "UNIQUE " : "",
-      quote_identifier(index.name),
+      "CREATE {}INDEX {} ON {}{} USING {} {}{}", index.is_unique() ? "UNIQUE " : "",
+      quote_identifier(index.name), table_.is_partitioned() ? "ONLY " : "",
       brackets_ == Brackets::fewer ? relation_name(text_of(table_.id))
                                    : qualified_name(execution_.schema(), table_.parent, table_.name),
       index.method, key_of(index), index.predicate.empty() ? "" : " WHERE " + expression(index.predicate));

@@ -4,6 +4,7 @@
 
 #include "sql/executor/writes/child_change.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/partitions.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -20,10 +21,19 @@ class ForeignKeyPlanner {
       const auto [next, its_writes] = std::move(unplanned_.back());
       unplanned_.pop_back();
       next->set_references(references_of(next->table(), its_writes));
+      if (next->is_partitioned()) add_partitions_of(*next, its_writes);
     }
   }
 
  private:
+  // A row that moves is deleted from one partition, and inserted into another.
+  void add_partitions_of(TableWriter& writer, RowWrites writes) {
+    for (const uint16_t column : partition_columns(writer.table())) {
+      if (std::ranges::count(writes.updated_columns, column) > 0) writes.inserts = writes.deletes = true;
+    }
+    for (TableWriter& partition : writer.partitions()) unplanned_.emplace_back(&partition, writes);
+  }
+
   TableReferences references_of(const Table& table, const RowWrites& writes) {
     const auto is_updated = [&](uint16_t column) {
       return std::ranges::count(writes.updated_columns, column) > 0;
@@ -96,10 +106,11 @@ void plan_foreign_keys(TableWriter& writer, const RowWrites& writes, Planner& pl
   ForeignKeyPlanner(planner).plan(writer, writes);
 }
 
-RowLock lock_for_write(const TableSlots& slots, bool deletes, const Planner& planner) {
-  if (!deletes) return RowLock(slots);
-  return RowLock(slots, WhenLocked::wait, RowLockMode::update,
-                 !planner.schema().foreign_keys_to(slots.table->id).empty());
+RowLock lock_for_write(const TableSlots& slots, bool deletes, Planner& planner) {
+  if (!deletes) return with_partitions(RowLock(slots), planner);
+  return with_partitions(RowLock(slots, WhenLocked::wait, RowLockMode::update,
+                                 !planner.schema().foreign_keys_to(slots.table->id).empty()),
+                         planner);
 }
 
 }  // namespace spillway::sql

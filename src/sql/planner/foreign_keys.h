@@ -18,6 +18,6 @@ struct RowWrites {
 void plan_foreign_keys(TableWriter& writer, const RowWrites& writes, Planner& planner);
 
 // The lock that UPDATE, or DELETE, takes on a row.
-RowLock lock_for_write(const TableSlots& slots, bool deletes, const Planner& planner);
+RowLock lock_for_write(const TableSlots& slots, bool deletes, Planner& planner);
 
 }  // namespace spillway::sql

@@ -9,6 +9,7 @@
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/modify.h"
+#include "sql/planner/partitions.h"
 #include "sql/planner/select.h"
 #include "sql/planner/table_rules.h"
 
@@ -23,8 +24,16 @@ bool is_plain_values(const ast::SelectStmt& select) {
          select.offset == nullptr && select.locking.empty() && select.with == nullptr;
 }
 
+[[noreturn]] void fail_no_arbiter() {
+  fail(sqlstate::invalid_column_reference,
+       "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+}
+
 std::vector<const Index*> arbiters_named(const Table& table, std::string_view name) {
-  if (const Index* index = table.find_index(name); index != nullptr && index->is_constraint()) return {index};
+  if (const Index* index = table.find_index(name); index != nullptr && index->is_constraint()) {
+    if (!index->is_valid) fail_no_arbiter();
+    return {index};
+  }
   if (std::ranges::count(table.checks, name, &Check::name) +
           std::ranges::count(table.foreign_keys, name, &ForeignKey::name) >
       0) {
@@ -74,12 +83,9 @@ std::vector<const Index*> find_arbiters(const TargetTable& target, const ast::On
          "a parameter in the target of ON CONFLICT");
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {
-    if (index.is_unique() && (wanted.empty() || fits(index))) arbiters.push_back(&index);
+    if (index.is_unique() && index.is_valid && (wanted.empty() || fits(index))) arbiters.push_back(&index);
   }
-  if (!wanted.empty() && arbiters.empty()) {
-    fail(sqlstate::invalid_column_reference,
-         "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-  }
+  if (!wanted.empty() && arbiters.empty()) fail_no_arbiter();
   return arbiters;
 }
 
@@ -116,12 +122,23 @@ class InsertPlanner {
       for (const Reference* reference : parts_.writer.references().to_parents)
         planner_.hint(parent_of(*reference, row));
     }
+    if (table_.is_partitioned()) plan_routing();
     if (parts_.on_conflict) look_ahead_for_conflicts(*parts_.on_conflict);
     planner_.plan().writes_as = "INSERT";
     return std::make_unique<Insertion>(std::move(parts_));
   }
 
  private:
+  void plan_routing() {
+    PartitionMap& map = use_partition_map(table_, planner_.plan());
+    for (const IndexColumn& part : map.key().columns) {
+      if (!is_safe_to_look_ahead(*parts_.rows.front()[part.column].value)) map.guess_from_new_rows();
+    }
+    if (!parts_.on_conflict) return;
+    parts_.on_conflict->arbiters_of_partitions =
+        arbiters_of_partitions(map, parts_.on_conflict->arbiters, insert_.on_conflict->has_target());
+  }
+
   void find_columns() {
     for (const std::string_view name : insert_.columns) {
       const size_t column = target_column(table_, name);
@@ -218,7 +235,7 @@ class InsertPlanner {
     const Expression* condition =
         planner_.fold(Clause(planner_, names, "WHERE").bind_condition(clause.where));
     return {find_arbiters(target_, clause, planner_),
-            ConflictUpdate{RowLock(target_.slots), condition, std::move(change)}};
+            ConflictUpdate{with_partitions(RowLock(target_.slots), planner_), condition, std::move(change)}};
   }
 
   // If only the first columns are known, the others are most likely a time or a serial number. So it is

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/planner/partitions.h"
+
 namespace spillway::sql {
 namespace {
 
@@ -52,8 +54,9 @@ std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const
     }
     if (!policy) continue;
     reject(relation.table == nullptr, "FOR UPDATE of a subquery or a function");
-    locks.emplace_back(relation.table_slots(), policy_of(*policy), mode,
-                       !planner.schema().foreign_keys_to(relation.table->id).empty());
+    locks.push_back(with_partitions(RowLock(relation.table_slots(), policy_of(*policy), mode,
+                                            !planner.schema().foreign_keys_to(relation.table->id).empty()),
+                                    planner));
     planner.lock_rows_of(*relation.table);
     planner.mark_used(relation.table_slots().key());
     planner.mark_used(relation.table_slots().value());

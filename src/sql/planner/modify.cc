@@ -18,7 +18,11 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
     });
   };
   const auto is_volatile = [](const Expression* expression) { return expression->depends_on.is_volatile; };
-  return std::ranges::none_of(writer.table().indexes, changes_key) && writer.references().is_empty() &&
+  const auto is_decided_in = [&](const TableWriter& partition) {
+    return is_decided_by_row(change, partition);
+  };
+  return std::ranges::all_of(writer.partitions(), is_decided_in) &&
+         std::ranges::none_of(writer.table().indexes, changes_key) && writer.references().is_empty() &&
          std::ranges::none_of(writer.checks(), is_volatile) &&
          std::ranges::none_of(change.assignments, is_volatile, &Assignment::value);
 }

@@ -65,8 +65,11 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   rename_columns(columns, alias);
   std::erase_if(columns, [](const NamedValue& column) { return column.value == nullptr; });
   part.names = {std::string(reference.visible_name()), std::move(columns), alias.name.empty() ? schema : ""};
-  if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table)
-    part.names.add_ctid(relations_.back().table_slots().key(), planner_.arena());
+  if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table) {
+    const TableSlots slots = relations_.back().table_slots();
+    part.names.add_ctid(slots.key(), planner_.arena());
+    if (slots.table->is_partitioned()) part.names.add_tableoid(slots.partition(), planner_.arena());
+  }
   return part;
 }
 

@@ -33,7 +33,12 @@ Names::Names(std::string alias, NamedValues columns, std::string_view schema)
     : tables_{{std::move(alias), columns, std::string(schema)}}, unqualified_(std::move(columns)) {}
 
 void Names::add_ctid(Slot key, Arena& arena) {
-  tables_.front().ctid = {"ctid", make_column(key, TypeId::tid, "ctid", arena)};
+  tables_.front().system_columns.push_back({"ctid", make_column(key, TypeId::tid, "ctid", arena)});
+}
+
+void Names::add_tableoid(Slot partition, Arena& arena) {
+  tables_.front().system_columns.push_back(
+      {"tableoid", make_column(partition, TypeId::oid, "tableoid", arena)});
 }
 
 void Names::add(const Names& other) {
@@ -54,8 +59,7 @@ void Names::add(const Names& other) {
 void Names::replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement) {
   for (Aliased& table : tables_) {
     for (NamedValue& column : table.columns) column.value = replacement(column);
-    table.ctid = {};  // Its slot would not follow the row.
-    table.ctid = {};
+    table.system_columns.clear();  // Their slots would not follow the row.
   }
   for (NamedValue& column : unqualified_) column.value = replacement(column);
 }
@@ -70,11 +74,12 @@ std::span<const NamedValue> Names::columns(std::string_view alias) const {
 const NamedValue* Names::find(std::string_view alias, std::string_view name) const {
   if (!alias.empty() && find_table(alias) == nullptr) return nullptr;
   const NamedValue* found = find_named(columns(alias), name);
-  if (found != nullptr || name != "ctid") return found;
+  if (found != nullptr) return found;
   for (const Aliased& table : tables_) {
-    if (table.ctid.value == nullptr || (!alias.empty() && table.alias != alias)) continue;
-    if (found != nullptr) fail(sqlstate::ambiguous_column, R"(column reference "ctid" is ambiguous)");
-    found = &table.ctid;
+    const NamedValue* own = find_named(table.system_columns, name);
+    if (own == nullptr || (!alias.empty() && table.alias != alias)) continue;
+    if (found != nullptr) fail(sqlstate::ambiguous_column, R"(column reference "{}" is ambiguous)", name);
+    found = own;
   }
   return found;
 }

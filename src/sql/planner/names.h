@@ -57,6 +57,7 @@ class Names {
 
   // For one stored table, whose key lies in that slot. No star includes it.
   void add_ctid(Slot key, Arena& arena);
+  void add_tableoid(Slot partition, Arena& arena);  // Likewise, for a partitioned one.
   bool empty() const { return tables_.empty(); }
   bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }
   // What * or alias.* stands for. Fails with 42P01 on an unknown alias.
@@ -74,7 +75,7 @@ class Names {
     NamedValues columns;
     std::string schema;
     Shape shape = Shape::row;
-    NamedValue ctid = {};
+    NamedValues system_columns = {};
   };
 
   const Aliased* find_table(std::string_view alias) const;

@@ -35,6 +35,8 @@ const Object& Planner::find_relation(const ast::ObjectName& name) const {
   const Object* holder = space ? schema().holder_of(*space, name.name) : nullptr;
   if (holder == nullptr) fail_undefined_table(name);
   if (holder->name != name.name) fail(sqlstate::wrong_object_type, R"("{}" is an index)", name.name);
+  if (const auto* table = holder->as<Table>())
+    reject(name.is_only && table->is_partitioned(), "ONLY before a partitioned table");
   return *holder;
 }
 

@@ -114,9 +114,10 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
     const std::string name = ast::column_name({function.call});
     // In PostgreSQL these functions have an OUT parameter, which names the column.
     const bool is_named_value = name.starts_with("json") && name.find("_array_elements") != std::string::npos;
-    outputs.push_back({is_named_value ? "value"
-                       : takes_alias  ? std::string(function.alias.name)
-                                      : name,
+    outputs.push_back({is_named_value                     ? "value"
+                       : name == "pg_partition_ancestors" ? "relid"
+                       : takes_alias                      ? std::string(function.alias.name)
+                                                          : name,
                        value});
   }
   if (function.with_ordinality) {

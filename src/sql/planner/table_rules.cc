@@ -10,6 +10,7 @@
 #include "sql/parser/identifiers.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/partitions.h"
 #include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
@@ -61,6 +62,39 @@ const UserType& domain_with_id(ObjectId id, const Planner& planner) {
 auto read_stored_text(Binder& binder) {
   binder.set_reads_stored_text(true);
   return absl::Cleanup([&binder] { binder.set_reads_stored_text(false); });
+}
+
+// The table's checks are not bound again for each partition.
+std::vector<const Expression*> checks_of_partition(const Table& partition, const TableWriter& whole,
+                                                   Planner& planner) {
+  const std::vector<Check>& originals = whole.table().checks;
+  std::vector<const Expression*> checks;
+  for (const Check& check : partition.checks) {
+    const auto original = std::ranges::find(originals, check.inherited_from, &Check::id);
+    checks.push_back(original == originals.end() ? plan_check(check, partition, planner)
+                                                 : whole.checks()[original - originals.begin()]);
+  }
+  std::ranges::copy(whole.checks().subspan(originals.size()), std::back_inserter(checks));
+  return checks;
+}
+
+TableWriter writer_with(const Table& table, std::vector<const Expression*> checks, Planner& planner) {
+  std::vector<IndexFormat> indexes;
+  indexes.reserve(table.indexes.size());
+  for (const Index& index : table.indexes) indexes.push_back(use_index_format(table, index, planner.plan()));
+  TableWriter writer(table, std::move(checks), std::move(indexes));
+  if (!table.is_partitioned() && !table.is_partition()) return writer;
+
+  const PartitionMap& map = use_partition_map(table, planner.plan());
+  const auto partitions = map.partitions().first(table.is_partitioned() ? map.partitions().size() : 0);
+  std::vector<TableWriter> writers;
+  writers.reserve(partitions.size());
+  for (const Table* partition : partitions) {
+    check_for_interrupts();
+    writers.push_back(writer_with(*partition, checks_of_partition(*partition, writer, planner), planner));
+  }
+  writer.set_partitions(map, std::move(writers));
+  return writer;
 }
 
 }  // namespace
@@ -175,10 +209,7 @@ TableWriter plan_writer(const Table& table, Planner& planner) {
   for (size_t column = 0; column < table.columns.size(); ++column) {
     if (const Expression* rules = plan_domain_rules(table, column, planner)) checks.push_back(rules);
   }
-  std::vector<IndexFormat> indexes;
-  indexes.reserve(table.indexes.size());
-  for (const Index& index : table.indexes) indexes.push_back(use_index_format(table, index, planner.plan()));
-  return {table, std::move(checks), std::move(indexes)};
+  return writer_with(table, std::move(checks), planner);
 }
 
 size_t target_column(const Table& table, std::string_view name) {

@@ -52,18 +52,6 @@ Routines absent_feature_routines() {
        .result = record,
        .generator = named_options,
        .outputs = {{"option_name", text}, {"option_value", text}}},
-      {.name = "pg_partition_ancestors",
-       .parameters = {regclass},
-       .result = regclass,
-       .stability = stable,
-       .generator = no_rows},
-      {"pg_partition_root", {regclass}, regclass, no_such_object, stable},
-      {.name = "pg_partition_tree",
-       .parameters = {regclass},
-       .result = record,
-       .stability = stable,
-       .generator = no_rows,
-       .outputs = {{"relid", regclass}, {"parentrelid", regclass}, {"isleaf", boolean}, {"level", int4}}},
       {.name = "ts_token_type",
        .parameters = {oid},
        .result = record,
@@ -72,9 +60,8 @@ Routines absent_feature_routines() {
       {"pg_tablespace_location", {oid}, text, strict<in_data_directory>, stable},
   };
   for (const std::string_view function :
-       {"pg_get_function_sqlbody", "pg_get_functiondef", "pg_get_partition_constraintdef",
-        "pg_get_partkeydef", "pg_get_ruledef", "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns",
-        "pg_get_triggerdef"}) {
+       {"pg_get_function_sqlbody", "pg_get_functiondef", "pg_get_ruledef", "pg_get_statisticsobjdef",
+        "pg_get_statisticsobjdef_columns", "pg_get_triggerdef"}) {
     all.push_back({function, {oid}, text, no_such_object, stable});
   }
   for (const std::string_view function :

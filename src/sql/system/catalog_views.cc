@@ -23,7 +23,7 @@ std::span<const DeclaredView> catalog_views() {
       SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
         NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS
         hastriggers, relrowsecurity AS rowsecurity
-      FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')"},
+      FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))"},
       {"pg_user", R"(
       SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
         rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS
@@ -42,7 +42,7 @@ std::span<const DeclaredView> catalog_views() {
         NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze, NULL::int8 AS
         vacuum_count, NULL::int8 AS autovacuum_count, NULL::int8 AS analyze_count, NULL::int8 AS
         autoanalyze_count
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')"},
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))"},
       {"pg_stat_user_tables", R"(
       SELECT c.oid AS relid, nspname AS schemaname, relname, NULL::int8 AS seq_scan, NULL::int8 AS
         seq_tup_read, NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_fetch, NULL::int8 AS n_tup_ins,
@@ -52,7 +52,7 @@ std::span<const DeclaredView> catalog_views() {
         NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze, NULL::int8 AS
         vacuum_count, NULL::int8 AS autovacuum_count, NULL::int8 AS analyze_count, NULL::int8 AS
         autoanalyze_count
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r' AND nspname <>
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND nspname <>
         'pg_catalog')"},
       {"pg_statio_all_tables", "SELECT * FROM pg_statio_user_tables"},
       {"pg_statio_user_tables", R"(

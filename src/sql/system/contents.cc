@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_type.h"
 #include "sql/executor/session_state.h"
 #include "sql/planner/definitions.h"
@@ -9,6 +10,7 @@
 #include "sql/system/builtins.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/object_names.h"
+#include "sql/system/partitions.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
 #include "sql/types/array.h"
@@ -20,12 +22,6 @@ constexpr int64_t heap_method = 2;
 using oids::btree_method;
 constexpr int64_t default_collation = 100;
 constexpr int64_t c_collation = 950;
-
-int64_t collation_of(Type type) {
-  if (type.id == TypeId::name) return c_collation;
-  if (type.id == TypeId::single_char) return 0;
-  return category_of(type.element()) == TypeCategory::string ? default_collation : 0;
-}
 
 template <typename Number>
 Value array_over(const Index& index, RowWriter& writer, int32_t lower_bound, Number number) {
@@ -83,13 +79,13 @@ void add_class(RowWriter& writer, Field oid, std::string_view name, std::string_
               {"relnatts", columns},
               {"relowner", oids::administrator},
               {"reltuples", Value::of_floating(-1)},
-              {"relam", kind == "r"   ? heap_method
-                        : kind == "i" ? btree_method
-                                      : 0},
+              {"relam", kind == "r"                  ? heap_method
+                        : kind == "i" || kind == "I" ? btree_method
+                                                     : 0},
               {"relpersistence", "p"},
               {"relispopulated", true},
               {"relhasrules", kind == "v"},
-              {"relreplident", kind == "r" ? "d" : "n"}});
+              {"relreplident", kind == "r" || kind == "p" ? "d" : "n"}});
 }
 
 void add_attribute(RowWriter& writer, Field relation, std::string_view name, Type type, size_t number) {
@@ -183,6 +179,12 @@ void add_user_type(RowWriter& writer, const UserType& type) {
 
 }  // namespace
 
+int64_t collation_of(Type type) {
+  if (type.id == TypeId::name) return c_collation;
+  if (type.id == TypeId::single_char) return 0;
+  return category_of(type.element()) == TypeCategory::string ? default_collation : 0;
+}
+
 Table as_table(const UserType& domain) {
   Table table;
   table.id = domain.id;
@@ -238,13 +240,22 @@ void fill_classes(RowWriter& writer) {
     writer.amend({{"relnamespace", holder.parent}, {"relowner", writer.owner_of(holder).id()}});
   };
   for (const Table* table : writer.tables()) {
-    add_stored(*table, table->id, table->name, "r", table->last_column_number());
+    add_stored(*table, table->id, table->name, table->is_partitioned() ? "p" : "r",
+               table->last_column_number());
+    const bool has_partitions = !partitions_of(writer.schema(), *table).empty();
+    writer.amend({{"relhassubclass", has_partitions}});
+    if (table->is_partition())
+      writer.amend({{"relispartition", true}, {"relpartbound", bound_handle(*table)}});
     writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
     // In PostgreSQL triggers enforce foreign keys, so psql and pg_dump look for none without this.
     writer.amend({{"relhastriggers",
                    !table->foreign_keys.empty() || !writer.schema().foreign_keys_to(table->id).empty()}});
-    for (const Index& index : table->indexes)
-      add_stored(*table, index.id, index.name, "i", all_parts_of(index).size());
+    for (const Index& index : table->indexes) {
+      add_stored(*table, index.id, index.name, table->is_partitioned() ? "I" : "i",
+                 all_parts_of(index).size());
+      writer.amend(
+          {{"relhassubclass", has_partitions}, {"relispartition", index.inherited_from != ObjectId{}}});
+    }
   }
   for (const auto* view : writer.all<StoredView>())
     add_stored(*view, view->id, view->name, "v", view->columns.size());
@@ -268,6 +279,7 @@ void fill_attributes(RowWriter& writer) {
     add_attribute(writer, {"attrelid", table.id}, column.name, column.type, number);
     writer.amend({{"attnotnull", column.not_null},
                   {"atthasdef", definitions_of(table, writer).default_of(column).has_value()}});
+    if (table.is_partition()) writer.amend({{"attislocal", false}, {"attinhcount", 1}});
     if (column.domain != ObjectId{}) writer.amend({{"atttypid", column.domain}, {"atttypmod", -1}});
     if (column.identity != Identity::none) {
       writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});
@@ -336,13 +348,22 @@ void fill_constraints(RowWriter& writer) {
     }
   }
   for (const Table* table : writer.tables()) {
-    const auto add = [&](ObjectId id, std::string_view name, std::string_view kind) {
-      add_constraint(writer, *table, id, name, kind);
+    const auto add = [&](const auto& part, std::string_view kind) {
+      add_constraint(writer, *table, part.id, part.name, kind);
       writer.amend({{"conrelid", table->id}});
+      if (part.inherited_from == ObjectId{}) return;
+      // The original of a unique constraint may be a mere index.
+      const Table* whole = writer.schema().owner_of(part.inherited_from);
+      if (whole == nullptr || std::ranges::any_of(whole->indexes, [&](const Index& index) {
+            return index.id == part.inherited_from && !index.is_constraint();
+          }))
+        return;
+      writer.amend({{"conislocal", false}, {"coninhcount", 1}, {"connoinherit", false}});
+      if (kind != "c") writer.amend({{"conparentid", part.inherited_from}});
     };
     for (const Index& index : table->indexes) {
       if (!index.is_constraint()) continue;
-      add(index.id, index.name, index.is_primary() ? "p" : "u");
+      add(index, index.is_primary() ? "p" : "u");
       writer.amend({{"conindid", index.id}, {"conkey", column_numbers(*table, index, writer, 1)}});
     }
     for (const ForeignKey& key : table->foreign_keys) {
@@ -354,7 +375,7 @@ void fill_constraints(RowWriter& writer) {
         for (const int16_t number : numbers) values.push_back(Value::of_integer(number));
         return Array::pack(values, writer.arena());
       };
-      add(key.id, key.name, "f");
+      add(key, "f");
       writer.amend({{"condeferrable", key.is_deferrable},
                     {"condeferred", key.is_initially_deferred},
                     {"convalidated", key.is_valid},
@@ -367,7 +388,7 @@ void fill_constraints(RowWriter& writer) {
                     {"confkey", array_of(key.parent_columns)}});
     }
     for (const Check& check : table->checks) {
-      add(check.id, check.name, "c");
+      add(check, "c");
       std::vector<Value> numbers;
       for (const size_t position : definitions_of(*table, writer).columns_of(check)) {
         numbers.push_back(Value::of_integer(table->number_of_column(position)));

@@ -30,6 +30,8 @@ ObjectId table_of_handle(std::string_view handle);
 // Any type in pg_type, including those that no statement may name.
 std::optional<Type> described_type(int64_t oid);
 
+int64_t collation_of(Type type);
+
 // From the schema.
 void fill_classes(RowWriter& writer);
 void fill_attributes(RowWriter& writer);

@@ -6,6 +6,8 @@
 namespace spillway::sql::system {
 namespace {
 
+constexpr DependencyKind of_partition{'P'};  // It is not stored, since a copy names its original.
+
 struct CatalogAddress {
   int64_t catalog = 0;
   uint32_t oid = 0;
@@ -43,6 +45,8 @@ void add_parts_of(RowWriter& writer, const Table& table) {
     const CatalogAddress part = address_of(writer.schema(), {index.id});
     if (index.is_constraint())
       add_dependency(writer, {oids::pg_class, part.oid}, part, DependencyKind::internal);
+    if (index.inherited_from != ObjectId{})
+      add_dependency(writer, part, address_of(writer.schema(), {index.inherited_from}), of_partition);
     for (const IndexColumn& key : index.columns)
       add_dependency(
           writer, part,

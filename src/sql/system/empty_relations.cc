@@ -32,7 +32,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text?, srvversion text?, srvacl text[], "
      "srvoptions text[]"},
     {"pg_foreign_table", 3118, "ftrelid oid, ftserver oid, ftoptions text[]"},
-    {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_init_privs", 3394, "objoid oid, classoid oid, objsubid int4, privtype char, initprivs text[]"},
     {"pg_largeobject", 2613, "loid oid, pageno int4, data bytea"},
     {"pg_largeobject_metadata", 2995, "oid oid, lomowner oid, lomacl text[]"},
@@ -42,9 +41,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "oprcode regproc, oprrest regproc, oprjoin regproc"},
     {"pg_opfamily", 2753, "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"},
     {"pg_parameter_acl", 6243, "oid oid, parname text, paracl text[]"},
-    {"pg_partitioned_table", 3350,
-     "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
-     "partclass oidvector, partcollation oidvector, partexprs text?"},
     {"pg_policy", 3256,
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], polqual text?,"
      " polwithcheck text?"},

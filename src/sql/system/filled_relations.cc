@@ -5,6 +5,7 @@
 #include "sql/system/dependencies.h"
 #include "sql/system/extensions.h"
 #include "sql/system/objects.h"
+#include "sql/system/partitions.h"
 #include "sql/system/relations.h"
 #include "sql/system/roles.h"
 #include "sql/system/sessions.h"
@@ -81,12 +82,18 @@ constexpr ComputedRelation all_filled_relations[] = {
      "transactionid oid?, classid oid?, objid oid?, objsubid int2?, virtualtransaction text, pid int4, "
      "mode text, granted bool, fastpath bool, waitstart timestamptz?",
      fill_locks},
+    {"pg_inherits", 2611, "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool",
+     fill_inheritance},
     {"pg_namespace", oids::pg_namespace, "oid oid, nspname name, nspowner oid, nspacl text[]",
      fill_namespaces},
     {"pg_opclass", 2616,
      "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, "
      "opcdefault bool, opckeytype oid",
      fill_operator_classes},
+    {"pg_partitioned_table", 3350,
+     "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
+     "partclass oidvector, partcollation oidvector, partexprs text?",
+     fill_partitioned_tables},
     {"pg_proc", 1255,
      "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4, prorows float4, "
      "provariadic oid, prosupport regproc, prokind char, prosecdef bool, proleakproof bool, "

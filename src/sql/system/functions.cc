@@ -8,6 +8,7 @@
 #include "sql/planner/definitions.h"
 #include "sql/system/contents.h"
 #include "sql/system/object_names.h"
+#include "sql/system/partitions.h"
 #include "sql/system/relations.h"
 #include "sql/system/roles.h"
 #include "sql/types/array.h"
@@ -73,6 +74,8 @@ Value plain_constraint_definition(Call call, int64_t oid) { return constraint_de
 Value expression_text(Call call, Text handle, int64_t /*relation*/, bool is_pretty) {
   const Table* table = table_holding(call, table_of_handle(handle));
   if (table == nullptr) return Value::null();
+  if (table->is_partition() && handle == bound_handle(*table))
+    return copy_of(call, bound_text(*table, execution_of(call)));
   const DefinitionWriter writer = definitions(call, *table, is_pretty);
   for (const Check& check : table->checks) {
     if (handle == expression_handle(*table, check)) return copy_of(call, writer.condition_of(check));

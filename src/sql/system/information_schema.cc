@@ -16,7 +16,7 @@ constexpr DeclaredView all_information_schema_views[] = {
       UNION ALL SELECT current_database(), nspname, concat_ws('_', n.oid, c.oid, attnum,
         'not_null')::name, (attname || ' IS NOT NULL')::varchar
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE attnotnull AND relkind = 'r')"},
+        WHERE attnotnull AND relkind IN ('r', 'p'))"},
     {"collations", R"(
       SELECT current_database() AS collation_catalog, 'pg_catalog'::name AS collation_schema, collname AS
         collation_name, 'NO PAD'::varchar AS pad_attribute
@@ -47,7 +47,7 @@ constexpr DeclaredView all_information_schema_views[] = {
         AS identity_start, seqincrement::varchar AS identity_increment, seqmax::varchar AS identity_maximum,
         seqmin::varchar AS identity_minimum, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS
         identity_cycle, 'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression, CASE WHEN
-        relkind = 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
+        relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
       JOIN pg_type t ON t.oid = atttypid JOIN pg_namespace tn ON tn.oid = t.typnamespace
       JOIN pg_type b ON b.oid = coalesce(nullif(t.typbasetype, 0), t.oid) JOIN pg_namespace bn ON bn.oid
@@ -56,7 +56,7 @@ constexpr DeclaredView all_information_schema_views[] = {
       LEFT JOIN pg_depend ON refobjid = c.oid AND refobjsubid = attnum AND deptype = 'i' AND classid =
         1259
       LEFT JOIN pg_sequence ON seqrelid = objid
-      WHERE relkind IN ('r', 'v') AND NOT attisdropped)"},
+      WHERE relkind IN ('r', 'v', 'p') AND NOT attisdropped)"},
     {"constraint_column_usage", R"(
       SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname
         AS column_name, current_database() AS constraint_catalog, kn.nspname AS constraint_schema, conname
@@ -109,7 +109,7 @@ constexpr DeclaredView all_information_schema_views[] = {
         maximum_cardinality, ('a' || attnum)::name AS dtd_identifier
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
         JOIN pg_type t ON t.oid = atttypid JOIN pg_type b ON b.oid = t.typelem JOIN pg_namespace bn ON
-        bn.oid = b.typnamespace WHERE relkind IN ('r', 'v') AND t.typcategory = 'A')"},
+        bn.oid = b.typnamespace WHERE relkind IN ('r', 'v', 'p') AND t.typcategory = 'A')"},
     {"enabled_roles", R"(
       SELECT rolname AS role_name
       FROM pg_roles WHERE pg_has_role(rolname, 'USAGE'))"},
@@ -216,7 +216,7 @@ constexpr DeclaredView all_information_schema_views[] = {
       UNION ALL SELECT current_database(), nspname, concat_ws('_', n.oid, c.oid, attnum,
         'not_null')::name, current_database(), nspname, relname, 'CHECK', 'NO', 'NO', 'YES', NULL
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE attnotnull AND relkind = 'r')"},
+        WHERE attnotnull AND relkind IN ('r', 'p'))"},
     {"table_privileges", R"(
       SELECT pg_get_userbyid(relowner) AS grantor, rolname AS grantee, current_database() AS table_catalog,
         nspname AS table_schema, relname AS table_name, privilege::varchar AS privilege_type, CASE WHEN
@@ -224,7 +224,7 @@ constexpr DeclaredView all_information_schema_views[] = {
         THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_roles r,
       unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'::text[]) privilege
-      WHERE relkind IN ('r', 'v') AND has_table_privilege(r.oid, c.oid, privilege))"},
+      WHERE relkind IN ('r', 'v', 'p') AND has_table_privilege(r.oid, c.oid, privilege))"},
     {"column_privileges", R"(
       SELECT grantor, grantee, table_catalog, table_schema, table_name, column_name, privilege_type::varchar
         AS privilege_type, is_grantable::varchar AS is_grantable
@@ -234,19 +234,19 @@ constexpr DeclaredView all_information_schema_views[] = {
     {"role_table_grants", "SELECT * FROM information_schema.table_privileges"},
     {"tables", R"(
       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, CASE
-        relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type, NULL::name AS
+        relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END::varchar AS table_type, NULL::name AS
         self_referencing_column_name, NULL::varchar AS reference_generation, NULL::name AS
         user_defined_type_catalog, NULL::name AS user_defined_type_schema, NULL::name AS
-        user_defined_type_name, CASE WHEN relkind = 'r' THEN 'YES' ELSE 'NO' END::varchar AS
+        user_defined_type_name, CASE WHEN relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS
         is_insertable_into, 'NO'::varchar AS is_typed, NULL::varchar AS commit_action
-      FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v'))"},
+      FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v', 'p'))"},
     {"view_column_usage", R"(
       SELECT current_database() AS view_catalog, vn.nspname AS view_schema, v.relname AS view_name,
         current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, attname AS
         column_name
       FROM pg_depend JOIN pg_rewrite w ON w.oid = objid AND classid = 2618 AND deptype = 'n'
       JOIN pg_class v ON v.oid = ev_class JOIN pg_namespace vn ON vn.oid = v.relnamespace
-      JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v') JOIN pg_namespace n ON n.oid =
+      JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v', 'p') JOIN pg_namespace n ON n.oid =
         c.relnamespace
       JOIN pg_attribute ON attrelid = c.oid AND attnum = refobjsubid)"},
     {"view_table_usage", R"(
@@ -254,7 +254,7 @@ constexpr DeclaredView all_information_schema_views[] = {
         current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name
       FROM pg_depend JOIN pg_rewrite w ON w.oid = objid AND classid = 2618 AND deptype = 'n'
       JOIN pg_class v ON v.oid = ev_class JOIN pg_namespace vn ON vn.oid = v.relnamespace
-      JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v') JOIN pg_namespace n ON n.oid =
+      JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v', 'p') JOIN pg_namespace n ON n.oid =
         c.relnamespace
       GROUP BY 2, 3, 5, 6)"},
     {"views", R"(

@@ -26,6 +26,7 @@ Value size_of(Call call, Value relation) {
   if (table == nullptr)
     return is_class_visible(execution.session(), oid) ? Value::of_integer(0) : Value::null();
 
+  if (table->is_partitioned()) return Value::of_integer(0);
   std::vector<TreeId> trees;
   if (table->id == id && part != SizeOf::its_indexes) trees.push_back(table->tree);
   for (const Index& index : table->indexes) {

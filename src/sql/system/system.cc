@@ -7,6 +7,7 @@
 #include "sql/system/functions.h"
 #include "sql/system/object_names.h"
 #include "sql/system/objects.h"
+#include "sql/system/partitions.h"
 #include "sql/system/relations.h"
 #include "sql/system/roles.h"
 #include "sql/system/sessions.h"
@@ -62,8 +63,8 @@ Routines routines_of(ObjectId space) {
   for (const Routines& group :
        {absent_feature_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
-        object_name_routines(), object_routines(), privilege_routines(), session_control_routines(),
-        size_routines(), statement_statistics_routines()}) {
+        object_name_routines(), object_routines(), partition_routines(), privilege_routines(),
+        session_control_routines(), size_routines(), statement_statistics_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

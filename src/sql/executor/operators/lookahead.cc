@@ -54,7 +54,7 @@ class LookaheadRows final : public Rows {
       pack_slots(execution_.frame(), plan_.slots, buffer_);
       batch_.push_back(rows_.copy(buffer_));
       evaluation_.reset();
-      plan_.hint.add_to(keys, evaluation_.context());
+      plan_.hint.add_to(keys, evaluation_.context(), execution_.plan());
     }
     keys.fetch();
   }

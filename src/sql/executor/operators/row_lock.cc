@@ -2,6 +2,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/partition_map.h"
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
@@ -144,8 +145,21 @@ bool RowLock::was_erased_by_another(Execution& execution, Bytes key) const {
   return or_fail(execution.view().was_erased_since(slots_.table->tree, key));
 }
 
+void RowLock::extend_to(const PartitionMap& map, const Schema& schema) {
+  partition_map_ = &map;
+  partitions_.reserve(map.partitions().size());
+  for (const Table* partition : map.partitions())
+    partitions_.emplace_back(TableSlots{partition, slots_.first}, policy_, mode_,
+                             !schema.foreign_keys_to(partition->id).empty());
+}
+
 RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buffer) const {
   const Value* frame = execution.frame();
+  if (partition_map_ != nullptr) {
+    const std::optional<PartitionMap::Place> place = partition_map_->find(frame + slots_.first);
+    if (!place) fail_damaged_row();
+    return partitions_[*place].acquire_scanned(execution, buffer);
+  }
   const Bytes key = frame[slots_.key()].bytes();
   const bool is_own_work = or_fail(execution.view().was_written_since(slots_.table->tree, key));
   const Found found = is_own_work ? Found::yes : lock(execution, key, buffer);

@@ -24,6 +24,8 @@
 
 namespace spillway::sql {
 
+class PartitionMap;
+
 enum class WhenLocked : uint8_t { wait, fail, skip };
 
 class RowLock {
@@ -43,6 +45,10 @@ class RowLock {
   const TableSlots& slots() const { return slots_; }
   bool skips() const { return policy_ == WhenLocked::skip; }
   const RowReader& reader() const { return reader_; }
+
+  // For a partitioned table, while it is planned. Only acquire_scanned() finds a row's partition by itself.
+  void extend_to(const PartitionMap& map, const Schema& schema);
+  const RowLock& of_partition(size_t place) const { return partitions_[place]; }
 
   // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
   // False if there is no such row, or it is skipped.
@@ -70,6 +76,8 @@ class RowLock {
   RowLockMode mode_;
   bool always_meets_sharers_;
   RowReader reader_;
+  const PartitionMap* partition_map_ = nullptr;
+  std::vector<RowLock> partitions_;
 };
 
 // FOR UPDATE and its kin.

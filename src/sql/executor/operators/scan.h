@@ -9,12 +9,14 @@
 
 namespace spillway::sql {
 
-// Where a table's row lies in the frame: its columns, then its stored key and value.
+// Where a table's row lies in the frame: its columns, then its stored key and value. That of a partitioned
+// table ends with the id of its partition.
 struct TableSlots {
-  static size_t count(const Table& table) { return table.columns.size() + 2; }
+  static size_t count(const Table& table) { return table.columns.size() + (table.is_partitioned() ? 3 : 2); }
 
   Slot key() const { return first + static_cast<Slot>(table->columns.size()); }
   Slot value() const { return key() + 1; }
+  Slot partition() const { return key() + 2; }
 
   const Table* table = nullptr;
   Slot first = 0;

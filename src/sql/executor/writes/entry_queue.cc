@@ -41,14 +41,14 @@ void EntryQueue::flush() {
 
 // Of the row, only the index's columns stay readable. They are what an error shows.
 EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
-  Entry kept{entry.index, copies_.copy(entry.key), copies_.copy(entry.value)};
+  Entry kept{entry.table, entry.index, copies_.copy(entry.key), copies_.copy(entry.value)};
   if (entry.row == nullptr) return kept;
-  const std::span<Value> row = copies_.copy(std::span(entry.row, table_.columns.size()));
+  const std::span<Value> row = copies_.copy(std::span(entry.row, entry.table->columns.size()));
   const auto keep = [&](uint16_t column) { row[column] = row[column].copy_to(copies_); };
   if (entry.index->is_simple()) {
     std::ranges::for_each(entry.index->columns, keep, &IndexColumn::column);
   } else {
-    std::ranges::for_each(execution_.plan().format_of(table_, *entry.index).columns(), keep);
+    std::ranges::for_each(execution_.plan().format_of(*entry.table, *entry.index).columns(), keep);
   }
   kept.row = row.data();
   return kept;
@@ -56,7 +56,7 @@ EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
 
 void EntryQueue::write(const Entry& entry) {
   Transaction& transaction = execution_.transaction();
-  const auto& [index, key, value, row] = entry;
+  const auto& [table, index, key, value, row] = entry;
   if (row == nullptr) return or_fail(transaction.erase(index->tree, key));
   if (!index->is_unique()) return or_fail(transaction.put(index->tree, key, value));
   // Whoever has changed the other columns of the row in our way holds no lock on its entry, and may yet
@@ -65,8 +65,8 @@ void EntryQueue::write(const Entry& entry) {
   std::string* const owner = index->is_primary() ? nullptr : &row_key;
   std::optional<std::string> awaited;
   while (or_fail(transaction.insert(index->tree, key, value, owner)) != InsertOutcome::inserted) {
-    if (owner == nullptr || row_key == awaited) fail_unique(execution_, table_, *index, row);
-    or_fail(transaction.await_writer(table_.tree, row_key));
+    if (owner == nullptr || row_key == awaited) fail_unique(execution_, *table, *index, row);
+    or_fail(transaction.await_writer(table->tree, row_key));
     awaited = row_key;
   }
 }

@@ -20,15 +20,17 @@ class EntryQueue {
   enum class Expected : uint8_t { one, fetched, several };
 
   EntryQueue(Execution& execution, const Table& table, Expected expected)
-      : execution_(execution), table_(table), expected_(expected) {}
+      : execution_(execution), table_(&table), expected_(expected) {}
 
   Execution& execution() const { return execution_; }
+  // The partition that the next entries are for.
+  void set_table(const Table& table) { table_ = &table; }
 
   // In a unique index, a key that is taken fails this call or a later one. The error shows `row`.
   void add(const Index& index, Bytes key, Bytes value, const Value* row) {
-    submit({&index, key, value, row});
+    submit({table_, &index, key, value, row});
   }
-  void remove(const Index& index, Bytes key) { submit({&index, key}); }
+  void remove(const Index& index, Bytes key) { submit({table_, &index, key}); }
   void flush();
 
   // For errors: the caller's number for the row that it is at. After a failure, that of the culprit.
@@ -37,6 +39,7 @@ class EntryQueue {
 
  private:
   struct Entry {
+    const Table* table;
     const Index* index;
     Bytes key;
     Bytes value = {};
@@ -52,7 +55,7 @@ class EntryQueue {
   void write(const Entry& entry);
 
   Execution& execution_;
-  const Table& table_;
+  const Table* table_;
   const Expected expected_;
   bool is_cold_ = false;  // The last look found a leaf missing. It is so whenever entries wait.
   uint64_t position_ = 0;

@@ -14,13 +14,31 @@ namespace {
 
 constexpr size_t tries_before_suspicion = 100;
 
-// One statement's ON CONFLICT DO UPDATE.
+// Where a row may conflict with another: in the statement's table, or in the row's partition of it.
+struct ConflictSite {
+  ConflictSite(const Insertion::Parts& parts, EntryQueue& entries, const Value* row)
+      : writer(parts.writer.is_partitioned() ? parts.writer.partition_for(entries, row) : parts.writer),
+        arbiters(parts.on_conflict->arbiters),
+        lock(parts.on_conflict->update ? &parts.on_conflict->update->lock : nullptr) {
+    if (!parts.writer.is_partitioned()) return;
+    const size_t place = parts.writer.place_of(writer);
+    arbiters = parts.on_conflict->arbiters_of_partitions[place];
+    if (lock != nullptr) lock = &lock->of_partition(place);
+  }
+
+  const TableWriter& writer;
+  std::span<const Index* const> arbiters;
+  const RowLock* lock;  // Null for DO NOTHING.
+};
+
+// One row's ON CONFLICT DO UPDATE.
 class Upserter {
  public:
-  Upserter(const Insertion::Parts& parts, EntryQueue& entries, Evaluation& evaluation)
-      : parts_(parts),
+  Upserter(const Insertion::Parts& parts, const ConflictSite& site, EntryQueue& entries,
+           Evaluation& evaluation)
+      : site_(site),
         update_(*parts.on_conflict->update),
-        table_(parts.writer.table()),
+        table_(site.writer.table()),
         entries_(entries),
         execution_(entries.execution()),
         evaluation_(evaluation),
@@ -30,7 +48,7 @@ class Upserter {
   // False if it changed nothing.
   bool upsert() {
     size_t tries = 0;
-    while (const Index* taken = parts_.writer.try_insert(entries_, proposed_, parts_.on_conflict->arbiters)) {
+    while (const Index* taken = site_.writer.try_insert(entries_, proposed_, site_.arbiters)) {
       entries_.flush();
       // The row in the way may be deleted or changed before we have locked it.
       if (lock_conflicting_row(*taken)) return update_locked_row();
@@ -45,7 +63,7 @@ class Upserter {
     std::string& key = buffers_.locked_key;
     if (index.is_primary()) {
       key = buffers_.key;
-      return update_.lock.acquire(execution_, key, buffers_.locked_value);
+      return site_.lock->acquire(execution_, key, buffers_.locked_value);
     }
     if (lock_row_of_entry(index, key)) return true;
     // Trying again would not help: the index has a row that the snapshot will never show.
@@ -57,9 +75,9 @@ class Upserter {
 
   bool lock_row_of_entry(const Index& index, std::string& key) {
     if (!or_fail(execution_.transaction().get(index.tree, buffers_.index_key, key))) return false;
-    if (!update_.lock.acquire(execution_, key, buffers_.locked_value)) return false;
-    parts_.writer.format_of(index).encode(execution_.frame() + update_.change.old_row, key,
-                                          buffers_.old_index_key);
+    if (!site_.lock->acquire(execution_, key, buffers_.locked_value)) return false;
+    site_.writer.format_of(index).encode(execution_.frame() + update_.change.old_row, key,
+                                         buffers_.old_index_key);
     return buffers_.old_index_key == buffers_.index_key;
   }
 
@@ -72,7 +90,7 @@ class Upserter {
     if (!or_fail(view.get(table_.tree, key, value))) fail_stray_entry(table_, index);
     std::vector<Value> row(table_.columns.size());
     RowReader(table_).read(key, value, row.data());
-    parts_.writer.format_of(index).encode(row.data(), key, buffers_.old_index_key);
+    site_.writer.format_of(index).encode(row.data(), key, buffers_.old_index_key);
     if (buffers_.old_index_key != buffers_.index_key) fail_stray_entry(table_, index);
   }
 
@@ -83,13 +101,13 @@ class Upserter {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
-    update_.change.apply(entries_, evaluation_, parts_.writer, buffers_.locked_key);
+    update_.change.apply(entries_, evaluation_, site_.writer, buffers_.locked_key);
     entries_.flush();
     std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
     return true;
   }
 
-  const Insertion::Parts& parts_;
+  const ConflictSite& site_;
   const ConflictUpdate& update_;
   const Table& table_;
   EntryQueue& entries_;
@@ -104,13 +122,12 @@ class Upserter {
 Completion Insertion::run(Execution& execution, RowSink& sink) const {
   Evaluation evaluation(execution);
   EntryQueue entries(execution, parts_.writer.table(), expected_entries());
-  std::optional<Upserter> upserter;
-  if (parts_.on_conflict && parts_.on_conflict->update) upserter.emplace(parts_, entries, evaluation);
 
   const auto store = [&](const Value* row) {
-    if (upserter) return upserter->upsert();
     if (parts_.on_conflict) {
-      return parts_.writer.try_insert(entries, row, parts_.on_conflict->arbiters) == nullptr;
+      const ConflictSite site(parts_, entries, row);
+      if (parts_.on_conflict->update) return Upserter(parts_, site, entries, evaluation).upsert();
+      return site.writer.try_insert(entries, row, site.arbiters) == nullptr;
     }
     parts_.writer.insert(entries, row);
     return true;
@@ -149,7 +166,7 @@ void Insertion::prefetch_arbiter(Execution& execution, Evaluation& evaluation, s
   if (parts_.is_hinted || row % lookahead != 0 || row >= hints.size()) return;
   KeyBatch keys(execution.transaction());
   for (const KeyHint& hint : std::span(hints).subspan(row, std::min(lookahead, hints.size() - row))) {
-    hint.add_to(keys, evaluation.context());
+    hint.add_to(keys, evaluation.context(), execution.plan());
   }
   keys.fetch();
 }

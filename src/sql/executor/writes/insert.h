@@ -20,6 +20,7 @@ struct OnConflict {
   // A conflict must be known before the next row begins, so an EntryQueue cannot overlap these misses.
   // If VALUES has several rows, this is the place of each in the first arbiter.
   std::vector<KeyHint> hints = {};
+  std::vector<std::vector<const Index*>> arbiters_of_partitions = {};  // By place.
 };
 
 class Insertion final : public Command {

@@ -1,9 +1,11 @@
 #include "sql/executor/writes/modify.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/partition_map.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
@@ -49,42 +51,51 @@ uint64_t Modification::modify_by_key(EntryQueue& entries, RowSink& sink) const {
   if (!append_key_parts(parts_.primary_key, evaluation.context(), key) || key.size() > max_key_bytes) {
     return 0;
   }
-  const auto lock_row = [&] {
-    return parts_.lock.acquire_same(execution, key, execution.buffers().locked_value);
-  };
+  if (!parts_.writer.is_partitioned())
+    return modify_at_key(parts_.writer, parts_.lock, entries, evaluation, sink);
+  const auto place = parts_.writer.partition_map().find(parts_.primary_key, evaluation.context());
+  if (!place) return 0;
+  return modify_at_key(parts_.writer.partitions()[*place], parts_.lock.of_partition(*place), entries,
+                       evaluation, sink);
+}
+
+uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& lock, EntryQueue& entries,
+                                     Evaluation& evaluation, RowSink& sink) const {
+  Execution& execution = entries.execution();
+  const std::string& key = execution.buffers().locked_key;
+  const auto lock_row = [&] { return lock.acquire_same(execution, key, execution.buffers().locked_value); };
   Profile* const profile = execution.profile();
   bool is_torn = false;
   try {
     if (!(profile == nullptr ? lock_row() : profile->measure_lookup(*parts_.scan, lock_row))) return 0;
   } catch (const SqlError& failure) {
     // A long row that has lost a chunk can be deleted, if nothing needs its values.
-    const Table& table = parts_.writer.table();
+    const Table& table = writer.table();
     const bool needs_values = parts_.change || parts_.returning.columns || table.indexes.size() > 1 ||
-                              !parts_.writer.references().is_empty() || *table.has_shared_rows;
+                              !writer.references().is_empty() || *table.has_shared_rows;
     if (failure.state != sqlstate::data_corrupted || needs_values) throw;
     is_torn = true;
   }
-  if (is_torn) return erase_unread(execution.transaction(), parts_.writer.table().tree, key) ? 1 : 0;
+  if (is_torn) return erase_unread(execution.transaction(), writer.table().tree, key) ? 1 : 0;
   modify_locked(entries, evaluation, key, sink);
   // A client that heard of this only when the row's last change was durable would hold its lock that
   // long, and a hot row would take one transaction for each write to the log
   // (journal/hot-rows-over-round-trips.md).
   if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
       execution.session().block.is_explicit()) {
-    execution.transaction().excuse_statement(
-        parts_.writer.table().tree, key,
-        [this, &execution](Bytes value) { return would_succeed(execution, value); });
+    const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
+    execution.transaction().excuse_statement(writer.table().tree, key, std::cref(succeeds));
   }
   return 1;
 }
 
-bool Modification::would_succeed(Execution& execution, Bytes value) const {
+bool Modification::would_succeed(const TableWriter& writer, const RowLock& lock, Execution& execution,
+                                 Bytes value) const {
   Evaluation evaluation(execution);
-  parts_.lock.reader().read(execution.buffers().locked_key, value,
-                            execution.frame() + parts_.change->old_row);
+  lock.reader().read(execution.buffers().locked_key, value, execution.frame() + parts_.change->old_row);
   try {
-    parts_.change->make_new_row(execution, evaluation, parts_.writer.table());
-    parts_.writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
+    parts_.change->make_new_row(execution, evaluation, writer.table());
+    writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
     return true;
   } catch (const SqlError&) {
     return false;

@@ -53,7 +53,10 @@ class Modification final : public Command {
 
  private:
   uint64_t modify_by_key(EntryQueue& entries, RowSink& sink) const;
-  bool would_succeed(Execution& execution, Bytes value) const;
+  // The writer and the lock are those of the table, or of the row's partition. The key is in the buffers.
+  uint64_t modify_at_key(const TableWriter& writer, const RowLock& lock, EntryQueue& entries,
+                         Evaluation& evaluation, RowSink& sink) const;
+  bool would_succeed(const TableWriter& writer, const RowLock& lock, Execution& execution, Bytes value) const;
   uint64_t modify_by_scan(EntryQueue& entries, RowSink& sink) const;
   void modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key, RowSink& sink) const;
 

@@ -28,6 +28,7 @@ void TableWriter::check_constraints(Execution& execution, const Value* row) cons
   for (const uint16_t column : required_columns_) {
     if (row[column].is_null()) fail_not_null(execution, table_, table_.columns[column], row);
   }
+  if (partition_map_ != nullptr) check_bounds(execution, row);
   if (checks_.empty()) return;
   Evaluation evaluate(execution);
   evaluate.context().row = row;
@@ -49,6 +50,7 @@ void TableWriter::encode_new(Execution& execution, const Value* row) const {
 }
 
 void TableWriter::insert(EntryQueue& entries, const Value* row) const {
+  if (is_partitioned_) return partition_for(entries, row).insert(entries, row);
   encode_new(entries.execution(), row);
   if (table_.row_ids) add_row_without_key(entries.execution());
   for (const Index& index : table_.indexes) add_entry(entries, index, row);
@@ -83,6 +85,7 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
 }
 
 void TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
+  if (is_partitioned_) return update_partitioned(entries, key, old_row, new_row);
   Execution& execution = entries.execution();
   check_constraints(execution, new_row);
   RowBuffers& buffers = execution.buffers();
@@ -119,6 +122,7 @@ void TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
 }
 
 void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) const {
+  if (is_partitioned_) return partition_holding(entries, old_row).erase(entries, key, old_row);
   std::string& index_key = entries.execution().buffers().old_index_key;
   or_fail(entries.execution().transaction().erase(table_.tree, key));
   for (const Index& index : secondary_indexes_) {

@@ -2,6 +2,9 @@
 //   W1. No row is stored that breaks a NOT NULL, CHECK or unique constraint.
 //   W2. Each index changes together with the row, once the statement's EntryQueue is flushed.
 //   W3. Each change that may break a foreign key is noted for the end of the statement.
+//   W4. No row is stored outside its partition's bounds. The writer of a partitioned table passes each row on
+//   to
+//       that of its partition, and moves a row whose key has changed.
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
@@ -17,6 +20,8 @@
 #include "sql/rows/row_format.h"
 
 namespace spillway::sql {
+
+class PartitionMap;
 
 class TableWriter {
  public:
@@ -45,7 +50,25 @@ class TableWriter {
   void update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   void erase(EntryQueue& entries, Bytes key, const Value* old_row) const;
 
+  // ---- Partitions (partition_writes.cc)
+
+  // While the statement is planned. The writers are those of a partitioned table's partitions, by place.
+  void set_partitions(const PartitionMap& map, std::vector<TableWriter> writers) {
+    partition_map_ = &map;
+    partitions_ = std::move(writers);
+  }
+  bool is_partitioned() const { return is_partitioned_; }
+  const PartitionMap& partition_map() const { return *partition_map_; }
+  std::span<TableWriter> partitions() { return partitions_; }
+  std::span<const TableWriter> partitions() const { return partitions_; }
+  size_t place_of(const TableWriter& partition) const { return &partition - partitions_.data(); }
+  // Where a new row goes. try_insert() must be called on that. Fails with 23514 if there is none.
+  const TableWriter& partition_for(EntryQueue& entries, const Value* row) const;
+
  private:
+  const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
+  void check_bounds(Execution& execution, const Value* row) const;
+  void update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
@@ -53,6 +76,8 @@ class TableWriter {
   void add_row_without_key(Execution& execution) const;
 
   const Table& table_;
+  bool is_partitioned_ = table_.is_partitioned();
+  const PartitionMap* partition_map_ = nullptr;  // For a partitioned table, and for a partition.
   RowFormat format_;
   std::vector<const Expression*> checks_;
   std::vector<IndexFormat> indexes_;
@@ -60,6 +85,7 @@ class TableWriter {
   TableReferences references_;
   std::vector<uint16_t> required_columns_;
   std::span<const Index> secondary_indexes_;
+  std::vector<TableWriter> partitions_;
 };
 
 }  // namespace spillway::sql

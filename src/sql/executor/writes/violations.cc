@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/search_path.h"
 #include "sql/executor/plan.h"
 #include "sql/expression/tree.h"
@@ -51,6 +52,31 @@ void fail_check(Execution& execution, const Table& table, const Check& check, co
   error.schema = name_of_namespace(execution.schema(), table.parent);
   error.table = table.name;
   error.constraint = check.name;
+  throw error;
+}
+
+void fail_no_partition(Execution& execution, const Table& table, const Value* row) {
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (const uint16_t column : partition_columns(table)) {
+    names.push_back(table.columns[column].name);
+    values.push_back(text_of(execution, table.columns[column].type, row[column]));
+  }
+  SqlError error(sqlstate::check_violation,
+                 fmt::format(R"(no partition of relation "{}" found for row)", table.name));
+  error.detail = fmt::format("Partition key of the failing row contains ({}) = ({}).", fmt::join(names, ", "),
+                             fmt::join(values, ", "));
+  error.schema = name_of_namespace(execution.schema(), table.parent);
+  error.table = table.name;
+  throw error;
+}
+
+void fail_partition_bounds(Execution& execution, const Table& partition, const Value* row) {
+  SqlError error(sqlstate::check_violation,
+                 fmt::format(R"(new row for relation "{}" violates partition constraint)", partition.name));
+  error.detail = failing_row(execution, partition, row);
+  error.schema = name_of_namespace(execution.schema(), partition.parent);
+  error.table = partition.name;
   throw error;
 }
 

@@ -201,6 +201,7 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
   }
   if (routine.evaluator != nullptr && routine.generator != nullptr) {
     const Expression* whole = make_node({.kind = kind,
+                                         .stability = routine.stability,
                                          .is_strict = true,
                                          .type = routine.result.array(),
                                          .evaluator = routine.evaluator,

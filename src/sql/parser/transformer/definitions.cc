@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <vector>
 
 #include "sql/parser/transformer/feature_names.h"
@@ -40,7 +42,8 @@ void require_no_default(const ast::ColumnDef& column) {
 }  // namespace
 
 ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
-  reject(raw.n_inh_relations > 0 || raw.partspec != nullptr, "inheritance or partitioning");
+  reject(raw.n_inh_relations > 0 && raw.partbound == nullptr, "inheritance");
+  reject(raw.partspec != nullptr && raw.partbound != nullptr, "a partition that is itself partitioned");
   reject(raw.of_typename != nullptr, "a typed table");
   reject(raw.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   reject(is_given(raw.tablespacename) || is_given(raw.access_method), "TABLESPACE or USING");
@@ -52,15 +55,46 @@ ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
     reject(node.node_case != PG_QUERY__NODE__NODE_COLUMN_DEF, "CREATE TABLE ... LIKE");
     return make<ast::TableElement>(column_definition(*node.column_def));
   };
-  return {table_name(*raw.relation), each(nodes(raw.table_elts, raw.n_table_elts), element),
-          options(nodes(raw.options, raw.n_options)), raw.if_not_exists != 0};
+  return {table_name(*raw.relation),
+          each(nodes(raw.table_elts, raw.n_table_elts), element),
+          options(nodes(raw.options, raw.n_options)),
+          raw.if_not_exists != 0,
+          raw.partspec == nullptr ? nullptr : arena_.make(partition_key(*raw.partspec)),
+          raw.partbound == nullptr
+              ? nullptr
+              : arena_.make(partition_clause(*raw.inh_relations[0]->range_var, raw.partbound))};
+}
+
+ast::PartitionKeyDef Transformer::partition_key(const PgQuery__PartitionSpec& raw) {
+  const std::string strategy = absl::AsciiStrToLower(raw.strategy);
+  reject(strategy == "hash", "PARTITION BY HASH");
+  if (strategy != "range" && strategy != "list")
+    fail(sqlstate::invalid_parameter_value, R"(unrecognized partitioning strategy "{}")", strategy);
+  const auto column = [&](const RawNode& node) {
+    const PgQuery__PartitionElem& element = *node.partition_elem;
+    reject(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
+           "an expression, a collation or an operator class in a partition key");
+    return text(element.name);
+  };
+  return {strategy == "list", each(nodes(raw.part_params, raw.n_part_params), column)};
+}
+
+ast::PartitionClause Transformer::partition_clause(const PgQuery__RangeVar& relation,
+                                                   const PgQuery__PartitionBoundSpec* bound) {
+  if (bound == nullptr) return {table_name(relation), nullptr};
+  reject(*bound->strategy == 'h', "a hash partition");
+  return {table_name(relation),
+          arena_.make(ast::PartitionBoundDef{expressions(nodes(bound->lowerdatums, bound->n_lowerdatums)),
+                                             expressions(nodes(bound->upperdatums, bound->n_upperdatums)),
+                                             expressions(nodes(bound->listdatums, bound->n_listdatums))})};
 }
 
 ast::ColumnDef Transformer::column_definition(const PgQuery__ColumnDef& raw) {
   reject(raw.coll_clause != nullptr, "COLLATE on a column");
   reject(is_given(raw.compression) || raw.n_fdwoptions > 0, "COMPRESSION or OPTIONS on a column");
-  return with_clauses({text(raw.colname), type_name(*raw.type_name)},
-                      nodes(raw.constraints, raw.n_constraints));
+  return with_clauses(
+      {text(raw.colname), raw.type_name == nullptr ? ast::TypeName() : type_name(*raw.type_name)},
+      nodes(raw.constraints, raw.n_constraints));
 }
 
 ast::ColumnDef Transformer::with_clauses(ast::ColumnDef made, RawNodes clauses) {
@@ -169,6 +203,14 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
     return make<ast::Stmt>(ast::AlterObjectStmt{type, table_name(*raw.relation),
                                                 ast::AlterObjectStmt::Property::owner,
                                                 owner_name(first.newowner), raw.missing_ok != 0});
+  }
+  if (first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition ||
+      first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition) {
+    const PgQuery__PartitionCmd& command = *first.def->partition_cmd;
+    ast::PartitionClause clause = partition_clause(*command.name, command.bound);
+    clause.concurrently = command.concurrent != 0;
+    return make<ast::Stmt>(
+        ast::AlterTableStmt{table_name(*raw.relation), {}, raw.missing_ok != 0, type, arena_.make(clause)});
   }
   if (type != ast::ObjectType::table) {
     unsupported(fmt::format("ALTER {} ... {}", feature_name(raw.objtype), feature_name(first.subtype)));

@@ -78,6 +78,9 @@ class Transformer {
 
   // definitions.cc
   ast::CreateTableStmt create_table(const PgQuery__CreateStmt& raw);
+  ast::PartitionKeyDef partition_key(const PgQuery__PartitionSpec& raw);
+  ast::PartitionClause partition_clause(const PgQuery__RangeVar& relation,
+                                        const PgQuery__PartitionBoundSpec* bound);
   ast::ColumnDef column_definition(const PgQuery__ColumnDef& raw);
   ast::ColumnDef with_clauses(ast::ColumnDef made, RawNodes clauses);
   ast::ConstraintDef constraint(const PgQuery__Constraint& raw, std::string_view beside_column = {});

@@ -1,0 +1,45 @@
+// The methods of TableWriter that pass a row of a partitioned table on to its partition.
+#include "sql/executor/partition_map.h"
+#include "sql/executor/session_state.h"
+#include "sql/executor/writes/table_writer.h"
+#include "sql/executor/writes/violations.h"
+#include "sql/rows/key_format.h"
+
+namespace spillway::sql {
+
+const TableWriter& TableWriter::partition_for(EntryQueue& entries, const Value* row) const {
+  const std::optional<PartitionMap::Place> place = partition_map_->find_for_new(row);
+  if (!place) fail_no_partition(entries.execution(), table_, row);
+  entries.set_table(partitions_[*place].table_);
+  return partitions_[*place];
+}
+
+const TableWriter& TableWriter::partition_holding(EntryQueue& entries, const Value* row) const {
+  const std::optional<PartitionMap::Place> place = partition_map_->find(row);
+  if (!place) fail_damaged_row();
+  entries.set_table(partitions_[*place].table_);
+  return partitions_[*place];
+}
+
+void TableWriter::check_bounds(Execution& execution, const Value* row) const {
+  const std::optional<PartitionMap::Place> place = partition_map_->find(row);
+  if (!place || partition_map_->partitions()[*place] != &table_)
+    fail_partition_bounds(execution, table_, row);
+}
+
+void TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row,
+                                     const Value* new_row) const {
+  const TableWriter& source = partition_holding(entries, old_row);
+  if (partition_map_->find(new_row) == place_of(source)) return source.update(entries, key, old_row, new_row);
+
+  // To whoever waits for the row, this is like a change of its primary key (LR2 in operators/row_lock.h).
+  const Table& left = source.table_;
+  if (!*left.has_moved_rows) *left.has_moved_rows = true;
+  if (*left.has_shared_rows || !source.references_.from_children.empty())
+    entries.execution().session().block.row_shares().acquire(left, key, RowLockMode::update);
+  source.erase(entries, key, old_row);
+  insert(entries, new_row);
+  entries.flush();  // The row that is locked next may be the one in its way.
+}
+
+}  // namespace spillway::sql
