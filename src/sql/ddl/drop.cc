@@ -56,13 +56,17 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
     if (name.is_only && tables.back()->is_partitioned())
       fail(sqlstate::wrong_object_type, "cannot truncate only a partitioned table");
   }
-  for (size_t next = 0; next < tables.size(); ++next) {
+  // CASCADE finds partitions by their copies of a foreign key.
+  for (const std::shared_ptr<const Table>& named : std::vector(tables)) {
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
-    for (const Table* partition : partitions_of(*schema, *tables[next])) {
+    for (const Table* partition : partitions_of(*schema, *named)) {
       if (ids.insert(partition->id).second)
         tables.push_back(std::static_pointer_cast<const Table>(
             session.catalog.lock(partition->id, LockMode::exclusive, sequences)));
     }
+  }
+  for (size_t next = 0; next < tables.size(); ++next) {
+    const std::shared_ptr<const Schema> schema = session.catalog.schema();
     for (const auto& [child, key] : schema->foreign_keys_to(tables[next]->id)) {
       if (!ids.insert(child->id).second) continue;
       if (!statement.cascade) {

@@ -6,6 +6,7 @@
 
 #include "sql/executor/explanation.h"
 #include "sql/executor/key_batch.h"
+#include "sql/executor/operators/scan_helpers.h"
 #include "sql/rows/key_format.h"
 
 namespace spillway::sql {
@@ -22,7 +23,11 @@ class PartitionRows final : public Rows {
   void start() override {
     evaluation_.reset();
     plan_.map.select(plan_.search, evaluation_.context(), places_);
-    std::erase_if(places_, [&](PartitionMap::Place place) { return !plan_.scans[place]; });
+    // A helper has a share of just one scan.
+    const ScanShare* const share = execution_.scan_share();
+    std::erase_if(places_, [&](PartitionMap::Place place) {
+      return !plan_.scans[place] || (share != nullptr && plan_.scans[place].get() != &share->scan);
+    });
     form_runs();
     heap_.clear();
     current_ = nullptr;
@@ -158,6 +163,13 @@ void PartitionScan::explain(Explanation& explanation) const {
   const bool has_default = map.default_place() && scans.back();
   explanation.step(order && (!order->of_partitions || has_default) ? "Merge Append" : "Append");
   for (const Operator* scan : planned) explanation.input(*scan);
+}
+
+// Their conditions include those of the search.
+bool PartitionScan::is_parallel_safe() const {
+  return std::ranges::all_of(scans, [](const OperatorPointer& scan) {
+    return !scan || (dynamic_cast<const Scan*>(scan.get()) != nullptr && scan->is_parallel_safe());
+  });
 }
 
 size_t PartitionScan::depth() const {

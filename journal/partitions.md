@@ -1,0 +1,26 @@
+# Partitions
+
+## The problem
+
+At 120,000 transactions a second the ledger fills its remote memory within a day, and the rate then falls to what storage can serve. Old rows
+could leave only by DELETE, which took 17 to 32 s for 500,000. Dropping a tree was already quick, so a partition is a table with trees of its own.
+
+## Decisions
+
+None of the rejected options was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is a statement planned? | Once, for the partitioned table. The chosen path, checks and index expressions are then repeated for each partition without binding anything anew | Expanding the table into a union, as PostgreSQL does. Plans are shared and literals become parameters, so all partitions would be planned in full each time. The price is that a partition must have its columns in the table's order |
+| When are partitions pruned? | Each time a scan starts, by the code that makes an index's key ranges. Bounds are stored as keys, so lists came for a few lines | Separate steps for planning, start and each outer row |
+| What is locked? | One lock, that of the table's own empty tree | A lock for each partition. A statement knows its partition only while it runs, and would then have to check its plan again in the middle. And DDL that takes the two locks would deadlock with payments in one order or the other. The price is that a long reader of one partition delays DDL on all |
+| How does a pipeline prefetch? | Its hints name the table's trees, and are routed when the parameters are known. If the key is `now()` or a sequence, they go to the partition of the plan's last row | A hint for each partition, which would fetch from all |
+| What does an older snapshot see after DETACH? | `40001`. The table's empty tree is truncated, so the rule for TRUNCATE applies | The table without those rows, as in PostgreSQL. An audit would add up to a sum that never was |
+
+HASH was left out, since a dump restores only if we hash exactly as PostgreSQL does.
+
+## What comparing with PostgreSQL found
+
+Generated statements (`test/differential/test_partitions.py`) found that an upsert lacked its partitions' locks, and that a renamed column kept its
+name in the partitions. They also found PostgreSQL 15.18 losing rows: with a key `(a, b)` and a partition from `(0, MAXVALUE)`, the condition
+`a = 2 AND b >= 7.5` gave none of two matching rows. So the test turns its pruning off.
