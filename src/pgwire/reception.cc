@@ -5,6 +5,7 @@
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "pgwire/wire/failures.h"
+#include "sql/activity/audit_log.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/setting_defaults.h"
 #include "sql/parser/identifiers.h"
@@ -119,12 +120,13 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
     link.emplace(workers_, std::move(socket), large_message_budget_, options_);
     const sql::Failure refusal = identify(*link, engine, login);
     pacer_.note_end(login && !refusal);
-    if (refusal) return turn_away(*link, *refusal);
+    if (refusal) return turn_away(*link, *refusal, login ? login->user.name : "");
   }
   if (!login) return;
   const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
   const ChargedTo connection(account.get());
-  if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal);
+  const std::string name = login->user.name;
+  if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal, name);
 }
 
 // Turning the newcomer away instead would let strangers keep the administrator out.
@@ -173,6 +175,8 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   settings.set_user_defaults(*defaults);
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
   if (!is_known) return unknown_database(database);
+  if (!engine.may_connect(login->user, database))
+    return failure(sqlstate::insufficient_privilege, R"(permission denied for database "{}")", database);
   login.reset();  // RE1
   if (!account.has_room_to_begin()) {
     return failure(sqlstate::too_many_connections,
@@ -182,9 +186,9 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   return serve(link, engine, std::move(settings));
 }
 
-void Reception::turn_away(Link& link, const sql::SqlError& refusal) {
+void Reception::turn_away(Link& link, const sql::SqlError& refusal, const std::string& user) {
   (refusal.state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
-  log_refusal(link.socket().peer(), refusal);
+  log_refusal(link.socket().peer(), refusal, user);
   link.replies().report(Severity::fatal, refusal);
   link.send_replies().ignore();
 }
@@ -204,8 +208,11 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   const std::optional<CancelKey> key = sessions_.enter(user);
   if (!key) {
     return failure(sqlstate::too_many_connections,
-                   "too many clients: the limit is {}, of which a read-only user may have half",
-                   options_.max_connections);
+                   "too many clients: the limit is {}, of which a read-only user may have half{}",
+                   options_.max_connections,
+                   user.connection_limit < 0
+                       ? ""
+                       : fmt::format(R"(, and role "{}" {})", user.name, user.connection_limit));
   }
   logins_.add();
   Connection connection(link, turnstiles_[io::worker_index()], engine, std::move(settings), *key);
@@ -217,14 +224,21 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   return nullptr;
 }
 
-// Says nothing that the client sent, since a password is easily typed in place of a name.
-void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal) {
+// It names only a user that exists, since a password is easily typed in place of a name. A stranger can cause
+// wrong passwords only as fast as the GuessLimiter lets it.
+void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal, const std::string& user) {
   const bool wrong_password = refusal.state == sqlstate::invalid_password;
-  if (!wrong_password && refusal.state != sqlstate::too_many_connections) return;
-  if (!warnings_.allows()) return;
-  spdlog::warn(
-      "refused the client at {}: {}", peer,
-      wrong_password ? "wrong user or password" : "too many connections; raise max-connections or pool them");
+  const bool lacks_right = refusal.state == sqlstate::insufficient_privilege ||
+                           (refusal.state == sqlstate::invalid_authorization_specification && !user.empty());
+  if (wrong_password || lacks_right) {
+    sql::log_refused_login(peer, user, refusal.state,
+                           wrong_password ? "wrong user or password" : "no right to connect");
+  } else if (refusal.state == sqlstate::too_many_connections && warnings_.allows()) {
+    spdlog::warn(
+        "refused the client at {}: too many connections or wrong passwords; raise max-connections or pool "
+        "them",
+        peer);
+  }
 }
 
 void Reception::report(MetricsVisitor& visitor) const {

@@ -44,16 +44,16 @@ class Reception {
   sql::Failure identify(Link& link, sql::Engine* engine, std::optional<Login>& login);
   sql::Failure admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
                      std::optional<Login>& login);
-  void turn_away(Link& link, const sql::SqlError& refusal);
+  void turn_away(Link& link, const sql::SqlError& refusal, const std::string& user);
   std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
-  void log_refusal(const io::Address& peer, const sql::SqlError& refusal);
+  void log_refusal(const io::Address& peer, const sql::SqlError& refusal, const std::string& user);
   const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
 
   io::WorkerSet& workers_;
   const ServerOptions options_;
   const std::optional<io::TlsContext> tls_;
-  const Authenticator authenticator_;
+  Authenticator authenticator_;
   MemoryBudget large_message_budget_;
   const std::shared_ptr<UserMemory> memory_of_strangers_ = std::make_shared<UserMemory>(MemoryRank::stranger);
   std::mutex users_mutex_;

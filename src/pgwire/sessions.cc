@@ -1,6 +1,7 @@
 #include "pgwire/sessions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/users/password.h"
 
@@ -15,9 +16,11 @@ std::optional<CancelKey> Sessions::enter(const sql::User& user) {
   const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() + reserved >= limit_) return std::nullopt;
-  if (user.access == sql::Access::read_only) {
-    size_t& own = places_of_readers_[user.name];
-    if (own >= limit_ - reserved - entries_.size()) return std::nullopt;
+  if (!user.is_administrator()) {
+    size_t& own = places_of_users_[user.name];
+    if (user.access == sql::Access::read_only && own >= limit_ - reserved - entries_.size())
+      return std::nullopt;
+    if (user.connection_limit >= 0 && std::cmp_greater_equal(own, user.connection_limit)) return std::nullopt;
     ++own;
   }
   do {
@@ -28,8 +31,7 @@ std::optional<CancelKey> Sessions::enter(const sql::User& user) {
 
 void Sessions::leave(CancelKey key, const sql::User& user) {
   const std::scoped_lock lock(mutex_);
-  if (user.access == sql::Access::read_only && --places_of_readers_[user.name] == 0)
-    places_of_readers_.erase(user.name);
+  if (!user.is_administrator() && --places_of_users_[user.name] == 0) places_of_users_.erase(user.name);
   entries_.erase(key.backend_id);
 }
 

@@ -35,7 +35,7 @@ class Sessions {
   const size_t limit_;
   mutable std::mutex mutex_;
   sql::HashMap<int32_t, Entry> entries_;
-  sql::HashMap<std::string, size_t> places_of_readers_;
+  sql::HashMap<std::string, size_t> places_of_users_;
   int32_t last_id_ = 0;
 };
 

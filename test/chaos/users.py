@@ -33,7 +33,7 @@ CLIENTS = [([come_and_go], 0.3)]
 
 
 def read_final(connection):
-    return [name for name, in connection.run(["SELECT rolname FROM pg_roles"])[0]]
+    return [name for name, in connection.run(["SELECT usename FROM pg_user"])[0]]
 
 
 def check(history, final):

@@ -62,7 +62,7 @@ def test_a_memory_node_holds_no_verifier():
         cluster.kill("memory-0")
         cluster.up()
         check_memory_node()
-        assert cluster.sql("SELECT count(*) FROM pg_roles") == [(601,)]
+        assert cluster.sql("SELECT count(*) FROM pg_user") == [(601,)]
 
 
 @pytest.mark.slow

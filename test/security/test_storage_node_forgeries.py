@@ -77,7 +77,7 @@ def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile)
     for _ in range(2):
         assert not logs_in(cluster, FORGED)
         assert logs_in(cluster, "till")
-        assert cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway'") == [("till",)]
+        assert cluster.sql("SELECT usename FROM pg_user WHERE usename <> 'spillway'") == [("till",)]
         cluster.run("switchover")
     cluster.sql(f"CREATE USER {FORGED} PASSWORD 'a'")
     assert logs_in(cluster, FORGED)
@@ -179,7 +179,7 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     cluster.up()
     for _ in range(2):
         assert users_who_log_in(cluster) == ["till"]
-        assert cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway'") == [("till",)]
+        assert cluster.sql("SELECT usename FROM pg_user WHERE usename <> 'spillway'") == [("till",)]
         cluster.run("switchover")
     cluster.sql("CREATE USER dropped PASSWORD 'a'")
     assert logs_in(cluster, "dropped")

@@ -2,6 +2,8 @@
 
 #include "pgwire/login/scram.h"
 #include "pgwire/wire/failures.h"
+#include "sql/activity/activity.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -25,6 +27,12 @@ bool is_random_key(std::string_view password) {
   return password.size() >= 32 && password.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+std::optional<sql::PasswordVerifier> valid_password_of(const std::optional<sql::Role>& role) {
+  if (!role || (role->valid_until && *role->valid_until < sql::timestamp_of(io::wall_time())))
+    return std::nullopt;
+  return sql::PasswordVerifier::parse(role->password);
+}
+
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
@@ -33,42 +41,51 @@ Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext*
       decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
                                                  : options.decoy_secret) {
   if (options.password.empty()) return;
-  administrator_ = {{std::string(sql::administrator_name), sql::Access::administrator},
-                    sql::PasswordVerifier::of(options.password)};
+  administrator_password_ = sql::PasswordVerifier::of(options.password);
   if (is_random_key(options.password)) {
     quick_administrator_password_ =
-        sql::PasswordVerifier::of(options.password, administrator_->password.salt, 1);
+        sql::PasswordVerifier::of(options.password, administrator_password_->salt, 1);
   }
 }
 
 sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, const std::string& name,
-                                         io::Deadline deadline, sql::User& user) const {
+                                         io::Deadline deadline, sql::User& user) {
   if (demands_tls_ && !link.is_encrypted() && !link.socket().peer().is_loopback()) {
     return failure(sqlstate::invalid_authorization_specification, "this server requires TLS");
   }
-  if (administrator_ && name != sql::administrator_name && !engine.seal().is_settled()) {
+  if (administrator_password_ && name != sql::administrator_name && !engine.seal().is_settled()) {
     return failure(sqlstate::cannot_connect_now,
                    "only the administrator can log in until etcd or the last keeper answers");
   }
   // Even the administrator is looked up, because the read confirms that this node leads (A3).
-  const Result<std::optional<sql::Account>> stored =
-      sql::find_account(engine.database(), engine.seal(), name);
+  const Result<std::optional<sql::Role>> stored = sql::find_account(engine.database(), engine.seal(), name);
   if (!stored.ok()) {
     return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
                    stored.status().message());
   }
-  if (!administrator_) {
+  if (!administrator_password_) {
     user = {name, sql::Access::administrator};
     return nullptr;
   }
 
-  const std::optional<sql::Account>& account = name == sql::administrator_name ? administrator_ : *stored;
-  const Status proved = demand_proof(link, name, account ? account->password : decoy_for(name), deadline);
-  if (proved.is(Code::not_permitted)) {
+  const bool is_administrator = name == sql::administrator_name;
+  const std::optional<sql::PasswordVerifier> password =
+      is_administrator ? administrator_password_ : valid_password_of(*stored);
+  if (is_administrator || *stored) user.name = name;
+  const Result<std::string> signature =
+      demand_proof(link, name, password ? *password : decoy_for(name), deadline);
+  if (!signature.ok() && !signature.status().is(Code::not_permitted)) return link_failure(signature.status());
+  if (!guesses_.await_turn(link.socket().peer().host, name, signature.ok()))
+    return failure(sqlstate::too_many_connections,
+                   "too many wrong passwords from this address; try again later");
+  if (!signature.ok()) {
     return failure(sqlstate::invalid_password, R"(password authentication failed for user "{}")", name);
   }
-  if (!proved.ok()) return link_failure(proved);
-  user = account.value().user;
+  link.replies().authentication(Authentication::sasl_final, *signature);
+  if (!is_administrator && !(*stored)->can_log_in)
+    return failure(sqlstate::invalid_authorization_specification, R"(role "{}" is not permitted to log in)",
+                   name);
+  user = is_administrator ? sql::User{name, sql::Access::administrator} : engine.user_of(**stored);
   return nullptr;
 }
 
@@ -78,8 +95,10 @@ sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
   return {.salt = std::string(salt.data(), sql::PasswordVerifier::salt_bytes)};
 }
 
-Status Authenticator::demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
-                                   io::Deadline deadline) const {
+// Gives the signature with which the server answers a right one.
+Result<std::string> Authenticator::demand_proof(Link& link, std::string_view name,
+                                                const sql::PasswordVerifier& verifier,
+                                                io::Deadline deadline) const {
   ScramExchange exchange(verifier, link.is_encrypted() ? tls_->certificate_hash() : "",
                          to_hex(io::secret_random_bytes(nonce_bytes)));
   if (name == sql::administrator_name && quick_administrator_password_) {
@@ -94,9 +113,7 @@ Status Authenticator::demand_proof(Link& link, std::string_view name, const sql:
   if (!request.decode(first)) return error(Code::invalid_argument, "malformed SASL response");
   ASSIGN_OR_RETURN(const std::string challenge, exchange.answer_first(request.mechanism, request.response));
   ASSIGN_OR_RETURN(const Bytes proof, ask(link, Authentication::sasl_continue, challenge, deadline));
-  ASSIGN_OR_RETURN(const std::string signature, exchange.answer_final(proof));
-  link.replies().authentication(Authentication::sasl_final, signature);
-  return {};
+  return exchange.answer_final(proof);
 }
 
 }  // namespace spillway::pgwire

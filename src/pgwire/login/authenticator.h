@@ -8,9 +8,11 @@
 #include <optional>
 #include <string>
 
+#include "pgwire/login/guess_limiter.h"
 #include "pgwire/wire/link.h"
 #include "sql/session/engine.h"
-#include "sql/users/accounts.h"
+#include "sql/settings/user.h"
+#include "sql/users/password.h"
 
 namespace spillway::pgwire {
 
@@ -19,19 +21,21 @@ class Authenticator {
   // `tls` is null, or outlives it.
   Authenticator(const ServerOptions& options, const io::TlsContext* tls);
 
+  // After a failure, `user` has the name only if there is such a role.
   [[nodiscard]] sql::Failure authenticate(Link& link, const sql::Engine& engine, const std::string& name,
-                                          io::Deadline deadline, sql::User& user) const;
+                                          io::Deadline deadline, sql::User& user);
 
  private:
   sql::PasswordVerifier decoy_for(std::string_view name) const;
-  Status demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
-                      io::Deadline deadline) const;
+  Result<std::string> demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
+                                   io::Deadline deadline) const;
 
   const io::TlsContext* tls_;
   bool demands_tls_;
-  std::optional<sql::Account> administrator_;  // Absent if no password is configured.
+  std::optional<sql::PasswordVerifier> administrator_password_;  // Absent if none is configured.
   std::optional<sql::PasswordVerifier> quick_administrator_password_;
   std::string decoy_secret_;
+  GuessLimiter guesses_;
 };
 
 }  // namespace spillway::pgwire

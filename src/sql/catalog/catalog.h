@@ -17,6 +17,7 @@
 #include "sql/catalog/counter.h"
 #include "sql/catalog/progress.h"
 #include "sql/catalog/revocations.h"
+#include "sql/catalog/rights.h"
 #include "sql/catalog/schema_history.h"
 #include "sql/catalog/seal.h"
 #include "sql/catalog/setting_defaults.h"
@@ -55,6 +56,7 @@ class Catalog {
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
   Seal& seal() { return seal_; }
+  AuthorityCache& authorities() { return authorities_; }
   Database& database() { return database_; }
 
  private:
@@ -69,6 +71,7 @@ class Catalog {
   std::atomic<uint64_t> schemas_made_ = 0;
   BuildRegistry builds_;
   Revocations revocations_;
+  AuthorityCache authorities_;
   ServerDefaults server_defaults_;
   MemoryBudget room_{max_schema_bytes};
 

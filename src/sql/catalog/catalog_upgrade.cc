@@ -10,7 +10,6 @@
 #include "sql/catalog/table_check.h"
 #include "sql/parser/deparse.h"
 #include "sql/parser/identifiers.h"
-#include "sql/settings/user.h"
 
 namespace spillway::sql {
 
@@ -147,7 +146,6 @@ void decode_old_table(Bytes record, ObjectId name_space, CounterSource counters,
 
   const auto add = [&](std::shared_ptr<Object> object) {
     object->parent = name_space;
-    object->owner = administrator_name;
     objects.push_back(std::move(object));
   };
   for (size_t position = 0; position < sequences.size(); ++position) {

@@ -139,6 +139,7 @@ void CatalogView::store(std::shared_ptr<const Object> object) {
   const ObjectId id = object->id;
   claim_room_for(*object);
   if (!first_ddl_) begin_ddl();  // SC2 in stored_catalog.h.
+  if (observer_ != nullptr && schema_->holder_of(id) == nullptr) observer_->on_created(*object);
   or_fail(transaction_.put(first_tree, record_key(RecordKind::object, id), encode_object(*object)));
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   const bool has_overlay = !changes_.empty();
@@ -150,8 +151,11 @@ void CatalogView::store(std::shared_ptr<const Object> object) {
 }
 
 void CatalogView::remove(std::span<const ObjectId> objects) {
-  for (const ObjectId id : objects)
+  for (const ObjectId id : objects) {
+    const std::shared_ptr<const Object> object = schema_->object(id);
+    if (observer_ != nullptr && object) observer_->on_dropped(*object);
     or_fail(transaction_.erase(first_tree, record_key(RecordKind::object, id)));
+  }
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   for (const ObjectId id : objects) changes_[id] = nullptr;
   rebuild();

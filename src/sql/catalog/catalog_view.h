@@ -31,12 +31,22 @@
 
 namespace spillway::sql {
 
+// Is told of each object before a session's DDL adds or removes it, and may refuse that.
+class ObjectObserver {
+ public:
+  virtual ~ObjectObserver() = default;
+
+  virtual void on_created(const Object& object) = 0;
+  virtual void on_dropped(const Object& object) = 0;
+};
+
 class CatalogView final : public EnumCatalog {
  public:
   CatalogView(Catalog& catalog, Transaction& transaction);
 
   Definition enum_of(Type type) const override;
 
+  void set_observer(ObjectObserver& observer) { observer_ = &observer; }
   Catalog& catalog() const { return catalog_; }
   const std::shared_ptr<const Schema>& schema() const { return schema_; }
   SchemaVersion version() const { return version_; }
@@ -122,6 +132,7 @@ class CatalogView final : public EnumCatalog {
   ObjectChanges changes_;
   MemoryShare room_;  // The most that they have added to the schema, since ROLLBACK TO may bring that back.
   std::optional<DrawStamp> first_ddl_;
+  ObjectObserver* observer_ = nullptr;
   std::shared_ptr<const Object> newer_version_;  // What latest_version_of() gave, if schema_ lacks it.
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;

@@ -1,4 +1,5 @@
-// What every object of the catalog has: an id, a place, a name, an owner, dependencies and comments.
+// What every object of the catalog has: an id, a place, a name, dependencies and comments.
+// Its owner and its grants are kept apart (rights.h).
 //   CO1. Once it is in a Schema it never changes, so threads share it. DDL stores a changed copy.
 //   CO2. Objects refer to each other by id, so a new name changes no other object.
 //   CO3. A dependency is recorded in the object that needs the other. Whoever adds one holds the other's lock
@@ -84,7 +85,6 @@ struct Object {
   ObjectId id{};
   ObjectId parent{};  // The namespace of a relation, or the database of a namespace.
   std::string name;
-  std::string owner;  // A user's name.
   std::vector<ObjectDependency> dependencies;
   std::vector<Comment> comments;
 

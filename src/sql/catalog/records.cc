@@ -28,7 +28,7 @@ void fields(auto& io, MaybeConst<ObjectDependency> auto& dependency) {
 void fields(auto& io, MaybeConst<Comment> auto& comment) { io(comment.on, comment.text); }
 
 void fields(auto& io, MaybeConst<Object> auto& object) {
-  io(object.id, object.parent, object.name, object.owner, object.dependencies, object.comments);
+  io(object.id, object.parent, object.name, object.dependencies, object.comments);
 }
 
 void fields(auto& io, MaybeConst<DatabaseEntry> auto& database) { io(database.case_rules); }

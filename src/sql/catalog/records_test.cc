@@ -162,7 +162,7 @@ TEST(CatalogUpgrade, OldTablesBecomeObjectsAlsoAfterACrashHalfWay) {
       if (has_crashed) {
         Transaction transaction(*engine.database());
         or_fail(transaction.begin());
-        const auto main = new_database(main_database_id, main_database_name, "spillway", {}).front();
+        const auto main = new_database(main_database_id, main_database_name, {}).front();
         or_fail(transaction.put(first_tree, record_key(RecordKind::object, main->id), encode_object(*main)));
         or_fail(transaction.commit());
       }

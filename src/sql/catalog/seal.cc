@@ -102,6 +102,7 @@ Status Seal::settle(const Testimony& testimony) {
   bytes_ = bytes;
   head_ = std::move(head);
   is_settled_ = true;
+  ++version_;
   return {};
 }
 
@@ -173,14 +174,39 @@ const Seal::Row* Seal::find(Bytes key) const {
   return found == bucket.end() ? nullptr : &found->second;
 }
 
-std::optional<std::string> Seal::value_of(Bytes key) const {
+std::pair<std::optional<std::string>, LogPosition> Seal::peek(Bytes key) const {
+  const BucketId id = bucket_of(key);
   const std::lock_guard lock(mutex_);
-  const Row* row = find(key);
-  return row != nullptr && row->counts ? std::optional(row->value) : std::nullopt;
+  if (!is_settled_) return {};
+  const Bucket& bucket = buckets_.at(id);
+  const auto row = bucket.find(key);
+  const auto changed = changed_at_.find(id);
+  return {row != bucket.end() && row->second.counts ? std::optional(row->second.value) : std::nullopt,
+          changed == changed_at_.end() ? LogPosition{} : changed->second};
+}
+
+std::pair<Seal::Rows, LogPosition> Seal::rows_containing(const KeyRange& range, Bytes part_of_value) const {
+  std::pair<Rows, LogPosition> found;
+  if (!is_settled()) return found;
+  // A bucket at a time, so that logins need not wait for all.
+  for (int id = 0; id <= UINT8_MAX; ++id) {
+    const std::lock_guard lock(mutex_);
+    const Bucket& bucket = buckets_.at(static_cast<BucketId>(id));
+    for (auto row = bucket.lower_bound(range.begin); row != bucket.end() && row->first < range.end; ++row) {
+      if (row->second.counts && row->second.value.find(part_of_value) != std::string::npos)
+        found.first.emplace(row->first, row->second.value);
+    }
+    found.second = signed_at_;
+  }
+  return found;
+}
+
+bool Seal::is_durable(LogPosition position) const {
+  return raw(position) <= raw(txn::DatabaseParts::durable_end_of(database_));
 }
 
 Result<std::optional<std::string>> Seal::get_latest(Transaction& transaction, Bytes key) const {
-  std::optional<std::string> value = value_of(key);
+  std::optional<std::string> value = peek(key).first;
   std::unique_lock lock(mutex_);
   const auto changed = changed_at_.find(bucket_of(key));
   transaction.depend_on(changed == changed_at_.end() ? transaction.visible_position() : changed->second);
@@ -196,7 +222,7 @@ Result<std::optional<std::string>> Seal::get_for_update(Transaction& transaction
   std::string stored;
   RETURN_IF_ERROR(transaction.get_for_update(first_tree, key, stored).status());  // For its conflicts.
   const SealedChanges::Change* own = changes.last_of(key);
-  return own != nullptr ? own->value : value_of(key);
+  return own != nullptr ? own->value : peek(key).first;
 }
 
 bool Seal::is_listed(const SealedChanges& changes, Bytes key, Bytes value) const {
@@ -250,10 +276,11 @@ Result<std::function<void(LogPosition)>> Seal::sign(Transaction& transaction, co
     set_digest(head, id, bucket);
     bytes = bytes + bytes_in(bucket) - bytes_in(buckets_.at(id));
   }
-  // An order or a revocation must always be possible.
-  if (bytes > std::max(bytes_, max_bytes) && changes.last_of(order_keys.begin) == nullptr &&
-      !changes.has_revocation())
-    return error(Code::too_large, "all users together may take {} of memory", format_size(max_bytes));
+  // An order or a revocation must always be possible. But any owner can put a REVOKE beside its grants.
+  const size_t limit_bytes = changes.has_revocation() ? max_bytes + max_bytes / 4 : max_bytes;
+  if (bytes > std::max(bytes_, limit_bytes) && changes.last_of(order_keys.begin) == nullptr)
+    return error(Code::too_large, "all users and grants together may take {} of memory",
+                 format_size(max_bytes));
   RETURN_IF_ERROR(transaction.put(first_tree, key_of_head(head.counter), head.sign(keyring_)));
 
   return std::function<void(LogPosition)>(
@@ -270,6 +297,7 @@ Result<std::function<void(LogPosition)>> Seal::sign(Transaction& transaction, co
         head_ = std::move(head);
         signed_at_ = end;
         ++next_counter_.sequence;
+        ++version_;
         is_unsigned_ = has_adopted_ = false;
         waiters_.wake_all();
       });

@@ -1,5 +1,5 @@
-// Seal guards the rows of the first tree that grant rights: users and orders. Storage nodes hold them like
-// all others, so every commit that changes one also writes a new signed head (head.h). Witnesses outside
+// Seal guards the rows of the first tree that grant rights: roles, grants and orders. Storage nodes hold them
+// like all others, so every commit that changes one also writes a new signed head (head.h). Witnesses outside
 // the pages remember the newest head. docs/internals/signed-head.md explains the design.
 //   SE1. The rows are read once, and checked against the newest head. From then on the copy in memory is the
 //        truth, so nothing that a storage node says later grants a right, or gets into a head.
@@ -12,14 +12,17 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "base/latch.h"
 #include "base/units.h"
 #include "io/credentials.h"
 #include "io/tasks/wait_queue.h"
@@ -29,10 +32,11 @@
 
 namespace spillway::sql {
 
+inline constexpr KeyRange acl_keys{"g", "h"};
 inline constexpr KeyRange order_keys{"orders", "orders!"};
 inline constexpr KeyRange account_keys{"u", "v"};
 // All that the head covers. A new kind of row that grants rights only has to be listed here.
-inline constexpr std::array sealed_keys{order_keys, account_keys};
+inline constexpr std::array sealed_keys{acl_keys, order_keys, account_keys};
 
 // What a new primary has learned outside the pages.
 struct Testimony {
@@ -58,6 +62,14 @@ class Seal {
   bool is_settled() const;
 
   // ---- Reading
+
+  // Rises with each change of the rows in memory, before that is acknowledged.
+  uint64_t version() const { return version_.load(std::memory_order_acquire); }
+  // These two do not wait. Their answers stand once the log is durable up to the position.
+  using Rows = std::map<std::string, std::string>;
+  std::pair<std::optional<std::string>, LogPosition> peek(Bytes key) const;
+  std::pair<Rows, LogPosition> rows_containing(const KeyRange& range, Bytes part_of_value) const;
+  bool is_durable(LogPosition position) const;
 
   // It includes every commit that has its place in the log. The answer is confirmed (R5, R6).
   Result<std::optional<std::string>> get_latest(Transaction& transaction, Bytes key) const;
@@ -112,7 +124,6 @@ class Seal {
   Result<Buckets> apply(Transaction& transaction, const SealedChanges& changes) const;
   Status check_settled() const;
   const Row* find(Bytes key) const;
-  std::optional<std::string> value_of(Bytes key) const;
   log::TimelinePoint durable_point() const;
 
   Database& database_;
@@ -135,6 +146,7 @@ class Seal {
 
   HeadCounter witnessed_;
   io::WaitQueue waiters_;
+  alignas(cache_line_bytes) std::atomic<uint64_t> version_ = 0;  // Every statement reads it.
 };
 
 // In a transaction of its own. It is for ranges that nobody else writes.

@@ -25,12 +25,15 @@ class SealedChanges {
 
   void add(Bytes key, std::optional<std::string> value, Revokes revokes) {
     changes_.emplace(key, Change{std::move(value), revokes, size()});
+    ++version_;
   }
   size_t size() const { return changes_.size(); }
   void keep_first(size_t count) {
-    if (count < size())
-      std::erase_if(changes_, [&](const auto& entry) { return entry.second.number >= count; });
+    if (count >= size()) return;
+    std::erase_if(changes_, [&](const auto& entry) { return entry.second.number >= count; });
+    ++version_;
   }
+  uint64_t version() const { return version_; }  // Rises with each change.
 
   const Map& all() const { return changes_; }
   const Change* last_of(Bytes key) const {
@@ -44,6 +47,7 @@ class SealedChanges {
 
  private:
   Map changes_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace spillway::sql

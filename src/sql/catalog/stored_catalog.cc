@@ -5,7 +5,6 @@
 #include "base/units.h"
 #include "sql/catalog/catalog_upgrade.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/settings/user.h"
 
 namespace spillway::sql {
 
@@ -86,11 +85,10 @@ LoadedCatalog load_catalog(Database& database) {
   };
   add(read_objects(transaction, loaded.is_stored, claim));
   if (!loaded.is_stored) {
-    add(new_database(main_database_id, main_database_name, administrator_name, main_public_id,
+    add(new_database(main_database_id, main_database_name, main_public_id,
                      has_had_objects ? CaseRules::ascii : CaseRules::unicode));
     // Clients of an older cluster may have reached their tables by this name, and must not find it empty.
-    if (!has_had_objects)
-      add(new_database(postgres_database_id, "postgres", administrator_name, postgres_public_id));
+    if (!has_had_objects) add(new_database(postgres_database_id, "postgres", postgres_public_id));
   }
 
   // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind, and a crash may
@@ -127,19 +125,16 @@ Status store_catalog(Database& database, std::span<const Object* const> objects)
   return {};
 }
 
-std::array<std::shared_ptr<Object>, 2> new_database(ObjectId id, std::string_view name,
-                                                    std::string_view owner, ObjectId public_id,
+std::array<std::shared_ptr<Object>, 2> new_database(ObjectId id, std::string_view name, ObjectId public_id,
                                                     CaseRules case_rules) {
   const auto database = std::make_shared<DatabaseEntry>();
   database->id = id;
   database->name = name;
-  database->owner = owner;
   database->case_rules = case_rules;
   const auto public_schema = std::make_shared<Namespace>();
   public_schema->id = public_id;
   public_schema->parent = id;
   public_schema->name = "public";
-  public_schema->owner = owner;
   public_schema->set_comment({public_id}, "standard public schema");
   return {database, public_schema};
 }

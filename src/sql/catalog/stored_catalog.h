@@ -21,8 +21,7 @@ LoadedCatalog load_catalog(Database& database);
 Status store_catalog(Database& database, std::span<const Object* const> objects);
 
 // With its namespace `public`.
-std::array<std::shared_ptr<Object>, 2> new_database(ObjectId id, std::string_view name,
-                                                    std::string_view owner, ObjectId public_id,
+std::array<std::shared_ptr<Object>, 2> new_database(ObjectId id, std::string_view name, ObjectId public_id,
                                                     CaseRules case_rules = CaseRules::unicode);
 
 }  // namespace spillway::sql

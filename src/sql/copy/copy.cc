@@ -204,6 +204,7 @@ std::unique_ptr<Command> plan_copy_from(const ast::CopyStmt& statement, Planner&
   const std::vector<size_t> columns = listed_columns(statement, table);
   std::vector<std::string> names;
   for (const size_t column : columns) names.push_back(table.columns[column].name);
+  planner.require_on_columns(table, Privileges::insert, columns);
   planner.plan().writes_as = "COPY FROM";
   return std::make_unique<CopyFrom>(planner, table, columns, copy_format_of(statement, names));
 }
@@ -217,7 +218,9 @@ std::unique_ptr<Command> plan_source(const ast::CopyStmt& statement, Planner& pl
     error.hint = "Try the COPY (SELECT ...) TO variant.";
     throw error;
   }
-  return plan_table_scan(planner, table, listed_columns(statement, table));
+  const std::vector<size_t> columns = listed_columns(statement, table);
+  planner.require_on_columns(table, Privileges::select, columns);
+  return plan_table_scan(planner, table, columns);
 }
 
 }  // namespace

@@ -2,9 +2,11 @@
 #include <algorithm>
 
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/owners.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/planner/table_rules.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -19,7 +21,7 @@ void store_changed(SessionState& session, const Object& object, absl::FunctionRe
   session.catalog.store(copy);
 }
 
-// The sequences of a table's columns always have its schema and its owner.
+// The sequences of a table's columns always have its schema.
 void change_with_sequences(SessionState& session, const Object& object,
                            absl::FunctionRef<void(Object&)> change) {
   store_changed(session, object, change);
@@ -42,6 +44,7 @@ void rename_in_table(const std::shared_ptr<const Table>& table, std::string_view
 void set_name(const std::shared_ptr<const Object>& holder, std::string_view old_name, std::string_view name,
               Execution& execution) {
   SessionState& session = execution.session();
+  if (holder->kind() != ObjectKind::type) require_create_in(session, holder->parent);
   if (const auto table = std::dynamic_pointer_cast<const Table>(holder))
     return rename_in_table(table, old_name, name, execution);
   holder->kind() == ObjectKind::name_space ? void(claim_schema_name(session, name))
@@ -64,13 +67,8 @@ void move_to_schema(const Object& holder, std::string_view name, std::string_vie
 }
 
 void give_away(const Object& holder, std::string_view name, std::string_view user, Execution& execution) {
-  const std::string owner = new_owner(execution, user);
-  if (owner == holder.owner || holder.name != name) return;  // An index has its table's.
-  if (!execution.settings().user().is_administrator()) {
-    fail(sqlstate::insufficient_privilege, "must be owner of {} {}", name_of(holder.kind()), name);
-  }
-  reject(is_owned_sequence(holder), "giving an owned sequence another owner than its table");
-  change_with_sequences(execution.session(), holder, [&](Object& object) { object.owner = owner; });
+  const std::string owner = role_named(execution.session(), user).name;
+  if (holder.name == name) change_owner(holder, owner, execution.session());  // An index has its table's.
 }
 
 ObjectAddress column_named(const Object& holder, std::string_view relation, std::string_view name) {

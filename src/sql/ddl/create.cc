@@ -6,6 +6,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/planner/table_rules.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -32,6 +33,7 @@ void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   if (statement.concurrently) execution.session().block.forbid_block("CREATE INDEX CONCURRENTLY");
   const std::shared_ptr<const Table> table =
       lock_table(execution.session(), statement.table, LockMode::alter);
+  require_create_in(execution.session(), table->parent);
   TableDraft draft(execution, table);
   require_no_open_query(execution.session(), draft.table());
   if (statement.concurrently && table->is_partitioned()) {
@@ -65,14 +67,16 @@ void reindex(const ast::ReindexStmt& statement, Execution& execution) {
 
 void create_schema(const ast::CreateSchemaStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  const std::string owner = new_owner(execution, statement.owner);
+  const std::string owner =
+      own_role_named(session, statement.owner.empty() ? ast::current_role : statement.owner);
   const std::string_view name = statement.name.empty() ? owner : statement.name;
   if (!claim_schema_name(session, name, statement.if_not_exists)) return;
 
   Namespace made;
   initialize(made, session, session.search_path().database().value(), name);
-  made.owner = owner;
-  session.catalog.store(std::move(made));
+  session.catalog.store(made);
+  session.rights.set_first_owner(made, owner);
+  end_basic_use(owner, session);
 }
 
 }  // namespace spillway::sql

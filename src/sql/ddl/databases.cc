@@ -11,6 +11,7 @@
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/statements.h"
 #include "sql/types/text_scanner.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -63,11 +64,6 @@ struct DatabaseOptions {
   CaseRules case_rules = CaseRules::unicode;
 };
 
-void require_administrator(const SessionState& session) {
-  if (session.settings.user().is_administrator()) return;
-  fail(sqlstate::insufficient_privilege, "only the administrator may create, drop or rename a database");
-}
-
 void claim_database_name(SessionState& session, std::string_view name) {
   if (session.catalog.lock_name(cluster_id, name) == nullptr) return;
   fail(sqlstate::duplicate_database, R"(database "{}" already exists)", name);
@@ -75,21 +71,22 @@ void claim_database_name(SessionState& session, std::string_view name) {
 
 // For a name that is about to go. Null if it is missing, and may be.
 std::shared_ptr<const Object> lock_database(SessionState& session, std::string_view name, bool if_exists) {
-  require_administrator(session);
+  auto entry = lock_named(session, ast::ObjectType::database, {.name = name}, LockMode::alter, if_exists);
   reject(name == main_database_name, fmt::format(R"(dropping or renaming the database "{}")", name));
-  return lock_named(session, ast::ObjectType::database, {.name = name}, LockMode::alter, if_exists);
+  return entry;
 }
 
 // A session that logs in after this finds its database empty, and can make nothing in it.
 void await_end_of_sessions(SessionState& session, const std::set<std::string>& names, bool terminates) {
   if (names.contains(session.settings.database()))
     fail(sqlstate::object_in_use, "cannot drop or rename the currently open database");
+  const Authority& user = session.rights.authority();
   for (const io::Deadline deadline = io::after(patience_with_sessions);;) {
     auto in_use = names.end();
     or_fail(session.activity.registry().for_each([&](Activity& other) {
       if (!names.contains(other.database())) return;
       in_use = names.find(other.database());
-      if (terminates && !other.is_terminated()) other.terminate();
+      if (terminates && user.may_stop(other.user()) && !other.is_terminated()) other.terminate();
     }));
     if (in_use == names.end()) return;
     if (io::now() >= deadline)
@@ -115,15 +112,21 @@ void create_database(const ast::CreateDatabaseStmt& statement, Execution& execut
   SessionState& session = execution.session();
   const DatabaseOptions options(statement.options);
   if (!options.alias_of) session.block.forbid_block("CREATE DATABASE");
-  require_administrator(session);
-  const std::string owner = new_owner(execution, options.owner);
+  require_creator_of_databases(session);
+  const std::string owner =
+      own_role_named(session, options.owner.empty() ? ast::current_role : options.owner);
   claim_database_name(session, statement.name);
+  end_basic_use(owner, session);
 
   if (!options.alias_of) {
     Catalog& catalog = session.catalog.catalog();
     const ObjectId id = catalog.new_id();
-    for (const auto& object : new_database(id, statement.name, owner, catalog.new_id(), options.case_rules))
-      session.catalog.store(object);
+    const auto [entry, public_schema] =
+        new_database(id, statement.name, catalog.new_id(), options.case_rules);
+    session.catalog.store(entry);
+    session.catalog.store(public_schema);
+    session.rights.set_first_owner(*entry, owner);
+    session.rights.store(AclKey::of(*public_schema), acl_of_public_schema(), Revokes::no);
     return;
   }
   const auto find_database = [&] {
@@ -132,11 +135,12 @@ void create_database(const ast::CreateDatabaseStmt& statement, Execution& execut
   };
   const auto database = session.catalog.lock(find_database, LockMode::shared);
   if (!database) fail(sqlstate::invalid_catalog_name, R"(database "{}" does not exist)", *options.alias_of);
+  session.rights.require_owner(*database);
   DatabaseEntry alias;
   initialize(alias, session, cluster_id, statement.name);
-  alias.owner = owner;
   alias.dependencies = {{{alias.id}, {database->id}, DependencyKind::automatic}};
-  session.catalog.store(std::move(alias));
+  session.catalog.store(alias);
+  session.rights.set_first_owner(alias, owner);
 }
 
 void drop_database(const ast::DropDatabaseStmt& statement, Execution& execution) {
@@ -166,6 +170,7 @@ void drop_database(const ast::DropDatabaseStmt& statement, Execution& execution)
 void rename_database(std::string_view old_name, std::string_view new_name, Execution& execution) {
   SessionState& session = execution.session();
   const std::shared_ptr<Object> entry = lock_database(session, old_name, /*if_exists=*/false)->copy();
+  require_creator_of_databases(session);
   claim_database_name(session, new_name);
   await_end_of_sessions(session, {entry->name}, /*terminates=*/false);
   session.catalog.lock(entry->id, LockMode::exclusive);

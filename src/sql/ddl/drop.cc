@@ -51,7 +51,7 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
   std::vector<std::shared_ptr<const Table>> tables;
   std::set<ObjectId> ids;
   for (const ast::ObjectName& name : statement.tables) {
-    tables.push_back(lock_table(session, name, LockMode::exclusive, sequences));
+    tables.push_back(lock_table(session, name, LockMode::exclusive, Privileges::truncate, sequences));
     ids.insert(tables.back()->id);
     if (name.is_only && tables.back()->is_partitioned())
       fail(sqlstate::wrong_object_type, "cannot truncate only a partitioned table");
@@ -76,6 +76,7 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
         error.hint = "Truncate it at the same time, or use TRUNCATE ... CASCADE.";
         throw error;
       }
+      session.rights.require(*child, Privileges::truncate);
       // It may have been dropped, or have lost the key, before we had its lock.
       const auto locked = std::static_pointer_cast<const Table>(
           session.catalog.lock(child->id, LockMode::exclusive, sequences));
@@ -99,7 +100,10 @@ void add_copies_of(ObjectId id, const Schema& schema, std::vector<ObjectAddress>
 }
 
 void remove_index(SessionState& session, ObjectId id) {
-  Table table = *session.catalog.schema()->owner_of(id);
+  const Table* holder = session.catalog.schema()->owner_of(id);
+  if (holder == nullptr || std::ranges::count(holder->indexes, id, &Index::id) == 0)
+    fail(sqlstate::data_corrupted, "an index has the id of another object");
+  Table table = *holder;
   require_no_open_query(session, table);
   const auto index = std::ranges::find(table.indexes, id, &Index::id);
   or_fail(session.transaction.drop_tree(index->tree));
@@ -118,8 +122,8 @@ void drop_objects(const ast::DropStmt& statement, Execution& execution) {
   std::string what;
   for (const ast::ObjectName& name : statement.objects) {
     const auto holder =
-        try_lock_named(session, statement.type, name, LockMode::exclusive,
-                       statement.type == ObjectType::table ? Sequences::lock : Sequences::leave);
+        try_lock_to_drop(session, statement.type, name,
+                         statement.type == ObjectType::table ? Sequences::lock : Sequences::leave);
     if (!holder) {
       report_missing(statement, name, session);
       continue;
@@ -149,6 +153,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
 
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
     for (const Sequence* owned : schema->sequences_of(table->id)) {
+      session.rights.require_owner(*owned);
       Sequence sequence = *owned;
       replace_counter(sequence, {sequence.start}, session.catalog.catalog());
       session.catalog.store(std::move(sequence));

@@ -8,7 +8,6 @@
 #include "sql/ddl/columns.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
-#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -16,14 +15,10 @@ namespace {
 
 using ast::ObjectType;
 
-// Without a password, the administrator may log in under any name.
-std::string_view own_name(const User& user) {
-  return user.is_administrator() ? administrator_name : user.name;
-}
-
 const Object* find_named(const SessionState& session, ObjectType type, const ast::ObjectName& name) {
   const Schema& schema = *session.catalog.schema();
   if (type == ObjectType::database) return schema.holder_of(cluster_id, name.name);
+  session.require_usage_of(name.schema);
   if (is_type(type)) {
     const SearchPath& path = session.search_path();
     for (const ObjectId space :
@@ -68,31 +63,79 @@ void report_taken(SessionState& session, SqlState state, const std::string& what
   session.notice(NoticeLevel::notice, state, what + " already exists, skipping");
 }
 
+bool is_relation(ObjectType type) {
+  return type <= ObjectType::view || type == ObjectType::column || type == ObjectType::constraint;
+}
+
+std::string absence_of(ObjectType type, const ast::ObjectName& name) {
+  return fmt::format(R"({} "{}" does not exist)", is_relation(type) ? "relation" : name_of(type), name.name);
+}
+
+[[noreturn]] void fail_absent(SessionState& session, ObjectType type, const ast::ObjectName& name) {
+  if (is_type(type)) throw SqlError(sqlstate::undefined_object, absence_of(type, name));
+  if (!is_relation(type)) {
+    throw SqlError(
+        type == ObjectType::schema ? sqlstate::invalid_schema_name : sqlstate::invalid_catalog_name,
+        absence_of(type, name));
+  }
+  if (!name.schema.empty()) session.search_path().require_namespace(*session.catalog.schema(), name.schema);
+  fail_undefined_table(name);
+}
+
+// A request for a lock holds up all who come later, so only one who has the right may make it.
+std::shared_ptr<const Object> lock_checked(SessionState& session, ObjectType type,
+                                           const ast::ObjectName& name, LockMode mode, Sequences sequences,
+                                           absl::FunctionRef<void(const Object&)> require_right) {
+  const auto find = [&] {
+    const Object* found = find_named(session, type, name);
+    if (found != nullptr) require_right(*found);
+    return found;
+  };
+  return session.catalog.lock(find, mode, sequences);
+}
+
 }  // namespace
 
 std::shared_ptr<const Object> try_lock_named(SessionState& session, ObjectType type,
                                              const ast::ObjectName& name, LockMode mode,
                                              Sequences sequences) {
-  return session.catalog.lock([&] { return find_named(session, type, name); }, mode, sequences);
+  return lock_checked(session, type, name, mode, sequences, [&](const Object& found) {
+    if (mode == LockMode::alter || mode == LockMode::exclusive) session.rights.require_owner(found);
+  });
+}
+
+std::shared_ptr<const Object> try_lock_to_drop(SessionState& session, ObjectType type,
+                                               const ast::ObjectName& name, Sequences sequences) {
+  return lock_checked(session, type, name, LockMode::exclusive, sequences,
+                      [&](const Object& found) { session.rights.require_right_to_drop(found); });
 }
 
 std::shared_ptr<const Object> lock_named(SessionState& session, ObjectType type, const ast::ObjectName& name,
                                          LockMode mode, bool if_exists, Sequences sequences) {
   if (std::shared_ptr<const Object> found = try_lock_named(session, type, name, mode, sequences))
     return found;
-  const bool is_relation = type != ObjectType::schema && type != ObjectType::database && !is_type(type);
-  const std::string message =
-      fmt::format(R"({} "{}" does not exist)", is_relation ? "relation" : name_of(type), name.name);
-  if (if_exists) {
-    session.notice(NoticeLevel::notice, sqlstate::successful_completion, message + ", skipping");
-    return nullptr;
-  }
-  if (is_type(type)) throw SqlError(sqlstate::undefined_object, message);
-  if (!is_relation)
-    throw SqlError(
-        type == ObjectType::schema ? sqlstate::invalid_schema_name : sqlstate::invalid_catalog_name, message);
-  if (!name.schema.empty()) session.search_path().require_namespace(*session.catalog.schema(), name.schema);
-  fail_undefined_table(name);
+  if (!if_exists) fail_absent(session, type, name);
+  session.notice(NoticeLevel::notice, sqlstate::successful_completion, absence_of(type, name) + ", skipping");
+  return nullptr;
+}
+
+std::shared_ptr<const Object> require_named(SessionState& session, ObjectType type,
+                                            const ast::ObjectName& name) {
+  const Object* found = find_named(session, type, name);
+  if (found == nullptr) fail_absent(session, type, name);
+  return session.catalog.schema()->object(found->id);
+}
+
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
+                                        Privileges needed, Sequences sequences) {
+  const auto holder =
+      lock_checked(session, ObjectType::table, name, mode, sequences, [&](const Object& found) {
+        require_type(found, name.name, ObjectType::table);
+        session.rights.require(
+            {.object = &found, .privilege = needed, .by = Requirement::Columns::listed_or_any});
+      });
+  if (!holder) fail_absent(session, ObjectType::table, name);
+  return std::static_pointer_cast<const Table>(holder);
 }
 
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
@@ -141,7 +184,26 @@ ObjectId lock_target_namespace(SessionState& session, std::string_view qualifier
     session.search_path().require_namespace(*session.catalog.schema(), *name);
     return find_named(session, ObjectType::schema, {.name = *name});
   };
-  return session.catalog.lock(find, LockMode::shared)->id;
+  const ObjectId id = session.catalog.lock(find, LockMode::shared)->id;
+  require_create_in(session, id);
+  return id;
+}
+
+ObjectId lock_own_database(SessionState& session) {
+  const std::optional<ObjectId> database = session.search_path().database();
+  if (database && session.catalog.lock(*database, LockMode::shared)) return *database;
+  fail(sqlstate::invalid_catalog_name, R"(database "{}" has been dropped)", session.settings.database());
+}
+
+void require_create_in(SessionState& session, ObjectId parent) {
+  const Object* place = session.catalog.schema()->holder_of(parent);
+  if (place == nullptr) fail(sqlstate::data_corrupted, "the catalog lacks the schema of an object");
+  session.rights.require(*place, Privileges::create);
+}
+
+void require_creator_of_databases(SessionState& session) {
+  if (session.rights.authority().creates_databases) return;
+  fail(sqlstate::insufficient_privilege, "permission denied to create, rename or give away a database");
 }
 
 bool claim_name(SessionState& session, ObjectId name_space, std::string_view name, bool if_not_exists) {
@@ -156,13 +218,11 @@ void claim_type_name(SessionState& session, ObjectId name_space, std::string_vie
 }
 
 bool claim_schema_name(SessionState& session, std::string_view name, bool if_not_exists) {
+  const ObjectId database = lock_own_database(session);
+  require_create_in(session, database);
   if (name.starts_with("pg_"))
     fail(sqlstate::reserved_name, R"(unacceptable schema name "{}": the prefix "pg_" is reserved)", name);
-  const std::optional<ObjectId> database = session.search_path().database();
-  if (!database || !session.catalog.lock(*database, LockMode::shared)) {
-    fail(sqlstate::invalid_catalog_name, R"(database "{}" has been dropped)", session.settings.database());
-  }
-  if (!system_namespace_named(name) && try_claim(session.catalog, *database, name)) return true;
+  if (!system_namespace_named(name) && try_claim(session.catalog, database, name)) return true;
   report_taken(session, sqlstate::duplicate_schema, fmt::format(R"(schema "{}")", name), if_not_exists);
   return false;
 }
@@ -171,19 +231,6 @@ void initialize(Object& object, SessionState& session, ObjectId parent, std::str
   object.id = session.catalog.catalog().new_id();
   object.parent = parent;
   object.name = name;
-  object.owner = own_name(session.settings.user());
-}
-
-std::string new_owner(Execution& execution, std::string_view user) {
-  const User& giver = execution.settings().user();
-  if (user.empty() || user == giver.name) return std::string(own_name(giver));
-  if (user != administrator_name &&
-      std::ranges::count(or_fail(list_users(execution)), user, &User::name) == 0) {
-    fail(sqlstate::undefined_object, R"(role "{}" does not exist)", user);
-  }
-  if (!giver.is_administrator())
-    fail(sqlstate::insufficient_privilege, R"(must be member of role "{}")", user);
-  return std::string(user);
 }
 
 void lock_type(SessionState& session, ObjectId id) {
@@ -201,6 +248,7 @@ std::shared_ptr<const UserType> lock_type(SessionState& session, const ast::Obje
 
 void set_declared_type(Column& column, const ast::TypeName& written, SessionState& session) {
   const std::shared_ptr<const UserType> found = lock_type(session, written.name);
+  if (found) session.rights.require(*found, Privileges::usage);
   column.type = as_column_type(type_written_as(written, found.get()));
   column.domain = found && found->is_domain ? found->id : ObjectId{};
 }
@@ -208,6 +256,7 @@ void set_declared_type(Column& column, const ast::TypeName& written, SessionStat
 ObjectId lock_referenced(SessionState& session, const ast::Literal& literal) {
   CatalogView& catalog = session.catalog;
   const std::optional<ObjectId> given = literal.text == "-" ? ObjectId{} : id_in(literal.text);
+  if (!given) session.require_usage_of(read_qualified_name(literal.text).schema);
   // Each further round needs another committed DROP.
   while (true) {
     catalog.refresh();

@@ -15,7 +15,8 @@ namespace spillway::sql {
 using Sequences = CatalogView::Sequences;
 
 // The object that has this name, or the table whose index has it. Null if there is none. The type only says
-// whether the name is that of a database, of a schema, or of a relation of any kind.
+// whether the name is that of a database, of a schema, or of a relation of any kind. In the modes `alter` and
+// `exclusive`, it fails with 42501 before it waits unless the user acts as the owner.
 std::shared_ptr<const Object> try_lock_named(SessionState& session, ast::ObjectType type,
                                              const ast::ObjectName& name, LockMode mode,
                                              Sequences sequences = Sequences::leave);
@@ -27,6 +28,16 @@ std::shared_ptr<const Object> lock_named(SessionState& session, ast::ObjectType 
 std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
                                         Sequences sequences = Sequences::leave);
 
+// The same for what takes a privilege in place of ownership. For REFERENCES, that on any column will do.
+std::shared_ptr<const Table> lock_table(SessionState& session, const ast::ObjectName& name, LockMode mode,
+                                        Privileges needed, Sequences sequences = Sequences::leave);
+// As try_lock_named() in mode `exclusive`, but the owner of the schema may do it too.
+std::shared_ptr<const Object> try_lock_to_drop(SessionState& session, ast::ObjectType type,
+                                               const ast::ObjectName& name, Sequences sequences);
+// As lock_named(), but it locks nothing.
+std::shared_ptr<const Object> require_named(SessionState& session, ast::ObjectType type,
+                                            const ast::ObjectName& name);
+
 // What the name by which `holder` was found stands for. The second fails with 42809 if that is another.
 ast::ObjectType type_of(const Object& holder, std::string_view name);
 void require_type(const Object& holder, std::string_view name, ast::ObjectType type);
@@ -35,8 +46,14 @@ inline bool is_type(ast::ObjectType type) {
   return type == ast::ObjectType::type || type == ast::ObjectType::domain;
 }
 
-// Where a new relation with this qualifier goes. It stays there until the transaction ends.
+// Where a new relation with this qualifier goes. It stays there until the transaction ends. The user needs
+// CREATE on it.
 ObjectId lock_target_namespace(SessionState& session, std::string_view qualifier);
+// Keeps the session's database from being dropped.
+ObjectId lock_own_database(SessionState& session);
+// These fail with 42501. The first is for a new name in a schema or a database.
+void require_create_in(SessionState& session, ObjectId parent);
+void require_creator_of_databases(SessionState& session);
 // Claims a relation's name, or fails with 42P07. With `if_not_exists` it tells the client, and returns false.
 bool claim_name(SessionState& session, ObjectId name_space, std::string_view name,
                 bool if_not_exists = false);
@@ -44,10 +61,8 @@ bool claim_name(SessionState& session, ObjectId name_space, std::string_view nam
 void claim_type_name(SessionState& session, ObjectId name_space, std::string_view name);
 // The same for a schema of the session's database, with 42P06.
 bool claim_schema_name(SessionState& session, std::string_view name, bool if_not_exists = false);
-// Gives a new object its id, place, name and owner.
+// Gives a new object its id, place and name.
 void initialize(Object& object, SessionState& session, ObjectId parent, std::string_view name);
-// Checks that the session's user may give an object to this one. Empty stands for itself.
-std::string new_owner(Execution& execution, std::string_view user);
 
 // These keep an enum or a domain from being dropped (CO3), or fail with 42704. The last two also take a
 // built-in type.

@@ -9,7 +9,8 @@ namespace spillway::sql {
 
 namespace {
 
-void set_owning_column(Sequence& sequence, const SequenceOptions& options, SessionState& session) {
+void set_owning_column(Sequence& sequence, const std::string& owner, const SequenceOptions& options,
+                       SessionState& session) {
   if (!options.sequence_name().empty()) fail(sqlstate::syntax_error, "invalid sequence option SEQUENCE NAME");
   const ast::Identifiers parts = options.owned_by();
   if (parts.empty()) return;
@@ -22,13 +23,15 @@ void set_owning_column(Sequence& sequence, const SequenceOptions& options, Sessi
     const auto holder = lock_named(session, ast::ObjectType::table, name, LockMode::shared);
     reject(holder->kind() == ObjectKind::view, "a sequence that is owned by a view");
     require_type(*holder, name.name, ast::ObjectType::table);
+    if (session.rights.owner_of(*holder) != owner)
+      fail(sqlstate::object_not_in_prerequisite_state,
+           "sequence must have same owner as table it is linked to");
     if (holder->parent != sequence.parent) {
       fail(sqlstate::object_not_in_prerequisite_state,
            "sequence must be in same schema as table it is linked to");
     }
     const Table& table = *holder->as<Table>();
     column = {table.id, table.number_of_column(target_column(table, parts.back()))};
-    sequence.owner = table.owner;
   }
   reject(sequence.is_identity(), "changing the ownership of an identity sequence");
   sequence.dependencies.clear();
@@ -49,7 +52,7 @@ void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execut
   options.define(sequence, session.catalog.catalog());
   initialize(sequence, session, lock_target_namespace(session, schema), name);
   claim_name(session, sequence.parent, name);
-  set_owning_column(sequence, options, session);
+  set_owning_column(sequence, session.rights.owner_of_new(sequence), options, session);
   session.catalog.store(std::move(sequence));
 }
 
@@ -64,7 +67,7 @@ void alter_sequence(const ast::AlterSequenceStmt& statement, Execution& executio
   const SequenceOptions options(statement.options);
   Sequence sequence = *holder->as<Sequence>();
   options.alter(sequence, session.catalog.catalog());
-  set_owning_column(sequence, options, session);
+  set_owning_column(sequence, session.rights.owner_of(sequence), options, session);
   session.catalog.store(std::move(sequence));
 }
 

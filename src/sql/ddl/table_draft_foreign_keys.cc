@@ -66,6 +66,10 @@ void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
   for (const std::string_view name : written.columns)
     parent_columns.push_back(static_cast<uint16_t>(target_column(parent, name)));
   const Index& index = find_referenced_index(parent, parent_columns);
+  if (other) {
+    execution_.session().rights.require({other.get(), Privileges::references, nullptr,
+                                         Requirement::Columns::listed, numbers_of(parent, parent_columns)});
+  }
   if (columns.size() != parent_columns.size())
     fail(sqlstate::invalid_foreign_key,
          "number of referencing and referenced columns for foreign key disagree");
@@ -101,7 +105,8 @@ std::shared_ptr<const Table> TableDraft::lock_parent(const ast::ObjectName& name
         session.current_schema() == own_schema || !session.namespace_of({}, name.name);
     if (name.schema.empty() ? is_found_first : name.schema == own_schema) return nullptr;
   }
-  std::shared_ptr<const Table> parent = lock_table(session, name, LockMode::sole_writer);
+  std::shared_ptr<const Table> parent =
+      lock_table(session, name, LockMode::sole_writer, Privileges::references);
   return parent->id == table_.id ? nullptr : parent;
 }
 

@@ -33,7 +33,6 @@ void TableDraft::add_sequence(size_t position, const ast::IdentityDef* identity)
   Sequence sequence;
   initialize(sequence, session, table_.parent,
              name.empty() ? choose_name(column.name, "seq", true) : std::string(name.back()));
-  sequence.owner = table_.owner;
   options.define(sequence, session.catalog.catalog());
   sequence.attach_to({table_.id, table_.number_of_column(position)},
                      identity != nullptr ? DependencyKind::internal : DependencyKind::automatic);

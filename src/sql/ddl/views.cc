@@ -175,6 +175,10 @@ void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
   view.query = with_fixed_literals(statement.query, execution);
   const ParseTree tree(view.query);
   const std::unique_ptr<Analysis> analysis = analyze(select_in(tree), session);
+  // The rest is checked whenever the view is read, but then no name is looked up.
+  for (const Requirement& needed : analysis->plan.requirements) {
+    if (needed.object->kind() == ObjectKind::name_space) session.rights.require(needed);
+  }
   view.is_mergeable = is_mergeable(select_in(tree), session);
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
   add_columns(view, analysis->columns, statement.columns);

@@ -6,6 +6,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/session_state.h"
 #include "sql/expression/arrays.h"
 #include "sql/settings/settings.h"
 
@@ -204,7 +205,7 @@ void ForeignKeyChecks::require(const Item& item) {
   if (item.kind != Item::Kind::child) {
     // A child may be about to be deleted.
     for (std::optional<std::string> awaited, child; (child = first_child(item)); awaited = child) {
-      if (child == awaited) reference.fail_with_children(item.old_values(), settings_.time_zone());
+      if (child == awaited) reference.fail_with_children(item.old_values(), settings_.time_zone(), rights_);
       or_fail(transaction_.await_writer(reference.child.tree, *child));
     }
     return;
@@ -219,7 +220,7 @@ void ForeignKeyChecks::require(const Item& item) {
   if (is_allowed && options_.isolation != Isolation::read_committed && is_in_snapshot(item)) {
     fail(Status(Code::conflict, "a concurrent transaction has removed the row that a foreign key refers to"));
   }
-  reference.fail_without_parent(row.data(), settings_.time_zone());
+  reference.fail_without_parent(row.data(), settings_.time_zone(), rights_);
 }
 
 View ForeignKeyChecks::latest() const { return or_fail(transaction_.view(ViewPurpose::constraint)); }
@@ -237,7 +238,7 @@ void validate_reference(const Reference& reference, Execution& execution) {
       if (!parent_key.empty() && or_fail(view.get(reference.parent_index.tree, parent_key, stored))) continue;
       or_fail(view.get(reference.child.tree, key, stored));
       reference.child_reader.read(key, stored, row.data());
-      reference.fail_without_parent(row.data(), execution.time().zone);
+      reference.fail_without_parent(row.data(), execution.time().zone, execution.session().rights);
     }
     batch.clear();
   };

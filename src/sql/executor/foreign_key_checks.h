@@ -21,6 +21,8 @@ class Execution;
 class Settings;
 struct Plan;
 
+class SessionRights;
+
 class ForeignKeyChecks {
  public:
   // What SET CONSTRAINTS has said. True is DEFERRED.
@@ -36,8 +38,8 @@ class ForeignKeyChecks {
   };
 
   ForeignKeyChecks(Transaction& transaction, RowShares& shares, const TransactionOptions& options,
-                   const Settings& settings)
-      : transaction_(transaction), shares_(shares), options_(options), settings_(settings) {}
+                   const Settings& settings, SessionRights& rights)
+      : transaction_(transaction), shares_(shares), options_(options), settings_(settings), rights_(rights) {}
 
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
   void note_child(const Reference& reference, Bytes key, const Value* row);
@@ -98,6 +100,7 @@ class ForeignKeyChecks {
   RowShares& shares_;
   const TransactionOptions& options_;
   const Settings& settings_;
+  SessionRights& rights_;
   std::vector<Item> waiting_;  // Of the running statement.
   size_t tried_ = 0;           // So many of those have failed once.
   bool is_finishing_ = false;

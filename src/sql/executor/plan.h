@@ -12,6 +12,7 @@
 #include "sql/executor/command.h"
 #include "sql/executor/key_search.h"
 #include "sql/executor/reference.h"
+#include "sql/executor/requirements.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/fingerprint.h"
 #include "sql/parser/parser.h"
@@ -54,6 +55,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<TreeId> tables;            // To be locked before it runs.
   std::vector<TreeId> written_tables;    // Those of them whose rows it may change or lock.
   std::vector<const StoredView*> views;  // To be locked too.
+  std::vector<Requirement> requirements;
+  mutable Approvals approvals;
   std::vector<const Expression*> foldable;
   std::vector<std::shared_ptr<PartitionMap>> partition_maps;  // Of the partitioned tables that it uses.
   std::vector<KeyHint> hints;                                 // Known from the parameters alone.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/session_rights.h"
 #include "sql/rows/index_format.h"
 #include "sql/rows/key_format.h"
 #include "sql/types/codecs/codec.h"
@@ -52,16 +53,17 @@ std::span<const IndexColumn> leading_parts(const Index& index, std::span<const u
   return {index.columns.begin(), std::ranges::find_if_not(index.columns, is_among)};
 }
 
-// "(a, b)=(1, 2)"
+// "Key (a, b)=(1, 2)", or only its first word if the user may not read those columns.
 std::string describe_values(const Table& table, std::span<const uint16_t> columns,
-                            std::span<const Value> values, const TimeZone& zone) {
+                            std::span<const Value> values, const TimeZone& zone, SessionRights& rights) {
+  if (!rights.may_read(table, columns)) return "Key";
   std::vector<std::string_view> names;
   std::vector<std::string> texts(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) {
     names.emplace_back(table.columns[columns[i]].name);
     append_text(table.columns[columns[i]].type, values[i], zone, texts[i]);
   }
-  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
 }
 
 [[noreturn]] void fail_reference(const Reference& reference, std::string message, std::string detail) {
@@ -156,7 +158,8 @@ void Reference::for_each_child(const View& view, std::span<const Value> values,
   }
 }
 
-void Reference::fail_without_parent(const Value* child_row, const TimeZone& zone) const {
+void Reference::fail_without_parent(const Value* child_row, const TimeZone& zone,
+                                    SessionRights& rights) const {
   std::vector<Value> values;
   for (const uint16_t column : child_columns) values.push_back(child_row[column]);
   fail_reference(*this,
@@ -164,17 +167,18 @@ void Reference::fail_without_parent(const Value* child_row, const TimeZone& zone
                              child.name, key.name),
                  std::ranges::any_of(values, &Value::is_null)
                      ? "MATCH FULL does not allow mixing of null and nonnull key values."
-                     : fmt::format(R"(Key {} is not present in table "{}".)",
-                                   describe_values(child, child_columns, values, zone), parent.name));
+                     : fmt::format(R"({} is not present in table "{}".)",
+                                   describe_values(child, child_columns, values, zone, rights), parent.name));
 }
 
-void Reference::fail_with_children(std::span<const Value> values, const TimeZone& zone) const {
+void Reference::fail_with_children(std::span<const Value> values, const TimeZone& zone,
+                                   SessionRights& rights) const {
   fail_reference(
       *this,
       fmt::format(R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
                   parent.name, key.name, child.name),
-      fmt::format(R"(Key {} is still referenced from table "{}".)",
-                  describe_values(parent, parent_columns, values, zone), child.name));
+      fmt::format(R"({} is still referenced from table "{}".)",
+                  describe_values(parent, parent_columns, values, zone, rights), child.name));
 }
 
 }  // namespace spillway::sql

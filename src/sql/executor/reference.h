@@ -13,6 +13,7 @@
 
 namespace spillway::sql {
 
+class SessionRights;
 class Execution;
 struct Reference;
 
@@ -46,8 +47,10 @@ struct Reference {
                       absl::FunctionRef<bool(Bytes)> visit) const;
 
   // 23503.
-  [[noreturn]] void fail_without_parent(const Value* child_row, const TimeZone& zone) const;
-  [[noreturn]] void fail_with_children(std::span<const Value> values, const TimeZone& zone) const;
+  [[noreturn]] void fail_without_parent(const Value* child_row, const TimeZone& zone,
+                                        SessionRights& rights) const;
+  [[noreturn]] void fail_with_children(std::span<const Value> values, const TimeZone& zone,
+                                       SessionRights& rights) const;
 
   const Table& child;
   const ForeignKey& key;

@@ -55,6 +55,19 @@ const Sequence& sequence_named(Execution& execution, std::string_view text) {
   return use_sequence(execution, id);
 }
 
+void require_on_sequence(Execution& execution, const Sequence& sequence, Privileges any_of) {
+  SessionRights& rights = execution.session().rights;
+  execution.has_helpers() ? rights.require_as_helper(sequence, any_of) : rights.require(sequence, any_of);
+}
+
+const Sequence& usable_sequence(Execution& execution, std::string_view text, Privileges any_of) {
+  if (!execution.has_helpers() && !id_in(text))
+    execution.session().require_usage_of(read_qualified_name(text).schema);
+  const Sequence& sequence = sequence_named(execution, text);
+  require_on_sequence(execution, sequence, any_of);
+  return sequence;
+}
+
 void keep_past_savepoints(Execution& execution, const Sequence& sequence) {
   SessionState& session = execution.session();
   if (execution.has_helpers() || !session.block.has_savepoints()) return;
@@ -83,6 +96,9 @@ Value current_value(SessionState& session, const Sequence& sequence) {
 }
 
 Value last_value(SessionState& session) {
+  if (const auto* sequence =
+          session.catalog.schema()->find<Sequence>(session.last_sequence.value_or(ObjectId{})))
+    session.rights.require(*sequence, Privileges::usage | Privileges::select);
   if (session.last_sequence) return Value::of_integer(session.sequence_values.at(*session.last_sequence));
   fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
@@ -187,9 +203,11 @@ void replace_counter(Sequence& sequence, CounterPosition position, Catalog& cata
 }
 
 Value NextValue::evaluate(const Expression& call, EvaluationContext& context) const {
-  // A serial column may have become narrower than its sequence.
   Execution& execution = Execution::of(context);
-  return checked_integer(call.type.id, next_value(execution, use_sequence(execution, sequence_)).integer());
+  const Sequence& sequence = use_sequence(execution, sequence_);
+  if (!is_identity_) require_on_sequence(execution, sequence, Privileges::usage | Privileges::update);
+  // A serial column may have become narrower than its sequence.
+  return checked_integer(call.type.id, next_value(execution, sequence).integer());
 }
 
 Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context) const {
@@ -201,13 +219,15 @@ Value SequenceCall::evaluate(const Expression& call, EvaluationContext& context)
   SessionState& session = execution.session();
   switch (function_) {
     case Function::next_value:
-      return next_value(execution, sequence_named(execution, arguments[0].bytes()));
+      return next_value(execution, usable_sequence(execution, arguments[0].bytes(),
+                                                   Privileges::usage | Privileges::update));
     case Function::current_value:
-      return current_value(session, sequence_named(execution, arguments[0].bytes()));
+      return current_value(
+          session, usable_sequence(execution, arguments[0].bytes(), Privileges::usage | Privileges::select));
     case Function::last_value:
       return last_value(session);
     case Function::set_value:
-      return set_value(execution, sequence_named(execution, arguments[0].bytes()),
+      return set_value(execution, usable_sequence(execution, arguments[0].bytes(), Privileges::update),
                        {arguments[1].integer(), arguments.size() < 3 || arguments[2].boolean()});
     case Function::sequence_of_column:
       return sequence_of_column(session, arguments[0].bytes(), arguments[1].bytes(), *context.arena);

@@ -14,12 +14,13 @@ class Catalog;
 // The default of an integer column that draws from a sequence.
 class NextValue final : public External {
  public:
-  explicit NextValue(ObjectId sequence) : sequence_(sequence) {}
+  NextValue(ObjectId sequence, bool is_identity) : sequence_(sequence), is_identity_(is_identity) {}
 
   Value evaluate(const Expression& call, EvaluationContext& context) const override;
 
  private:
   ObjectId sequence_;
+  bool is_identity_;  // Then it takes no privilege on the sequence.
 };
 
 // A call that names its sequence, or the sequence's column, in text.

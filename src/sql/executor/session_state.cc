@@ -2,6 +2,7 @@
 
 #include "io/crypto.h"
 #include "io/tasks/clock.h"
+#include "sql/activity/audit_log.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
@@ -21,7 +22,8 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
       catalog(shared_catalog, transaction),
-      block(transaction, catalog, settings, cursors, shared_workspace.row_shares()),
+      block(transaction, catalog, settings, cursors, shared_workspace.row_shares(), rights),
+      rights(catalog, transaction, block.sealed_changes(), settings),
       server_defaults_(shared_catalog.server_defaults()),
       activity(sessions, backend_id, settings, transaction, socket) {
   follow_server_defaults();
@@ -32,9 +34,30 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
   }
 }
 
+const Namespace* SessionState::namespace_named(std::string_view name) const {
+  const std::optional<ObjectId> database = search_path_.database();
+  return database ? catalog.schema()->find<Namespace>(*database, name) : nullptr;
+}
+
 void SessionState::resolve_search_path() const {
-  search_path_ = SearchPath(*catalog.schema(), search_path_.database(), settings.search_path());
-  search_path_versions_ = {settings.version(), catalog.version()};
+  rights.authority();
+  std::vector<std::string> names = settings.search_path();
+  std::erase_if(names, [&](const std::string& name) {
+    const Namespace* space = namespace_named(name);
+    return space != nullptr && !rights.holds(*space, Privileges::usage);
+  });
+  search_path_ = SearchPath(*catalog.schema(), search_path_.database(), names);
+  search_path_versions_ = search_path_inputs();
+}
+
+void SessionState::require_usage_of(std::string_view name_space) const {
+  if (const Namespace* space = namespace_named(name_space)) rights.require(*space, Privileges::usage);
+}
+
+void SessionState::audit_refusal(const SqlError& error) const {
+  if (error.state == sqlstate::insufficient_privilege ||
+      (error.state == sqlstate::read_only_sql_transaction && settings.user().may_only_read()))
+    log_refusal(activity, settings.current_user(), error.state);
 }
 
 std::optional<ObjectId> SessionState::namespace_of(std::string_view qualifier, std::string_view name) const {
@@ -97,6 +120,7 @@ void SessionState::begin_statement(Message message) {
     follow_server_defaults();
     activity.begin_transaction();
   }
+  rights.follow(begins_transaction);
   start_timer();
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();

@@ -12,6 +12,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/client.h"
 #include "sql/executor/cursors.h"
+#include "sql/executor/session_rights.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
 #include "sql/expression/context.h"
@@ -48,9 +49,9 @@ class SessionState final : public FunctionHost {
             .enums = &catalog};
   }
 
-  // For the settings and the schema as they are now.
+  // For the settings and the schema as they are now, without the namespaces that the user may not use.
   const SearchPath& search_path() const {
-    if (search_path_versions_ != std::pair(settings.version(), catalog.version())) [[unlikely]] {
+    if (search_path_versions_ != search_path_inputs()) [[unlikely]] {
       resolve_search_path();
     }
     return search_path_;
@@ -59,6 +60,8 @@ class SessionState final : public FunctionHost {
   ObjectId database_entry() const { return database_entry_; }
   // Where the search path finds a relation of any kind. `qualifier` may be empty.
   std::optional<ObjectId> namespace_of(std::string_view qualifier, std::string_view name) const;
+  // Fails with 42501 if there is such a namespace, and the user may not use it.
+  void require_usage_of(std::string_view name_space) const;
   // As Schema::holder_of(), for an id that a client gives. What lies in another database is not found.
   const Object* find_holder(ObjectId id) const;
   // By its name or an alias. Fails with 3D000.
@@ -81,6 +84,8 @@ class SessionState final : public FunctionHost {
   // Locks the tables of a plan that is not current, and tells whether nothing but their names has changed.
   bool lock_if_it_still_fits(const Plan& plan);
 
+  // Logs the error if it is a refusal for want of a right.
+  void audit_refusal(const SqlError& error) const;
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));
   }
@@ -91,6 +96,7 @@ class SessionState final : public FunctionHost {
   bool has_setting(std::string_view name) override { return settings.find(name) != nullptr; }
   std::string set_setting(std::string_view name, std::optional<std::string_view> value, bool local) override;
   void follow_settings(EvaluationContext& context) override;
+  std::string current_user() override { return settings.current_user(); }
   std::string database_name() override { return settings.database(); }
   std::optional<std::string_view> current_schema() override;
   int32_t backend_id() override { return activity.backend_id(); }
@@ -105,6 +111,7 @@ class SessionState final : public FunctionHost {
   CatalogView catalog;
   Cursors cursors;
   TransactionBlock block;
+  mutable SessionRights rights;  // Asking it fills its caches.
   // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;
@@ -112,7 +119,11 @@ class SessionState final : public FunctionHost {
   bool is_memory_waived = false;  // sql/session/memory_waiver.h.
 
  private:
+  const Namespace* namespace_named(std::string_view name) const;
   void follow_server_defaults();
+  std::pair<uint64_t, SchemaVersion> search_path_inputs() const {
+    return {settings.version() + rights.version(), catalog.version()};
+  }
   void resolve_search_path() const;
   Status lock_tables(const Plan& plan);
 

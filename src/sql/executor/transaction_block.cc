@@ -54,9 +54,12 @@ void TransactionBlock::end_sharing() {
 Status TransactionBlock::commit_sealed() {
   const Result<std::function<void(LogPosition)>> publish =
       catalog_.catalog().seal().sign(transaction_, sealed_changes_);
-  if (!publish.ok()) {
+  Status checked = publish.ok()
+                       ? Rights(catalog_.catalog().seal(), sealed_changes_, &transaction_).check_changes()
+                       : publish.status();
+  if (!checked.ok()) {
     undo_all();
-    return publish.status();
+    return checked;
   }
   RETURN_IF_ERROR(catalog_.commit(*publish));
   awaits_witnesses_ |= sealed_changes_.has_revocation();

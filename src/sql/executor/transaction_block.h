@@ -26,12 +26,13 @@ namespace spillway::sql {
 class TransactionBlock {
  public:
   TransactionBlock(Transaction& transaction, CatalogView& catalog, Settings& settings, Cursors& cursors,
-                   RowShareTable& shares)
+                   RowShareTable& shares, SessionRights& rights)
       : transaction_(transaction),
         catalog_(catalog),
         settings_(settings),
         cursors_(cursors),
-        share_table_(shares) {}
+        share_table_(shares),
+        rights_(rights) {}
 
   bool is_open() const { return state_ != State::none; }
   bool is_explicit() const { return state_ == State::explicit_block || has_failed(); }
@@ -117,7 +118,7 @@ class TransactionBlock {
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.share_table_, block.transaction_),
-          checks(block.transaction_, shares, block.options_, block.settings_) {}
+          checks(block.transaction_, shares, block.options_, block.settings_, block.rights_) {}
 
     RowShares shares;
     ForeignKeyChecks checks;
@@ -142,6 +143,7 @@ class TransactionBlock {
   Settings& settings_;
   Cursors& cursors_;
   RowShareTable& share_table_;
+  SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
   std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
 

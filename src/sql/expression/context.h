@@ -28,7 +28,7 @@ class FunctionHost {
 
   virtual int64_t clock_timestamp() = 0;
   virtual uint64_t random_bits() = 0;
-  // Fails with 42704 if there is no such setting. Users are asked for as "session_authorization".
+  // Fails with 42704 if there is no such setting.
   virtual std::string setting(std::string_view name) = 0;
   virtual bool has_setting(std::string_view /*name*/) { return true; }
   // No value resets it.
@@ -36,6 +36,7 @@ class FunctionHost {
                                   bool local) = 0;
   // Has the rest of that statement go by a setting that it has changed.
   virtual void follow_settings(EvaluationContext& /*context*/) {}
+  virtual std::string current_user() { return setting("session_authorization"); }
   virtual std::string database_name() = 0;
   virtual std::optional<std::string_view> current_schema() = 0;
   virtual int32_t backend_id() = 0;

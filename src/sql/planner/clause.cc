@@ -50,7 +50,7 @@ void Clause::expand_star(std::string_view table, NamedValues& targets) {
   reject(!table.empty() && !names_.has_table(table) && is_outer_table(table), "a star of an outer query");
   for (const NamedValue& column : names_.columns(table)) {
     if (column.is_hidden) continue;
-    planner_.mark_used(*column.value);
+    planner_.note_read(column);
     targets.push_back(column);
   }
 }
@@ -100,13 +100,14 @@ const Expression* Clause::constrain(const Expression* value, uint32_t domain) {
 
 const Expression* Clause::column(std::string_view table, std::string_view name) {
   if (const NamedValue* found = names_.find(table, name)) {
-    planner_.mark_used(*found->value);
+    planner_.note_read(*found);
     return found->value;
   }
   std::vector<EnclosingQuery>& enclosing = planner_.enclosing_queries();
   bool has_table = names_.has_table(table);
   for (size_t level = enclosing.size(); level-- > 0 && (table.empty() || !has_table);) {
     if (const NamedValue* found = enclosing[level].names->find(table, name)) {
+      planner_.note_read(*found);
       return planner_.pass_inward(found->value, found->name, level);
     }
     has_table = enclosing[level].names->has_table(table);
@@ -131,7 +132,7 @@ const Expression* Clause::qualified_column(const ast::ColumnRef& name) {
     const NamedValue* found = find_named(columns, name.column);
     if (found == nullptr)
       fail(sqlstate::undefined_column, "column {}.{} does not exist", name.table, name.column);
-    planner_.mark_used(*found->value);
+    planner_.note_read(*found);
     return found->value;
   };
   if (const auto columns = names_.columns_in(name.schema, name.table)) return value_among(*columns);

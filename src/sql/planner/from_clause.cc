@@ -200,6 +200,7 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
     if (find_named(columns, name) != nullptr) {
       fail(sqlstate::duplicate_column, R"(column name "{}" appears more than once in USING clause)", name);
     }
+    for (const Names* side : {&left, &right}) planner_.note_read(using_column(*side, name));
     const Expression* left_value = using_column(left, name).value;
     const Expression* right_value = using_column(right, name).value;
     const Expression* unified[] = {left_value, right_value};

@@ -45,7 +45,12 @@ std::vector<const Index*> arbiters_named(const Table& table, std::string_view na
 std::vector<const Index*> find_arbiters(const TargetTable& target, const ast::OnConflictClause& clause,
                                         Planner& planner) {
   const Table& table = target.table;
-  if (!clause.constraint.empty()) return arbiters_named(table, clause.constraint);
+  if (!clause.constraint.empty()) {
+    std::vector<const Index*> named = arbiters_named(table, clause.constraint);
+    for (const IndexColumn& part : named.front()->columns)
+      planner.require_column(target.reading, table.number_of_column(part.column));
+    return named;
+  }
   const Slot first = target.slots.first;
   const Names names = target.names_at(first, planner);
   Clause inference(planner, names, "ON CONFLICT");
@@ -108,6 +113,7 @@ class InsertPlanner {
     } else {
       add_query(*insert_.source);
     }
+    planner_.require_on_columns(table_, Privileges::insert, std::span(columns_).first(given_columns_));
     if (insert_.on_conflict != nullptr) parts_.on_conflict = plan_on_conflict(*insert_.on_conflict);
     RowWrites writes{.inserts = true};
     if (parts_.on_conflict && parts_.on_conflict->update)
@@ -189,6 +195,7 @@ class InsertPlanner {
     if (values.size() < insert_.columns.size()) {
       fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
     }
+    given_columns_ = std::max(given_columns_, values.size());
     std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       const Column& column = table_.columns[columns_[i]];
@@ -230,7 +237,7 @@ class InsertPlanner {
     // The view tells which rows the statement itself has written.
     planner_.plan().needs_view |= parts_.query || parts_.rows.size() > 1;
     Names names = target_.names_at(target_.slots.first, planner_);
-    names.add({"excluded", columns_of(table_, parts_.row, planner_.arena())});
+    names.add({"excluded", columns_of(table_, parts_.row, planner_.arena(), target_.reading)});
     RowChange change = plan_set_clause(clause.update, target_, names, planner_);
     const Expression* condition =
         planner_.fold(Clause(planner_, names, "WHERE").bind_condition(clause.where));
@@ -283,6 +290,7 @@ class InsertPlanner {
   const TargetTable target_;
   const Table& table_;
   std::vector<size_t> columns_;
+  size_t given_columns_ = 0;  // The first so many of those have a value, or DEFAULT.
   std::vector<const Expression*> defaults_;
   std::vector<Slot> query_slots_;
   bool is_query_pure_ = false;  // It locks no row and uses no sequence, so it may run ahead.

@@ -58,6 +58,7 @@ std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const
                                             !planner.schema().foreign_keys_to(relation.table->id).empty()),
                                     planner));
     planner.lock_rows_of(*relation.table);
+    planner.require_update_of(relation.first);
     planner.mark_used(relation.table_slots().key());
     planner.mark_used(relation.table_slots().value());
   }

@@ -36,9 +36,8 @@ class ModificationPlanner {
       : planner_(planner), target_(table, planner), others_(planner) {
     for (const ast::FromItem& item : others) others_.add(item);
     Names names = target_.names_at(target_.slots.first, planner);
-    names.add_ctid(
-        target_.slots.key(),
-        planner.arena());  // Only here, since a row that is found by its key has none in the frame.
+    // Only here, since a row that is found by its key has none in the frame.
+    names.add_ctid(target_.slots.key(), planner.arena(), target_.reading);
     names.add(others_.names());
     where_ = Clause(planner, names, "WHERE").bind_condition(where);
   }
@@ -50,6 +49,7 @@ class ModificationPlanner {
   std::unique_ptr<Command> plan(ast::List<ast::SelectItem> returning) {
     Returning results =
         plan_returning(returning, names_at(change_ ? change_->new_row : target_.slots.first), planner_);
+    if (!change_) planner_.require(target_.table, Privileges::delete_rows);
     where_ = planner_.fold(where_);
     Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
                               .lock = lock_for_write(target_.slots, !change_, planner_),
@@ -108,7 +108,8 @@ class ModificationPlanner {
 TargetTable::TargetTable(const ast::TableRef& reference, Planner& planner)
     : table(planner.use_table(reference.table)),
       alias(reference.visible_name()),
-      slots{&table, planner.add_slots(TableSlots::count(table))} {}
+      slots{&table, planner.add_slots(TableSlots::count(table))},
+      reading(planner.require(table, Privileges::select, Requirement::Columns::listed)) {}
 
 Returning plan_returning(ast::List<ast::SelectItem> targets, const Names& names, Planner& planner) {
   if (targets.empty()) return {};
@@ -139,9 +140,12 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     values.push_back(item.value->is<ast::DefaultValue>() ? nullptr : clause.bind(*item.value));
   }
 
+  const RequirementId updating =
+      planner.require(target.table, Privileges::update, Requirement::Columns::listed_or_any);
   RowChange change{.old_row = target.slots.first, .new_row = planner.add_slots(target.table.columns.size())};
   for (size_t i = 0; i < targets.size(); ++i) {
     const size_t position = target_column(target.table, targets[i].column);
+    planner.require_column(updating, target.table.number_of_column(position));
     reject(targets[i].sets_part, "assigning to part of a column");
     const Column& column = target.table.columns[position];
     const Slot slot = change.new_row + static_cast<Slot>(position);

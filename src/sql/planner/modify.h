@@ -17,13 +17,14 @@ struct TargetTable {
 
   // Its names, for a row that begins at `first`.
   Names names_at(Slot first, Planner& planner) const {
-    return {alias, columns_of(table, first, planner.arena()),
+    return {alias, columns_of(table, first, planner.arena(), reading),
             alias == table.name ? name_of_namespace(planner.schema(), table.parent) : ""};
   }
 
   const Table& table;
   std::string alias;
   TableSlots slots;
+  RequirementId reading;  // Of the columns that the statement reads.
 };
 
 Returning plan_returning(ast::List<ast::SelectItem> targets, const Names& names, Planner& planner);

@@ -43,6 +43,10 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   const size_t first_relation = relations_.size();
   const SystemRelation* system = planner_.find_system_relation(name);
   const Object* relation = system == nullptr ? &planner_.find_relation(name) : nullptr;
+  const RequirementId reading = relation == nullptr ? RequirementId::none
+                                                    : planner_.require(*relation, Privileges::select,
+                                                                       Requirement::Columns::listed_or_any);
+  const Slot first_slot = planner_.add_slots(0);
   Part part = system == nullptr ? read_relation(*relation)
                                 : add_query(plan_system_relation(*system, planner_), {}, {});
   if (system != nullptr) relations_.back().is_fixed = true;
@@ -50,6 +54,8 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   for (size_t i = first_relation; i < relations_.size(); ++i) relations_[i].alias = reference.visible_name();
 
   NamedValues columns(part.names.columns().begin(), part.names.columns().end());
+  planner_.note_slots_of(reading, first_slot);
+  for (NamedValue& column : columns) column.reading = reading;
   if (system != nullptr && !system->is_view()) columns.back().is_hidden = true;
   std::string_view schema =
       name_of_namespace(planner_.schema(), system == nullptr ? relation->parent : system->space);
@@ -67,7 +73,7 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   part.names = {std::string(reference.visible_name()), std::move(columns), alias.name.empty() ? schema : ""};
   if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table) {
     const TableSlots slots = relations_.back().table_slots();
-    part.names.add_ctid(slots.key(), planner_.arena());
+    part.names.add_ctid(slots.key(), planner_.arena(), reading);
     if (slots.table->is_partitioned()) part.names.add_tableoid(slots.partition(), planner_.arena());
   }
   return part;

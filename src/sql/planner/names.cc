@@ -7,13 +7,13 @@
 
 namespace spillway::sql {
 
-NamedValues columns_of(const Table& table, Slot first, Arena& arena) {
+NamedValues columns_of(const Table& table, Slot first, Arena& arena, RequirementId reading) {
   NamedValues columns;
   for (const Column& column : table.columns) {
     const auto position = static_cast<Slot>(columns.size());
     const Expression* value = make_column(first + position, column.type, column.name, arena);
     columns.push_back({column.name, with_domain(value, static_cast<uint32_t>(column.domain), arena),
-                       static_cast<uint32_t>(table.id), table.number_of_column(position)});
+                       static_cast<uint32_t>(table.id), table.number_of_column(position), false, reading});
   }
   return columns;
 }
@@ -32,8 +32,12 @@ const NamedValue* find_named(std::span<const NamedValue> columns, std::string_vi
 Names::Names(std::string alias, NamedValues columns, std::string_view schema)
     : tables_{{std::move(alias), columns, std::string(schema)}}, unqualified_(std::move(columns)) {}
 
-void Names::add_ctid(Slot key, Arena& arena) {
-  tables_.front().system_columns.push_back({"ctid", make_column(key, TypeId::tid, "ctid", arena)});
+// It shows the key, and no grant on a column covers it.
+void Names::add_ctid(Slot key, Arena& arena, RequirementId reading) {
+  tables_.front().system_columns.push_back({.name = "ctid",
+                                            .value = make_column(key, TypeId::tid, "ctid", arena),
+                                            .column_number = -1,
+                                            .reading = reading});
 }
 
 void Names::add_tableoid(Slot partition, Arena& arena) {

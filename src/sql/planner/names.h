@@ -15,6 +15,9 @@
 
 namespace spillway::sql {
 
+// The position of a Requirement in its plan, counted from 1.
+enum class RequirementId : uint32_t { none };
+
 // An input or output column of a query.
 struct NamedValue {
   ResultColumn describe() const { return {name, value->type, table_oid, column_number, value->domain}; }
@@ -23,13 +26,15 @@ struct NamedValue {
   const Expression* value = nullptr;
   uint32_t table_oid = 0;
   int16_t column_number = 0;
-  bool is_hidden = false;  // A star leaves it out.
+  bool is_hidden = false;                       // A star leaves it out.
+  RequirementId reading = RequirementId::none;  // To which it is added, if the query names it.
 };
 
 using NamedValues = std::vector<NamedValue>;
 
 // The columns of a table whose row begins at slot `first`.
-NamedValues columns_of(const Table& table, Slot first, Arena& arena);
+NamedValues columns_of(const Table& table, Slot first, Arena& arena,
+                       RequirementId reading = RequirementId::none);
 
 // Null if there is none. Fails with 42702 if there are several.
 const NamedValue* find_named(std::span<const NamedValue> columns, std::string_view name);
@@ -56,7 +61,7 @@ class Names {
   void replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement);
 
   // For one stored table, whose key lies in that slot. No star includes it.
-  void add_ctid(Slot key, Arena& arena);
+  void add_ctid(Slot key, Arena& arena, RequirementId reading);
   void add_tableoid(Slot partition, Arena& arena);  // Likewise, for a partitioned one.
   bool empty() const { return tables_.empty(); }
   bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }

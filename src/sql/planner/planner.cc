@@ -30,6 +30,7 @@ const Object& Planner::find_relation(const ast::ObjectName& name) const {
     if (bound == nullptr) fail_damaged(*view_context_.view);
     return *bound;
   }
+  require_usage_of(name.schema);
   const std::optional<ObjectId> space =
       plan_.system_catalog->namespace_of(name.schema, name.name, plan_.search_path, schema());
   const Object* holder = space ? schema().holder_of(*space, name.name) : nullptr;
@@ -49,6 +50,7 @@ NamedType Planner::find_type(const ast::TypeName& written) {
     const auto binding = std::ranges::find(view->types, offset, &TypeBinding::offset);
     if (binding != view->types.end()) found = schema().find<UserType>(binding->type);
   }
+  if (found == nullptr) require_usage_of(written.name.schema);
   if (found == nullptr) found = find_user_type(schema(), plan_.search_path, written.name);
   if (found != nullptr && view_context_.uses != nullptr)
     view_context_.uses->types.push_back({offset, found->id});

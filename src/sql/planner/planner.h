@@ -15,6 +15,8 @@
 namespace spillway::sql {
 
 class Names;
+enum class RequirementId : uint32_t;
+struct NamedValue;
 struct SystemRelation;
 struct ViewUses;
 
@@ -78,6 +80,19 @@ class Planner final : public EnumCatalog {
   const SystemRelation* find_system_relation(const ast::ObjectName& name) const;
   void note_catalog_read();
 
+  // These note what the user needs in order to run the plan. Within a view, its owner needs it.
+  RequirementId require(const Object& object, Privileges privilege,
+                        Requirement::Columns by = Requirement::Columns::none);
+  // The columns are given by position. Without any, the privilege on any column will do.
+  void require_on_columns(const Table& table, Privileges privilege, std::span<const size_t> columns);
+  void require_column(RequirementId requirement, int16_t number);
+  // For a column that the statement names. It also marks it as used.
+  void note_read(const NamedValue& column);
+  // The relation of that reading has taken all slots from `first` on.
+  void note_slots_of(RequirementId reading, Slot first);
+  // For FOR UPDATE of the table in that slot, and of the views through which it is read.
+  void require_update_of(Slot slot);
+
   // For FOR UPDATE.
   void lock_rows_of(const Table& table);
   size_t row_locks() const { return row_locks_; }
@@ -111,12 +126,21 @@ class Planner final : public EnumCatalog {
   std::vector<CommonTableName>& common_tables() { return common_tables_; }
 
  private:
+  struct Reading {
+    RequirementId requirement;
+    Slot first;
+    Slot end;
+  };
+
+  void require_usage_of(std::string_view name_space) const;
+
   Plan& plan_;
   ParameterTypes& parameters_;
   Binder binder_;
   ViewContext view_context_;
   size_t row_locks_ = 0;
   std::vector<bool> used_;
+  std::vector<Reading> readings_;
   std::vector<EnclosingQuery> enclosing_queries_;
   std::vector<CommonTableName> common_tables_;
 };

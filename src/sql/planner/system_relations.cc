@@ -44,6 +44,20 @@ std::vector<ResultColumn> sequence_columns() {
   return {{"last_value", TypeId::int8}, {"log_cnt", TypeId::int8}, {"is_called", TypeId::boolean}};
 }
 
+std::map<std::string, int16_t, std::less<>> column_numbers_of(const Object& relation) {
+  std::map<std::string, int16_t, std::less<>> numbers;
+  const auto* table = relation.as<Table>();
+  const auto add_all = [&](const auto& columns) {
+    for (size_t i = 0; i < columns.size(); ++i)
+      numbers.emplace(columns[i].name,
+                      table != nullptr ? table->number_of_column(i) : static_cast<int16_t>(i + 1));
+  };
+  if (table != nullptr) add_all(table->columns);
+  if (const auto* view = relation.as<StoredView>()) add_all(view->columns);
+  if (relation.kind() == ObjectKind::sequence) add_all(sequence_columns());
+  return numbers;
+}
+
 PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   const auto fill = [&sequence](Execution& execution, RowSink& sink) {
     const Sequence* latest = execution.session().catalog.use_sequence(sequence.id);

@@ -14,6 +14,8 @@ std::vector<ResultColumn> describe_view(const SystemRelation& view, const Sessio
 
 // A sequence reads as a relation of one row.
 std::vector<ResultColumn> sequence_columns();
+// Those of a table, a view or a sequence, by name.
+std::map<std::string, int16_t, std::less<>> column_numbers_of(const Object& relation);
 PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner);
 
 }  // namespace spillway::sql

@@ -148,7 +148,8 @@ const Expression* plan_default(const Column& column, Planner& planner) {
   const std::optional<ObjectId> sequence =
       column.identity != Identity::none ? column.identity_sequence : sequence_of_default(column.default_text);
   if (sequence && is_integer(column.type)) {
-    const auto& next = planner.plan().externals.emplace_back(std::make_unique<NextValue>(*sequence));
+    const auto& next = planner.plan().externals.emplace_back(
+        std::make_unique<NextValue>(*sequence, column.identity != Identity::none));
     return make_external(*next, "nextval", column.type, {}, planner.arena());
   }
   const bool inherits = column.default_text.empty() && column.domain != ObjectId{};

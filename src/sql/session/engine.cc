@@ -39,6 +39,25 @@ bool Engine::has_database(std::string_view name) const {
   return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(cluster_id, name) != nullptr;
 }
 
+User Engine::user_of(const Role& role) const {
+  const bool may_write = role.is_basic ? role.is_direct_member_of(predefined_role::write_all_data)
+                                       : catalog_->authorities().may_write_anything(seal(), role.name);
+  return {role.name, may_write ? Access::read_write : Access::read_only, role.is_basic, role.is_superuser,
+          role.is_superuser ? -1 : role.connection_limit};
+}
+
+bool Engine::may_connect(const User& user, std::string_view database) const {
+  if (user.is_superuser) return true;
+  const std::shared_ptr<const Schema> schema = catalog_->as_of(LogPosition{}).schema;
+  const auto* entry = schema->find<DatabaseEntry>(cluster_id, database);
+  if (entry != nullptr) entry = schema->find<DatabaseEntry>(entry->database());
+  if (entry == nullptr) return false;
+  const SealedChanges no_changes;
+  const Acl acl = Rights(seal(), no_changes, nullptr).acl_of(*entry);
+  const auto shared = catalog_->authorities().get(seal(), seal().version(), user.name, entry);
+  return overlap(shared->authority.privileges(acl, Securable::database), Privileges::connect);
+}
+
 Seal& Engine::seal() const { return catalog_->seal(); }
 
 Revocations& Engine::revocations() const { return catalog_->revocations(); }

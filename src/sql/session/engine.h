@@ -25,6 +25,8 @@ class Repairs;
 class Revocations;
 class Seal;
 class Workspace;
+struct Role;
+struct User;
 
 struct EngineOptions {
   std::string temporary_directory = "/tmp";    // For sorts that spill.
@@ -45,6 +47,9 @@ class Engine {
   Repairs& repairs() const { return *repairs_; }
   // Also true of an alias. It goes by the last durable schema.
   bool has_database(std::string_view name) const;
+  // For a role that has logged in.
+  User user_of(const Role& role) const;
+  bool may_connect(const User& user, std::string_view database) const;
   Seal& seal() const;
   Revocations& revocations() const;
 

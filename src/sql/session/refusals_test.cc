@@ -105,7 +105,12 @@ INSTANTIATE_TEST_SUITE_P(
         "SET work_mem = 64; SELECT count(*) FROM (SELECT DISTINCT repeat('x', 9000) || i FROM "
         "generate_series(1, 10) i ORDER BY 1) s",
         "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (code)",
-        "CREATE USER a PASSWORD 'b'; ALTER USER a SET lock_timeout = 3; DROP USER a", "DROP TABLE t",
+        "CREATE USER a PASSWORD 'b'; ALTER USER a SET lock_timeout = 3; DROP USER a",
+        "CREATE ROLE g; GRANT ALL ON t TO g WITH GRANT OPTION; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES "
+        "TO g; "
+        "SET LOCAL ROLE g; SELECT count(*) FROM t; RESET ROLE; ALTER TABLE t OWNER TO g; "
+        "REASSIGN OWNED BY g TO CURRENT_USER; DROP OWNED BY g; DROP ROLE g",
+        "DROP TABLE t",
         "CREATE VIEW u AS SELECT id + 1, 't'::regclass FROM t WHERE n > 1; SELECT *, pg_get_viewdef('u') "
         "FROM u",
         "CREATE VIEW u AS SELECT n FROM t; COMMENT ON VIEW u IS 'numbers'; ALTER TABLE t DROP n CASCADE",

@@ -86,6 +86,7 @@ Failure Session::guarded(Action action) {
   }
   if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
     *failure = termination_error();
+  state_->audit_refusal(*failure);
   fail();
   end_request();
   state_->activity.fail_statement(failure->state);
@@ -283,6 +284,7 @@ void Session::disown_unconfirmed() {
   state_->last_sequence.reset();
   state_->transaction.disown_unconfirmed();
   state_->catalog.follow_transaction();
+  state_->rights.forget();
 }
 
 void Session::preload() const {

@@ -45,6 +45,9 @@ std::string label(const Parameter&, std::string_view value) {
   return text;
 }
 
+// Whether the user may take it is not for the settings to say (SR3 in sql/executor/session_rights.h).
+std::string name_of_role(const Parameter&, std::string_view value) { return std::string(value); }
+
 std::string boolean(const Parameter& parameter, std::string_view value) {
   const std::string word = lower_case(value);
   if (is_among(word, {"on", "true", "t", "yes", "y", "1"})) return "on";
@@ -276,14 +279,14 @@ constexpr Parameter parameters[] = {
     {.name = "plan_cache_mode", .default_value = "auto", .canonical = plan_cache_mode},
     {.name = "quote_all_identifiers", .default_value = "off", .canonical = fixed_boolean},
     {.name = "random_page_cost", .default_value = "4", .canonical = number<double>},
-    {.name = "role", .default_value = "none", .canonical = fixed_word},
+    {.name = "role", .default_value = "none", .canonical = name_of_role},
     {.name = "row_security", .default_value = "on", .canonical = boolean},
     {.name = "search_path", .default_value = R"("$user", public)", .canonical = list_of_names},
     {.name = "seq_page_cost", .default_value = "1", .canonical = number<double>},
     {.name = "server_encoding", .default_value = "UTF8", .reported = true},
     {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
     {.name = "server_version_num", .default_value = "150000"},
-    {.name = "session_authorization", .default_value = "", .reported = true},
+    {.name = "session_authorization", .default_value = "", .canonical = name_of_role, .reported = true},
     {.name = "session_replication_role", .default_value = "origin", .canonical = fixed_word},
     {.name = "standard_conforming_strings",
      .default_value = "on",

@@ -17,7 +17,7 @@ struct Parameter {
   // Returns the value as SHOW spells it, or throws. Null if the parameter cannot be changed.
   std::string (*canonical)(const Parameter& parameter, std::string_view value) = nullptr;
   bool reported = false;       // The client is told of every change.
-  bool is_privileged = false;  // Only the administrator may change it.
+  bool is_privileged = false;  // Only a superuser may change it.
 };
 
 std::span<const Parameter> all_parameters();

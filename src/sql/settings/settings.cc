@@ -24,6 +24,10 @@ bool belongs_to_transaction(const Parameter& parameter) {
          parameter.name == "transaction_deferrable";
 }
 
+bool names_role(const Parameter& parameter) {
+  return parameter.name == "role" || parameter.name == "session_authorization";
+}
+
 Isolation isolation_named(std::string_view name) {
   if (name == "serializable") return Isolation::serializable;
   return name == "repeatable read" ? Isolation::snapshot : Isolation::read_committed;
@@ -33,7 +37,11 @@ Isolation isolation_named(std::string_view name) {
 
 Settings::Settings(User user, std::string database) : user_(std::move(user)), database_(std::move(database)) {
   initial_.push_back({&parameter_named("session_authorization"), user_.name});
-  if (user_.access == Access::administrator) initial_.push_back({&parameter_named("is_superuser"), "on"});
+  refresh();
+}
+
+void Settings::note_grants_to_user() {
+  user_.is_basic = false;
   refresh();
 }
 
@@ -72,8 +80,11 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
     fail(sqlstate::program_limit_exceeded, "too many settings were changed in one transaction");
   }
   const Parameter& parameter = parameter_to_set(name);
-  // It never has another value.
-  if (parameter.name == "session_authorization" && value.value_or(user_.name) == user_.name) return;
+  if (definer_ && names_role(parameter)) {
+    fail(sqlstate::insufficient_privilege, R"(cannot set parameter "{}" within security-definer function)",
+         parameter.name);
+  }
+  if (parameter.name == "session_authorization") set("role", "none", local);
   std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
   changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter), !value});
   refresh();
@@ -81,6 +92,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
 
 void Settings::reset_all() {
   const auto reset = [&](const Parameter& parameter) {
+    if (names_role(parameter)) return;
     if (!belongs_to_transaction(parameter) && (latest(changes_, parameter) || latest(committed_, parameter)))
       set(parameter.name, std::nullopt, false);
   };
@@ -101,6 +113,7 @@ SettingDefault Settings::checked_default(std::string_view name, std::optional<st
     fail(sqlstate::cant_change_runtime_parameter, R"(parameter "{0}" has no default; set "default_{0}")",
          parameter.name);
   }
+  reject(parameter.name == "session_authorization", "a default for session_authorization");
   return {std::string(parameter.name), checked(parameter, value.value_or(parameter.default_value))};
 }
 
@@ -132,7 +145,7 @@ std::string Settings::checked(const Parameter& parameter, std::string_view value
   if (parameter.canonical == nullptr) {
     fail(sqlstate::cant_change_runtime_parameter, R"(parameter "{}" cannot be changed)", parameter.name);
   }
-  if (parameter.is_privileged && !user_.is_administrator()) {
+  if (parameter.is_privileged && !is_superuser()) {
     fail(sqlstate::insufficient_privilege, R"(permission denied to set parameter "{}")", parameter.name);
   }
   if (value.size() > max_value_bytes) {
@@ -141,7 +154,7 @@ std::string Settings::checked(const Parameter& parameter, std::string_view value
   // What the value leaves unsaid, of the notation and the order of the fields, stays as it is.
   std::string canonical = parameter.name == "DateStyle" ? changed_date_style(value_of(parameter), value)
                                                         : parameter.canonical(parameter, value);
-  if (parameter.name == "transaction_read_only" && canonical == "off" && user_.access == Access::read_only) {
+  if (parameter.name == "transaction_read_only" && canonical == "off" && user_.may_only_read()) {
     fail(sqlstate::insufficient_privilege, R"(user "{}" may only read)", user_.name);
   }
   return canonical;
@@ -149,8 +162,9 @@ std::string Settings::checked(const Parameter& parameter, std::string_view value
 
 std::string_view Settings::value_of(const Parameter& parameter) const {
   if (const auto value = latest(changes_, parameter)) return *value;
+  if (parameter.name == "is_superuser") return is_superuser() ? "on" : "off";
   if (!belongs_to_transaction(parameter)) return committed_value_of(parameter);
-  if (parameter.name == "transaction_read_only" && user_.access == Access::read_only) return "on";
+  if (parameter.name == "transaction_read_only" && user_.may_only_read()) return "on";
   return committed_value_of(parameter_named(fmt::format("default_{}", parameter.name)));
 }
 
@@ -205,11 +219,17 @@ void Settings::refresh() {
   transaction_options_ = {.isolation = isolation_named(value("transaction_isolation")),
                           .read_only = value("transaction_read_only") == "on"};
   ++version_;
+  const std::string_view role = value("role");
+  const std::string_view session_user = value("session_authorization");
+  if (session_user == session_user_ && role == (role_ ? std::string_view(*role_) : "none")) return;
+  session_user_ = session_user;
+  role_ = role == "none" ? std::nullopt : std::optional(std::string(role));
+  ++role_version_;
 }
 
 std::vector<std::string> Settings::search_path() const {
   std::vector<std::string> names = list_setting(value_of(*find_parameter("search_path")));
-  std::ranges::replace(names, std::string("$user"), user_.name);
+  std::ranges::replace(names, std::string("$user"), current_user());
   return names;
 }
 

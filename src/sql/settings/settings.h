@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "spillway/transaction.h"
@@ -31,9 +32,36 @@ class Settings {
  public:
   enum class Mark : size_t {};
 
+  // While it lives, current_user is the owner of a SECURITY DEFINER function, and cannot be set.
+  class ActingAs {
+   public:
+    ActingAs(Settings& settings, std::string role)
+        : settings_(settings), outer_(std::exchange(settings.definer_, std::move(role))) {
+      ++settings_.role_version_;
+    }
+    ActingAs(const ActingAs&) = delete;
+    ActingAs& operator=(const ActingAs&) = delete;
+    ~ActingAs() {
+      settings_.definer_ = std::move(outer_);
+      ++settings_.role_version_;
+    }
+
+   private:
+    Settings& settings_;
+    std::optional<std::string> outer_;
+  };
+
   Settings(User user, std::string database);
 
   const User& user() const { return user_; }
+  // The last of these three that is set is current_user.
+  const std::string& session_user() const { return session_user_; }
+  const std::optional<std::string>& role() const { return role_; }
+  const std::optional<std::string>& definer() const { return definer_; }
+  const std::string& current_user() const { return definer_ ? *definer_ : role_ ? *role_ : session_user_; }
+  uint64_t role_version() const { return role_version_; }  // Rises when one of them changes.
+  // The user is no longer a basic one, so its later transactions may write.
+  void note_grants_to_user();
   const std::string& database() const { return database_; }
   const StatementLimits& limits() const { return limits_; }
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
@@ -102,6 +130,7 @@ class Settings {
   static std::optional<std::string_view> latest(const Assignments& list, const Parameter& parameter);
   std::string_view committed_value_of(const Parameter& parameter) const;
   std::string checked(const Parameter& parameter, std::string_view value) const;
+  bool is_superuser() const { return user_.is_superuser && current_user() == user_.name; }
   void keep_changes();
   void refresh();
 
@@ -114,6 +143,7 @@ class Settings {
   Assignments changes_;
   std::optional<Assignments> confirmed_;  // What committed_ was, if it has changed since confirm().
   uint64_t version_ = 0;
+  uint64_t role_version_ = 0;
 
   StatementLimits limits_;
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
@@ -124,6 +154,9 @@ class Settings {
   const Encoding* client_encoding_ = nullptr;
   TransactionOptions transaction_options_;
   std::vector<std::shared_ptr<const CustomParameter>> custom_;  // A copy's assignments point to them too.
+  std::string session_user_;
+  std::optional<std::string> role_;
+  std::optional<std::string> definer_;
 };
 
 }  // namespace spillway::sql

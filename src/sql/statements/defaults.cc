@@ -5,6 +5,7 @@
 #include "sql/ddl/lookup.h"
 #include "sql/executor/action.h"
 #include "sql/statements/set_and_show.h"
+#include "sql/users/accounts.h"
 #include "sql/users/commands.h"
 
 namespace spillway::sql {
@@ -17,28 +18,34 @@ std::string_view tag_of(Target target) {
   return target == Target::database ? "ALTER DATABASE" : "ALTER ROLE";
 }
 
-void check_role(std::string_view role, Execution& execution) {
-  const User& user = execution.settings().user();
-  if (!user.is_administrator() && role != user.name) {
-    fail(sqlstate::insufficient_privilege, "only the administrator may set the defaults of others");
+// Gives the name of the role, or nothing for all.
+std::string check_role(const ast::SetDefaultStmt& statement, SessionState& session) {
+  const Authority& user = session.rights.authority();
+  if (statement.role.empty()) {
+    if (!statement.database.empty()) {
+      session.rights.require_owner(
+          *require_named(session, ast::ObjectType::database, {.name = statement.database}));
+    } else if (!user.is_superuser) {
+      fail(sqlstate::insufficient_privilege, "must be superuser to set the defaults of everybody");
+    }
+    return {};
   }
-  if (role.empty() || role == administrator_name) return;
+  const Role role = role_named(session, statement.role);
+  if (role.name != user.name || !user.has(role.name)) require_manager_of(role, session);
   // The lock keeps a DROP ROLE from leaving these defaults to the next user of that name.
-  if (!lock_account_for_change(execution, role)) {
-    fail(sqlstate::undefined_object, R"(role "{}" does not exist)", role);
-  }
+  if (role.name != administrator_name && !lock_account(session, role.name)) fail_undefined_role(role.name);
+  return role.name;
 }
 
 void set_default(const ast::SetDefaultStmt& statement, Execution& execution) {
   if (statement.target == Target::system) execution.session().block.forbid_block("ALTER SYSTEM");
-  check_role(statement.role, execution);
+  const std::string role = check_role(statement, execution.session());
   if (!statement.database.empty()) {
     // The lock keeps a DROP DATABASE from leaving these defaults to the next database of that name.
     lock_named(execution.session(), ast::ObjectType::database, {.name = statement.database},
                LockMode::shared);
   }
-  const DefaultsScope scope{std::string(statement.role), std::string(statement.database),
-                            statement.target == Target::system};
+  const DefaultsScope scope{role, std::string(statement.database), statement.target == Target::system};
   const ast::SetStmt& change = statement.setting;
   const Settings& settings = execution.settings();
 
@@ -61,7 +68,7 @@ void set_default(const ast::SetDefaultStmt& statement, Execution& execution) {
     case reset_all:
       return or_fail(erase_defaults(execution.transaction(), scope, [&](std::string_view old) {
         const Parameter* parameter = find_parameter(old);
-        return settings.user().is_administrator() || is_custom_name(old) ||
+        return execution.session().rights.authority().is_superuser || is_custom_name(old) ||
                (parameter != nullptr && !parameter->is_privileged);
       }));
     case transaction:

@@ -19,10 +19,19 @@ LockMode engine_mode_for(ast::LockStmt::Mode mode) {
   return mode == access_exclusive ? LockMode::exclusive : LockMode::sole_writer;
 }
 
+Privileges privileges_for(ast::LockStmt::Mode mode) {
+  using enum Privileges;
+  if (mode == ast::LockStmt::Mode::access_share) return select;
+  return update | delete_rows | truncate | (mode == ast::LockStmt::Mode::row_exclusive ? insert : none);
+}
+
 class RelationLocker {
  public:
   RelationLocker(const ast::LockStmt& statement, SessionState& session)
-      : session_(session), mode_(engine_mode_for(statement.mode)), may_wait_(!statement.no_wait) {}
+      : session_(session),
+        mode_(engine_mode_for(statement.mode)),
+        needed_(privileges_for(statement.mode)),
+        may_wait_(!statement.no_wait) {}
 
   void lock(const ast::ObjectName& name) {
     const auto find = [&]() -> const Object* {
@@ -34,25 +43,30 @@ class RelationLocker {
         fail(sqlstate::wrong_object_type, R"("{}" is not a table or view)", name.name);
       return found;
     };
-    lock_one(find);
+    session_.require_usage_of(name.schema);
+    lock_one(find, ObjectId{});
     while (!pending_.empty()) {
-      const ObjectId id = pending_.extract(pending_.begin()).value();
-      if (seen_.insert(id).second) lock_one([&] { return session_.catalog.schema()->holder_of(id); });
+      const Reading next = pending_.extract(pending_.begin()).value();
+      if (seen_.insert(next).second)
+        lock_one([&] { return session_.catalog.schema()->holder_of(next.second); }, next.first);
     }
   }
 
  private:
+  using Reading = std::pair<ObjectId, ObjectId>;  // A view, and a relation that it reads.
+
   // A view stands for all that it reads.
-  void lock_one(CatalogView::Finder find) {
+  void lock_one(CatalogView::Finder find, ObjectId reading_view) {
     const auto find_and_try = [&]() -> const Object* {
       const Object* found = find();
       if (found == nullptr || found->kind() == ObjectKind::sequence) return nullptr;
+      session_.rights.require({found, needed_, session_.catalog.schema()->holder_of(reading_view)});
       if (!may_wait_) lock_at_once(*found);
       return found;
     };
     const std::shared_ptr<const Object> locked = session_.catalog.lock(find_and_try, mode_);
     if (const auto* view = locked ? locked->as<StoredView>() : nullptr) {
-      for (const RelationBinding& binding : view->bindings) pending_.insert(binding.relation);
+      for (const RelationBinding& binding : view->bindings) pending_.emplace(view->id, binding.relation);
     }
   }
 
@@ -69,9 +83,10 @@ class RelationLocker {
 
   SessionState& session_;
   const LockMode mode_;
+  const Privileges needed_;  // Any one of them.
   const bool may_wait_;
-  std::set<ObjectId> pending_;
-  std::set<ObjectId> seen_;
+  std::set<Reading> pending_;
+  std::set<Reading> seen_;
 };
 
 }  // namespace
@@ -80,10 +95,8 @@ std::unique_ptr<Command> plan_lock(const ast::LockStmt& statement) {
   return make_action("LOCK TABLE", [&statement](Execution& execution) {
     SessionState& session = execution.session();
     session.block.require_block("LOCK TABLE");
-    if (session.settings.user().access == Access::read_only &&
-        statement.mode != ast::LockStmt::Mode::access_share) {
+    if (session.settings.user().may_only_read() && statement.mode != ast::LockStmt::Mode::access_share)
       fail(sqlstate::insufficient_privilege, "a user who may only read may lock only in ACCESS SHARE mode");
-    }
     RelationLocker locker(statement, session);
     for (const ast::ObjectName& name : statement.relations) locker.lock(name);
   });

@@ -87,6 +87,7 @@ std::unique_ptr<Command> plan_set(const ast::SetStmt& statement) {
       statement.kind == ast::SetStmt::Kind::reset || statement.kind == ast::SetStmt::Kind::reset_all;
   return make_action(resets ? "RESET" : "SET", [&statement](Execution& execution) {
     set(statement, execution.session());
+    execution.session().rights.require_role_of_settings(statement.name);
     execution.session().block.adopt_settings();
   });
 }

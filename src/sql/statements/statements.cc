@@ -2,8 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/activity/audit_log.h"
 #include "sql/catalog/user_type.h"
 #include "sql/copy/copy.h"
+#include "sql/ddl/grants.h"
+#include "sql/ddl/owners.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
 #include "sql/planner/with.h"
@@ -126,6 +129,17 @@ class StatementPlanner {
   CommandPointer operator()(const ast::GrantRoleStmt& node) { return plan_user_statement(node, planner_); }
   CommandPointer operator()(const ast::DropRoleStmt& node) { return plan_user_statement(node, planner_); }
 
+  CommandPointer operator()(const ast::GrantStmt& node) {
+    return ddl(node.is_grant ? "GRANT" : "REVOKE", change_privileges, node);
+  }
+  CommandPointer operator()(const ast::DefaultPrivilegesStmt& node) {
+    return ddl("ALTER DEFAULT PRIVILEGES", change_default_privileges, node);
+  }
+  CommandPointer operator()(const ast::ReassignOwnedStmt& node) {
+    return ddl("REASSIGN OWNED", reassign_owned, node);
+  }
+  CommandPointer operator()(const ast::DropOwnedStmt& node) { return ddl("DROP OWNED", drop_owned, node); }
+
   CommandPointer operator()(const ast::RefusedStmt& node) { node.raise(); }
 
  private:
@@ -167,6 +181,26 @@ bool counts_as_query(const ast::Stmt& statement) {
          !statement.is<ast::LockStmt>() && !statement.is<ast::RefusedStmt>();
 }
 
+// Whatever else writes changes a definition or a right.
+bool writes_only_rows(const ast::Stmt& statement) {
+  return is_fully_bound(statement) || statement.is<ast::CopyStmt>() || statement.is<ast::ExplainStmt>() ||
+         statement.is<ast::DeclareStmt>();
+}
+
+class AuditedCommand final : public Command {
+ public:
+  explicit AuditedCommand(CommandPointer change) : Command(change->columns()), change_(std::move(change)) {}
+
+  Completion run(Execution& execution, RowSink& rows) const override {
+    log_change(execution.session().activity, execution.settings().current_user(),
+               execution.plan().fingerprint.text);
+    return change_->run(execution, rows);
+  }
+
+ private:
+  const CommandPointer change_;
+};
+
 bool closes_something(const ast::Stmt& statement) {
   return statement.is<ast::DeallocateStmt>() || statement.is<ast::CloseStmt>() ||
          statement.is<ast::DiscardStmt>();
@@ -194,6 +228,8 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
     plan->needs_no_portal =
         is_fully_bound(*statement) || statement->is<ast::TransactionStmt>() || statement->is<ast::SetStmt>();
     plan->command = statement->visit(StatementPlanner(*statement, planner, session));
+    if (!plan->writes_as.empty() && !writes_only_rows(*statement))
+      plan->command = std::make_unique<AuditedCommand>(std::move(plan->command));
   }
   if (planner.binder().looks_up_objects()) planner.note_catalog_read();
   plan->has_time_literals = planner.binder().has_time_literals();

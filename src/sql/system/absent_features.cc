@@ -36,13 +36,6 @@ Routines absent_feature_routines() {
   constexpr Stability stable = Stability::stable;
   const Type texts = Type(text).array();
   Routines all = {
-      // No object has an access control list, so there is no default for one either.
-      {"acldefault", {single_char, oid}, texts, no_such_object, stable},
-      {.name = "aclexplode",
-       .parameters = {texts},
-       .result = record,
-       .generator = no_rows,
-       .outputs = {{"grantor", oid}, {"grantee", oid}, {"privilege_type", text}, {"is_grantable", boolean}}},
       {"pg_get_ruledef", {oid, boolean}, text, no_such_object, stable},
       {"pg_get_triggerdef", {oid, boolean}, text, no_such_object, stable},
       {"pg_is_other_temp_schema", {oid}, boolean, strict<never_so>, stable},

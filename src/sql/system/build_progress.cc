@@ -29,14 +29,14 @@ std::string_view name_of(BuildPhase phase) {
 
 void fill_build_progress(RowWriter& writer) {
   SessionState& session = writer.execution().session();
-  const User& viewer = session.settings.user();
+  const Authority& viewer = session.rights.authority();
   for (const BuildReport& build : session.catalog.catalog().builds().reports()) {
     const bool is_committed = session.catalog.schema()->holder_of(build.table) != nullptr;
     if (is_committed && session.find_holder(build.table) == nullptr) continue;  // It is in another database.
     writer.add({{"pid", build.backend_id},
                 {"datid", session.database_entry()},
                 {"datname", session.settings.database()}});
-    if (viewer.access != Access::administrator && viewer.name != build.user) continue;
+    if (!viewer.has(build.user)) continue;
     writer.amend({{"relid", build.table},
                   {"index_relid", build.index},
                   {"command", build.command},

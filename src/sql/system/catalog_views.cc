@@ -8,6 +8,10 @@ std::span<const DeclaredView> catalog_views() {
       {"pg_available_extensions", R"(
       SELECT name, default_version, extversion AS installed_version, comment
       FROM pg_available_extensions() LEFT JOIN pg_extension ON extname = name)"},
+      {"pg_group", R"(
+      SELECT rolname AS groname, oid AS grosysid, ARRAY(SELECT member FROM pg_auth_members WHERE roleid =
+        r.oid) AS grolist
+      FROM pg_roles r WHERE NOT rolcanlogin)"},
       {"pg_indexes", R"(
       SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL::name AS
         tablespace, pg_get_indexdef(i.oid) AS indexdef
@@ -18,7 +22,7 @@ std::span<const DeclaredView> catalog_views() {
         rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS
         valuntil, (SELECT setconfig FROM pg_db_role_setting WHERE setrole = a.oid AND setdatabase = 0) AS
         useconfig
-      FROM pg_authid a)"},
+      FROM pg_authid a WHERE rolcanlogin)"},
       {"pg_tables", R"(
       SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
         NULL::name AS tablespace, relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS
@@ -28,7 +32,7 @@ std::span<const DeclaredView> catalog_views() {
       SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
         rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS
         valuntil, rolconfig AS useconfig
-      FROM pg_roles)"},
+      FROM pg_roles WHERE rolcanlogin)"},
       {"pg_views", R"(
       SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
         pg_get_viewdef(c.oid) AS definition

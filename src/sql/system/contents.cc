@@ -7,6 +7,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/planner/definitions.h"
 #include "sql/planner/system_relations.h"
+#include "sql/system/acls.h"
 #include "sql/system/builtins.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/object_names.h"
@@ -157,9 +158,10 @@ void add_constraint(RowWriter& writer, const Object& holder, ObjectId id, std::s
 void add_user_type(RowWriter& writer, const UserType& type) {
   const auto add = [&](Type values, std::string_view name) {
     add_type(writer, values, name);
-    writer.amend({{"typnamespace", type.parent}, {"typowner", writer.owner_of(type).id()}});
+    writer.amend({{"typnamespace", type.parent}, {"typowner", oid_of_role(writer.acl_of(type).owner)}});
   };
   add(type.type, type.name);
+  writer.amend_rights(type, "typowner", "typacl");
   if (type.is_domain) {
     writer.amend({{"oid", type.id},
                   {"typtype", "d"},
@@ -237,7 +239,9 @@ void fill_classes(RowWriter& writer) {
   const auto add_stored = [&](const Object& holder, ObjectId id, std::string_view name, std::string_view kind,
                               size_t columns) {
     add_class(writer, {"oid", id}, name, kind, columns);
-    writer.amend({{"relnamespace", holder.parent}, {"relowner", writer.owner_of(holder).id()}});
+    writer.amend({{"relnamespace", holder.parent}});
+    writer.amend_rights(holder, "relowner", "relacl");
+    if (id != holder.id) writer.amend({{"relacl", Value::null()}});
   };
   for (const Table* table : writer.tables()) {
     add_stored(*table, table->id, table->name, table->is_partitioned() ? "p" : "r",
@@ -265,10 +269,15 @@ void fill_classes(RowWriter& writer) {
 }
 
 void fill_attributes(RowWriter& writer) {
+  const auto add_grants = [&](const Object& relation, size_t number) {
+    writer.amend(
+        {{"attacl", shown_acl(writer.acl_of(relation), writer.arena(), static_cast<int16_t>(number))}});
+  };
   const auto add_all = [&](ObjectId relation, const auto& columns, bool not_null) {
     for (size_t number = 0; const auto& column : columns) {
       add_attribute(writer, {"attrelid", relation}, column.name, column.type, ++number);
       writer.amend({{"attnotnull", not_null}});
+      if (const Object* stored = writer.schema().find<StoredView>(relation)) add_grants(*stored, number);
     }
   };
   for (const SystemRelation& relation : all_relations())
@@ -280,6 +289,7 @@ void fill_attributes(RowWriter& writer) {
     writer.amend({{"attnotnull", column.not_null},
                   {"atthasdef", definitions_of(table, writer).default_of(column).has_value()}});
     if (table.is_partition()) writer.amend({{"attislocal", false}, {"attinhcount", 1}});
+    add_grants(table, number);
     if (column.domain != ObjectId{}) writer.amend({{"atttypid", column.domain}, {"atttypmod", -1}});
     if (column.identity != Identity::none) {
       writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});

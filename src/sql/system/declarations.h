@@ -30,5 +30,6 @@ std::span<const ComputedRelation> filled_relations();
 std::span<const ComputedRelation> empty_relations();
 std::span<const DeclaredView> catalog_views();
 std::span<const DeclaredView> information_schema_views();
+std::span<const DeclaredView> privilege_views();  // Also of information_schema.
 
 }  // namespace spillway::sql::system

@@ -15,14 +15,11 @@ constexpr ComputedRelation all_empty_relations[] = {
      "amopopr oid, amopmethod oid, amopsortfamily oid"},
     {"pg_amproc", 2603,
      "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, amproc regproc"},
-    {"pg_auth_members", 1261, "roleid oid, member oid, grantor oid, admin_option bool"},
     {"pg_cast", 2605,
      "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"},
     {"pg_conversion", 2607,
      "oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, contoencoding int4, "
      "conproc regproc, condefault bool"},
-    {"pg_default_acl", 826,
-     "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]"},
     {"pg_event_trigger", 3466,
      "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags text[]"},
     {"pg_foreign_data_wrapper", 2328,
@@ -91,7 +88,6 @@ constexpr ComputedRelation all_empty_relations[] = {
     {"pg_ts_template", 3764,
      "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc"},
     {"pg_user_mapping", 1418, "oid oid, umuser oid, umserver oid, umoptions text[]"},
-    {"pg_group", 12200, "groname name, grosysid oid, grolist oid[]"},
     {"pg_matviews", 12201,
      "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "
      "ispopulated bool, definition text"},
@@ -122,8 +118,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "replay_lag interval, sync_priority int4, sync_state text, reply_time timestamptz"},
     {"pg_user_mappings", 12210,
      "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions text[]"},
-    {"applicable_roles", 12211, "grantee name, role_name name, is_grantable varchar", nullptr,
-     information_schema_id},
     {"attributes", 12212,
      "udt_catalog name, udt_schema name, udt_name name, attribute_name name, ordinal_position int4, "
      "attribute_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, "

@@ -1,3 +1,4 @@
+#include "sql/system/acls.h"
 #include "sql/system/build_progress.h"
 #include "sql/system/builtins.h"
 #include "sql/system/contents.h"
@@ -24,6 +25,7 @@ constexpr ComputedRelation all_filled_relations[] = {
      "attgenerated char, attisdropped bool, attislocal bool, attinhcount int4, attcollation oid, "
      "attacl text[], attoptions text[], attfdwoptions text[], attmissingval text?",
      fill_attributes},
+    {"pg_auth_members", 1261, "roleid oid, member oid, grantor oid, admin_option bool", fill_memberships},
     {"pg_authid", 1260,
      "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, "
      "rolcanlogin bool, rolreplication bool, rolbypassrls bool, rolconnlimit int4, rolpassword text?, "
@@ -57,6 +59,8 @@ constexpr ComputedRelation all_filled_relations[] = {
      "dataliasof oid?",
      fill_databases},
     {"pg_db_role_setting", 2964, "setdatabase oid, setrole oid, setconfig text[]", fill_role_settings},
+    {"pg_default_acl", 826,
+     "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]", fill_default_acls},
     {"pg_depend", 2608,
      "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
      fill_dependencies},

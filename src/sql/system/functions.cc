@@ -143,11 +143,7 @@ Value current_schemas(Call call, bool with_implicit) {
 }
 
 std::string user_name(Call call, int64_t oid) {
-  if (oid == oids::administrator) return std::string(administrator_name);
-  for (User& role : all_roles(execution_of(call).session())) {
-    if (role.id() == static_cast<UserId>(oid)) return std::move(role.name);
-  }
-  return fmt::format("unknown (OID={})", oid);
+  return name_of_role(call.context, oid).value_or(fmt::format("unknown (OID={})", oid));
 }
 
 bool is_publishable(Value /*relation*/) { return false; }

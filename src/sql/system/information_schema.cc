@@ -56,7 +56,8 @@ constexpr DeclaredView all_information_schema_views[] = {
       LEFT JOIN pg_depend ON refobjid = c.oid AND refobjsubid = attnum AND deptype = 'i' AND classid =
         1259
       LEFT JOIN pg_sequence ON seqrelid = objid
-      WHERE relkind IN ('r', 'v', 'p') AND NOT attisdropped)"},
+      WHERE relkind IN ('r', 'v', 'p') AND NOT attisdropped AND (pg_has_role(relowner, 'USAGE') OR
+        has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES')))"},
     {"constraint_column_usage", R"(
       SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname
         AS column_name, current_database() AS constraint_catalog, kn.nspname AS constraint_schema, conname
@@ -193,7 +194,7 @@ constexpr DeclaredView all_information_schema_views[] = {
       SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS
         schema_owner, NULL::name AS default_character_set_catalog, NULL::name AS
         default_character_set_schema, NULL::name AS default_character_set_name, NULL::varchar AS sql_path
-      FROM pg_namespace)"},
+      FROM pg_namespace WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(oid, 'CREATE, USAGE'))"},
     {"sequences", R"(
       SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relname AS sequence_name,
         format_type(seqtypid, NULL)::varchar AS data_type,
@@ -202,7 +203,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         minimum_value, seqmax::varchar AS maximum_value, seqincrement::varchar AS increment, CASE WHEN
         seqcycle THEN 'YES' ELSE 'NO' END::varchar AS cycle_option
       FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"},
+      WHERE c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i')
+        AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE')))"},
     {"table_constraints", R"(
       SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS
         constraint_name, current_database() AS table_catalog, nspname AS table_schema, relname AS
@@ -217,21 +219,6 @@ constexpr DeclaredView all_information_schema_views[] = {
         'not_null')::name, current_database(), nspname, relname, 'CHECK', 'NO', 'NO', 'YES', NULL
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
         WHERE attnotnull AND relkind IN ('r', 'p'))"},
-    {"table_privileges", R"(
-      SELECT pg_get_userbyid(relowner) AS grantor, rolname AS grantee, current_database() AS table_catalog,
-        nspname AS table_schema, relname AS table_name, privilege::varchar AS privilege_type, CASE WHEN
-        r.oid = relowner THEN 'YES' ELSE 'NO' END::varchar AS is_grantable, CASE WHEN privilege = 'SELECT'
-        THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_roles r,
-      unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'::text[]) privilege
-      WHERE relkind IN ('r', 'v', 'p') AND has_table_privilege(r.oid, c.oid, privilege))"},
-    {"column_privileges", R"(
-      SELECT grantor, grantee, table_catalog, table_schema, table_name, column_name, privilege_type::varchar
-        AS privilege_type, is_grantable::varchar AS is_grantable
-      FROM information_schema.table_privileges NATURAL JOIN information_schema.columns
-      WHERE privilege_type IN ('INSERT', 'SELECT', 'UPDATE', 'REFERENCES'))"},
-    {"role_column_grants", "SELECT * FROM information_schema.column_privileges"},
-    {"role_table_grants", "SELECT * FROM information_schema.table_privileges"},
     {"tables", R"(
       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, CASE
         relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END::varchar AS table_type, NULL::name AS
@@ -239,7 +226,9 @@ constexpr DeclaredView all_information_schema_views[] = {
         user_defined_type_catalog, NULL::name AS user_defined_type_schema, NULL::name AS
         user_defined_type_name, CASE WHEN relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS
         is_insertable_into, 'NO'::varchar AS is_typed, NULL::varchar AS commit_action
-      FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v', 'p'))"},
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v', 'p')
+        AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(c.oid, 'DELETE, TRUNCATE, TRIGGER') OR
+        has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE, REFERENCES')))"},
     {"view_column_usage", R"(
       SELECT current_database() AS view_catalog, vn.nspname AS view_schema, v.relname AS view_name,
         current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, attname AS

@@ -12,8 +12,8 @@
 #include "sql/system/builtins.h"
 #include "sql/system/contents.h"
 #include "sql/system/relations.h"
-#include "sql/system/roles.h"
 #include "sql/types/object_reference.h"
+#include "sql/users/accounts.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -125,10 +125,7 @@ uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text
   if (!wanted.database.empty() && wanted.database != session.settings.database())
     unsupported("a reference to another database");
   if (kind == TypeId::regrole) {
-    for (const User& role : all_roles(session)) {
-      if (role.name == wanted.name) return static_cast<uint32_t>(role.id());
-    }
-    fail(sqlstate::undefined_object, R"(role "{}" does not exist)", wanted.name);
+    return oid_of_role(role_named(session, wanted.name).name);
   }
   const auto require_namespace = [&](std::string_view name) {
     return session.search_path().require_namespace(*session.catalog.schema(), name);
@@ -153,8 +150,8 @@ std::string name_of_object(SessionState& session, TypeId kind, uint32_t oid) {
   } else if (kind == TypeId::regproc || kind == TypeId::regprocedure) {
     if (std::optional<std::string> name = name_of_function(oid, kind == TypeId::regprocedure)) return *name;
   } else if (kind == TypeId::regrole) {
-    for (const User& role : all_roles(session)) {
-      if (role.id() == UserId{oid}) return quote_identifier(role.name);
+    for (const Role& role : list_roles(session)) {
+      if (oid_of_role(role.name) == oid) return quote_identifier(role.name);
     }
   } else if (kind == TypeId::regnamespace) {
     const ObjectId id{oid};

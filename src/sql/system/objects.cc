@@ -79,10 +79,12 @@ Value last_value_of(const Sequence& sequence) {
 
 Value sequence_last_value(Call call, Value relation) {
   const ObjectReference reference(relation);
-  const Object* holder = Execution::of(call.context).session().find_holder(ObjectId{reference.oid()});
-  if (holder != nullptr && holder->kind() == ObjectKind::sequence)
-    return last_value_of(*holder->as<Sequence>());
-  fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", reference.name());
+  SessionState& session = Execution::of(call.context).session();
+  const Object* holder = session.find_holder(ObjectId{reference.oid()});
+  if (holder == nullptr || holder->kind() != ObjectKind::sequence)
+    fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", reference.name());
+  session.rights.require(*holder, Privileges::select | Privileges::usage);
+  return last_value_of(*holder->as<Sequence>());
 }
 
 }  // namespace
@@ -93,7 +95,6 @@ void fill_databases(RowWriter& writer) {
     if (entry == nullptr) continue;
     writer.add({{"oid", entry->id},
                 {"datname", entry->name},
-                {"datdba", writer.owner_of(*entry).id()},
                 {"encoding", utf8_encoding},
                 {"datlocprovider", "c"},
                 {"datallowconn", true},
@@ -101,6 +102,7 @@ void fill_databases(RowWriter& writer) {
                 {"dattablespace", oids::default_tablespace},
                 {"datcollate", "C"},
                 {"datctype", locale_name(case_rules_of(writer.schema(), entry->id))}});
+    writer.amend_rights(*entry, "datdba", "datacl");
     if (entry->is_alias()) writer.amend({{"dataliasof", entry->database()}});
   }
 }
@@ -112,7 +114,8 @@ void fill_namespaces(RowWriter& writer) {
                 {"nspowner", oids::administrator}});
   }
   for (const auto* space : writer.all<Namespace>()) {
-    writer.add({{"oid", space->id}, {"nspname", space->name}, {"nspowner", writer.owner_of(*space).id()}});
+    writer.add({{"oid", space->id}, {"nspname", space->name}});
+    writer.amend_rights(*space, "nspowner", "nspacl");
   }
 }
 
@@ -135,15 +138,16 @@ void fill_sequence_summaries(RowWriter& writer) {
     const CounterRange& range = sequence->range;
     writer.add({{"schemaname", name_of_namespace(writer.schema(), sequence->parent)},
                 {"sequencename", sequence->name},
-                {"sequenceowner", writer.owner_of(*sequence).name},
+                {"sequenceowner", writer.acl_of(*sequence).owner},
                 {"data_type", oid_of(sequence->type)},
                 {"start_value", sequence->start},
                 {"min_value", range.minimum},
                 {"max_value", range.maximum},
                 {"increment_by", range.step},
                 {"cycle", range.cycles},
-                {"cache_size", sequence->cache},
-                {"last_value", last_value_of(*sequence)}});
+                {"cache_size", sequence->cache}});
+    if (writer.execution().session().rights.holds(*sequence, Privileges::select | Privileges::usage))
+      writer.amend({{"last_value", last_value_of(*sequence)}});
   }
 }
 

@@ -36,8 +36,10 @@ std::span<const SystemRelation> all_relations() {
     uint32_t oid = first_declared_view_oid;
     for (const DeclaredView& view : catalog_views())
       declared.push_back({pg_catalog_id, view.name, oid++, view.text});
-    for (const DeclaredView& view : information_schema_views())
-      declared.push_back({information_schema_id, view.name, oid++, view.text});
+    for (const std::span<const DeclaredView> views : {information_schema_views(), privilege_views()}) {
+      for (const DeclaredView& view : views)
+        declared.push_back({information_schema_id, view.name, oid++, view.text});
+    }
     return declared;
   }();
   return all;

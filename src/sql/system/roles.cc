@@ -24,33 +24,54 @@ std::map<std::pair<std::string, std::string>, std::vector<Value>> stored_default
   return configs;
 }
 
-void add_role(RowWriter& writer, const User& role) {
-  writer.add({{"oid", role.id()},
+void add_role(RowWriter& writer, const Role& role) {
+  writer.add({{"oid", oid_of_role(role.name)},
               {"rolname", role.name},
-              {"rolsuper", role.is_administrator()},
-              {"rolcreaterole", role.is_administrator()},
-              {"rolcreatedb", role.is_administrator()},
-              {"rolcanlogin", true},
-              {"rolinherit", true},
-              {"rolconnlimit", -1}});
+              {"rolsuper", role.is_superuser},
+              {"rolcreaterole", role.creates_roles},
+              {"rolcreatedb", role.creates_databases},
+              {"rolcanlogin", role.can_log_in},
+              {"rolinherit", role.inherits},
+              {"rolreplication", role.replicates},
+              {"rolbypassrls", role.bypasses_row_security},
+              {"rolconnlimit", role.connection_limit}});
+  if (role.valid_until) writer.amend({{"rolvaliduntil", *role.valid_until}});
 }
 
 }  // namespace
 
-std::vector<User> all_roles(SessionState& session) {
-  std::vector<User> roles{{std::string(administrator_name), Access::administrator}};
-  for (const Account& account : or_fail(list_accounts(session))) roles.push_back(account.user);
-  return roles;
+std::optional<std::string> name_of_role(EvaluationContext& context, int64_t oid) {
+  if (oid == oid_of_role(administrator_name)) return std::string(administrator_name);
+  using NamesByOid = std::map<int64_t, std::string>;
+  const auto names = context.cache->object_of<NamesByOid>(&account_keys, [&] {
+    auto made = std::make_shared<NamesByOid>();
+    for (const Role& role : list_roles(Execution::of(context).session()))
+      made->emplace(oid_of_role(role.name), role.name);
+    return made;
+  });
+  return names->contains(oid) ? std::optional(names->at(oid)) : std::nullopt;
+}
+
+void fill_memberships(RowWriter& writer) {
+  for (const Role& member : list_roles(writer.execution().session())) {
+    for (const Membership& membership : member.memberships) {
+      writer.add({{"roleid", oid_of_role(membership.role)},
+                  {"member", oid_of_role(member.name)},
+                  {"grantor", oid_of_role(membership.grantor)},
+                  {"admin_option", membership.has_admin_option}});
+    }
+  }
 }
 
 void fill_roles(RowWriter& writer) {
   Arena texts;
   auto configs = stored_defaults(writer.execution(), texts);
-  for (const User& role : all_roles(writer.execution().session())) {
+  for (const Role& role : list_roles(writer.execution().session())) {
     add_role(writer, role);
     writer.amend({{"rolpassword", "********"}});
     std::vector<Value> config = configs[{role.name, ""}];
-    if (role.access == Access::read_only) config.push_back(Value::of_bytes("transaction_read_only=on"));
+    if (role.is_basic && !role.is_direct_member_of(predefined_role::write_all_data))
+      config.push_back(Value::of_bytes("transaction_read_only=on"));
     if (!config.empty()) writer.amend({{"rolconfig", Array::pack(config, writer.arena())}});
   }
 }
@@ -62,19 +83,17 @@ void fill_role_settings(RowWriter& writer) {
     const auto* entry = writer.schema().find<DatabaseEntry>(cluster_id, database);
     if (!database.empty() && entry == nullptr) continue;  // 0.2.0 took any name, and it has no alias yet.
     writer.add({{"setdatabase", entry == nullptr ? ObjectId{} : entry->id},
-                {"setrole", user.empty() ? UserId{} : User{user}.id()},
+                {"setrole", oid_of_role(user)},
                 {"setconfig", Array::pack(config, writer.arena())}});
   }
 }
 
 void fill_credentials(RowWriter& writer) {
-  const User& reader = writer.execution().settings().user();
-  if (!reader.is_administrator())
+  if (!writer.execution().session().rights.authority().is_superuser)
     fail(sqlstate::insufficient_privilege, "permission denied for table pg_authid");
-  add_role(writer, reader);
-  for (const Account& account : or_fail(list_accounts(writer.execution().session()))) {
-    add_role(writer, account.user);
-    writer.amend({{"rolpassword", account.password.to_string()}});
+  for (const Role& role : list_roles(writer.execution().session())) {
+    add_role(writer, role);
+    if (!role.password.empty()) writer.amend({{"rolpassword", role.password}});
   }
 }
 

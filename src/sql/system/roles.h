@@ -1,22 +1,23 @@
 // What the catalog shows of users, of their rights and of their settings.
 #pragma once
 
-#include <vector>
+#include <optional>
+#include <string>
 
 #include "sql/executor/execution.h"
 #include "sql/expression/binding/routine.h"
-#include "sql/settings/user.h"
 
 namespace spillway::sql::system {
 
 class RowWriter;
 
-// The administrator comes first.
-std::vector<User> all_roles(SessionState& session);
+// It lists the roles once for each statement.
+std::optional<std::string> name_of_role(EvaluationContext& context, int64_t oid);
 
 void fill_roles(RowWriter& writer);
-// pg_authid, which only the administrator may read. The administrator's own password is not stored.
+// pg_authid, which only a superuser may read. The administrator's own password is not stored.
 void fill_credentials(RowWriter& writer);
+void fill_memberships(RowWriter& writer);
 void fill_role_settings(RowWriter& writer);
 void fill_settings(RowWriter& writer);
 

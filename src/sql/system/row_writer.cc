@@ -4,13 +4,12 @@
 #include <sstream>
 
 #include "base/check.h"
-#include "sql/catalog/engine_errors.h"
 #include "sql/catalog/schema.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
+#include "sql/system/acls.h"
 #include "sql/types/array.h"
 #include "sql/types/object_reference.h"
-#include "sql/users/accounts.h"
 
 namespace spillway::sql::system {
 
@@ -43,13 +42,16 @@ std::vector<const Object*> RowWriter::objects() const {
   return database ? schema().objects_in(*database) : std::vector<const Object*>();
 }
 
-User RowWriter::owner_of(const Object& object) {
-  if (object.owner == administrator_name) return {object.owner};
-  if (!users_) {
-    users_.emplace();
-    for (User& user : or_fail(list_users(execution_))) users_->insert(std::move(user.name));
-  }
-  return {users_->contains(object.owner) ? object.owner : std::string(administrator_name)};
+const Acl& RowWriter::acl_of(const Object& object) {
+  if (!last_acl_ || last_acl_->first != object.id)
+    last_acl_.emplace(object.id, execution_.session().rights.acl_of(object));
+  return last_acl_->second;
+}
+
+void RowWriter::amend_rights(const Object& object, std::string_view owner_column,
+                             std::string_view acl_column) {
+  const Acl& acl = acl_of(object);
+  amend({{owner_column, oid_of_role(acl.owner)}, {acl_column, shown_acl(acl, scratch_)}});
 }
 
 void RowWriter::add(std::initializer_list<Field> fields) {

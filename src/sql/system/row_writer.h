@@ -3,13 +3,12 @@
 
 #include <initializer_list>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/acl.h"
 #include "sql/catalog/schema.h"
 #include "sql/executor/execution.h"
-#include "sql/settings/user.h"
 
 namespace spillway::sql::system {
 
@@ -54,8 +53,9 @@ class RowWriter {
     return found;
   }
   std::vector<const Table*> tables() const { return all<Table>(); }
-  // What a dropped user has left is the administrator's.
-  User owner_of(const Object& object);
+  const Acl& acl_of(const Object& object);  // It lasts until the next call.
+  // Amends the row with the OID of the owner, and with the grants.
+  void amend_rights(const Object& object, std::string_view owner_column, std::string_view acl_column);
   // For making values, such as arrays. They last until the end of the next add().
   Arena& arena() { return scratch_; }
 
@@ -70,7 +70,7 @@ class RowWriter {
   const RowLayout& layout_;
   Execution& execution_;
   RowSink& sink_;
-  std::optional<std::set<std::string>> users_;
+  std::optional<std::pair<ObjectId, Acl>> last_acl_;
   Arena scratch_;
   std::vector<Value> row_;
   Arena row_bytes_;

@@ -186,7 +186,7 @@ std::string export_snapshot(Call call) {
 
 // False, with a warning, if there is no such session.
 bool send_signal(SessionState& caller, int64_t pid, std::string_view verb, void (Activity::*send)()) {
-  const User& user = caller.settings.user();
+  const Authority& user = caller.rights.authority();
   bool is_allowed = false;
   const bool exists = caller.activity.registry().visit(static_cast<int32_t>(pid), [&](Activity& target) {
     is_allowed = user.may_stop(target.user());
@@ -227,7 +227,7 @@ bool terminate_backend(Call call, int64_t pid) { return terminate_and_wait(call,
 
 bool reload_configuration(Call call) {
   SessionState& session = session_of(call);
-  if (!session.settings.user().is_administrator()) {
+  if (!session.rights.authority().is_superuser) {
     fail(sqlstate::insufficient_privilege, "permission denied for function pg_reload_conf");
   }
   Catalog& catalog = session.catalog.catalog();
@@ -241,7 +241,7 @@ std::string_view clear_snapshot() { return ""; }
 }  // namespace
 
 void fill_activity(RowWriter& writer) {
-  const User& reader = writer.execution().settings().user();
+  const Authority& reader = writer.execution().session().rights.authority();
   for_each_session(writer.execution().session().activity.registry(), [&](const ActivityReport& session) {
     writer.add({{"datid", database_of(session, writer)},
                 {"datname", session.database},

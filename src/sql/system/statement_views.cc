@@ -18,7 +18,7 @@ StatementStatistics& statistics_of(Execution& execution) {
 // Zero stands for all.
 std::string_view reset_statements(Call call, int64_t user, int64_t database, int64_t query) {
   Execution& execution = Execution::of(call.context);
-  if (!execution.settings().user().is_administrator()) {
+  if (!execution.session().rights.authority().is_superuser) {
     fail(sqlstate::insufficient_privilege, "permission denied for function pg_stat_statements_reset");
   }
   if (database == 0 || static_cast<ObjectId>(database) == execution.session().database_entry())
@@ -34,7 +34,7 @@ std::string_view reset_all_statements(Call call) { return reset_statements(call,
 }  // namespace
 
 void fill_statement_statistics(RowWriter& writer) {
-  const User& reader = writer.execution().settings().user();
+  const Authority& reader = writer.execution().session().rights.authority();
   for (const StatementStatistics::Entry& entry : statistics_of(writer.execution()).entries()) {
     check_for_interrupts();
     const StatementCounts& counts = entry.counts;

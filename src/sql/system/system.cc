@@ -1,6 +1,7 @@
 #include "sql/system/system.h"
 
 #include "base/memory_account.h"
+#include "sql/system/acls.h"
 #include "sql/system/advisory_locks.h"
 #include "sql/system/builtins.h"
 #include "sql/system/extensions.h"
@@ -61,7 +62,7 @@ Routines routines_of(ObjectId space) {
   if (space == information_schema_id) return information_schema_routines();
   Routines all;
   for (const Routines& group :
-       {absent_feature_routines(), advisory_lock_routines(), builtin_description_routines(),
+       {absent_feature_routines(), acl_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
         object_name_routines(), object_routines(), partition_routines(), privilege_routines(),
         session_control_routines(), size_routines(), statement_statistics_routines()}) {

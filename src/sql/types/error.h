@@ -20,10 +20,13 @@ struct SqlState {
 namespace sqlstate {
 inline constexpr SqlState successful_completion{"00000"};
 inline constexpr SqlState warning{"01000"};
+inline constexpr SqlState privilege_not_revoked{"01006"};
+inline constexpr SqlState privilege_not_granted{"01007"};
 inline constexpr SqlState connection_failure{"08006"};
 inline constexpr SqlState transaction_resolution_unknown{"08007"};
 inline constexpr SqlState protocol_violation{"08P01"};
 inline constexpr SqlState feature_not_supported{"0A000"};
+inline constexpr SqlState invalid_grant_operation{"0LP01"};
 inline constexpr SqlState cardinality_violation{"21000"};
 inline constexpr SqlState data_exception{"22000"};
 inline constexpr SqlState string_data_right_truncation{"22001"};

@@ -1,89 +1,130 @@
 #include "sql/users/accounts.h"
 
-#include "base/codec.h"
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/session_state.h"
-#include "sql/types/name.h"
+#include "sql/parser/ast/privileges.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr int access_bits = 4;  // The privileges have the rest of the first byte.
-
-// A longer name can come only from a startup message. Cut here, it still matches no account.
-std::string key_of(std::string_view name) {
-  return std::string(account_keys.begin).append(name.substr(0, max_name_bytes + 1));
+Result<std::optional<Role>> decode_account(std::string_view name, std::optional<Bytes> row) {
+  if (!row) return std::optional<Role>();
+  if (std::optional<Role> role = Role::decode(name, *row)) return role;
+  return error(Code::corrupt, "the record of a user is damaged");
 }
 
-Result<std::optional<Account>> decode(std::string_view name, std::optional<Bytes> value) {
-  if (!value) return std::optional<Account>();
-  Decoder decoder(*value);
-  const auto rights = decoder.get<uint8_t>();
-  const auto access = static_cast<Access>(rights & ((1 << access_bits) - 1));
-  const auto password = PasswordVerifier::parse(decoder.rest());
-  if (!password || access >= Access::administrator) {
-    return error(Code::corrupt, "the record of a user is damaged");
-  }
-  return Account{{std::string(name), access, static_cast<uint8_t>(rights >> access_bits)}, *password};
-}
+Seal& seal_of(SessionState& session) { return session.catalog.catalog().seal(); }
 
-Seal& seal_of(Execution& execution) { return execution.session().catalog.catalog().seal(); }
-SealedChanges& changes_of(Execution& execution) { return execution.session().block.sealed_changes(); }
+void require_stored_role(std::string_view name) {
+  if (name == administrator_name)
+    fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
+  if (is_predefined_role(name)) fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", name);
+}
 
 }  // namespace
 
-Result<std::optional<Account>> find_account(Database& database, const Seal& seal, std::string_view name) {
+Result<std::optional<Role>> find_account(Database& database, const Seal& seal, std::string_view name) {
   Transaction transaction(database);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
-  ASSIGN_OR_RETURN(const std::optional<std::string> value, seal.get_latest(transaction, key_of(name)));
-  return decode(name, value);
+  ASSIGN_OR_RETURN(const std::optional<std::string> row, seal.get_latest(transaction, Role::key_of(name)));
+  return decode_account(name, row);
 }
 
-Result<std::optional<Account>> lock_account(Execution& execution, std::string_view name) {
-  ASSIGN_OR_RETURN(
-      const std::optional<std::string> value,
-      seal_of(execution).get_for_update(execution.transaction(), changes_of(execution), key_of(name)));
-  return decode(name, value);
-}
-
-Status try_to_lock_account(Execution& execution, std::string_view name) {
-  return execution.transaction().lock_key(first_tree, key_of(name), LockWait::no_wait);
-}
-
-Status put_account(Execution& execution, const Account& account, Revokes revokes) {
-  const auto rights = static_cast<uint8_t>(account.user.privileges << access_bits |
-                                           static_cast<uint8_t>(account.user.access));
-  std::string value;
-  Encoder(value).put(rights).put_raw(account.password.to_string());
-  return seal_of(execution).write(execution.transaction(), changes_of(execution), key_of(account.user.name),
-                                  std::move(value), revokes);
-}
-
-Status erase_account(Execution& execution, std::string_view name) {
-  return seal_of(execution).write(execution.transaction(), changes_of(execution), key_of(name), std::nullopt,
-                                  Revokes::yes);
-}
-
-Result<std::vector<Account>> list_accounts(SessionState& session) {
-  ASSIGN_OR_RETURN(const View view, session.transaction.view());
-  ASSIGN_OR_RETURN(Cursor cursor, view.scan(first_tree, account_keys));
-  std::vector<Account> accounts;
-  while (true) {
-    ASSIGN_OR_RETURN(const bool found, cursor.next());
-    if (!found) return accounts;
-    if (!session.catalog.catalog().seal().is_listed(session.block.sealed_changes(), cursor.key(),
-                                                    cursor.value()))
-      continue;
-    ASSIGN_OR_RETURN(const auto account,
-                     decode(cursor.key().substr(account_keys.begin.size()), cursor.value()));
-    accounts.push_back(account.value());
+std::vector<Role> list_roles(SessionState& session) {
+  const View view = or_fail(session.transaction.view());
+  Cursor cursor = or_fail(view.scan(first_tree, account_keys));
+  std::vector<Role> roles(built_in_roles().begin(), built_in_roles().end());
+  while (or_fail(cursor.next())) {
+    if (!seal_of(session).is_listed(session.block.sealed_changes(), cursor.key(), cursor.value())) continue;
+    roles.push_back(
+        or_fail(decode_account(cursor.key().substr(account_keys.begin.size()), cursor.value())).value());
   }
+  return roles;
 }
 
-Result<std::vector<User>> list_users(Execution& execution) {
-  ASSIGN_OR_RETURN(const std::vector<Account> accounts, list_accounts(execution.session()));
-  std::vector<User> users;
-  for (const Account& account : accounts) users.push_back(account.user);
-  return users;
+Role role_named(SessionState& session, std::string_view written) {
+  check_for_interrupts();
+  const std::string_view name = written == ast::current_role
+                                    ? std::string_view(session.rights.authority().name)
+                                : written == ast::session_role ? session.rights.session_user()
+                                                               : written;
+  std::optional<Role> role = session.rights.stored().find_role(name);
+  if (!role) fail_undefined_role(name);
+  return *std::move(role);
+}
+
+std::string own_role_named(SessionState& session, std::string_view written) {
+  std::string name = role_named(session, written).name;
+  if (session.rights.authority().may_become(name)) return name;
+  fail(sqlstate::insufficient_privilege, R"(must be member of role "{}")", name);
+}
+
+void fail_undefined_role(std::string_view name) {
+  fail(sqlstate::undefined_object, R"(role "{}" does not exist)", name);
+}
+
+std::optional<Role> lock_account(SessionState& session, std::string_view name) {
+  check_for_interrupts();
+  require_stored_role(name);
+  const User& user = session.settings.user();
+  if (!user.is_administrator()) {
+    session.block.claim_account(user.name);
+    if (session.catalog.catalog().revocations().is_pending(user.name))
+      fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")",
+           user.name);
+  }
+  const std::optional<std::string> row = or_fail(seal_of(session).get_for_update(
+      session.transaction, session.block.sealed_changes(), Role::key_of(name)));
+  return or_fail(decode_account(name, row));
+}
+
+// U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. So
+// if the account is locked and the user may be in the way, its sessions are ended. Those that it opens
+// meanwhile cannot ask for the lock.
+std::optional<Role> lock_account_to_revoke(SessionState& session, const std::string& name) {
+  require_stored_role(name);
+  if (name == session.settings.user().name) return lock_account(session, name);
+  Revocations& revocations = session.catalog.catalog().revocations();
+  const Revocations::Pending pending(revocations, name);
+  const Status tried = session.transaction.lock_key(first_tree, Role::key_of(name), LockWait::no_wait);
+  if (!tried.is(Code::lock_unavailable)) {
+    or_fail(tried);
+  } else if (revocations.is_claimed(name)) {
+    revocations.announce(name);
+  }
+  return lock_account(session, name);
+}
+
+void put_account(SessionState& session, const Role& role, Revokes revokes) {
+  or_fail(seal_of(session).write(session.transaction, session.block.sealed_changes(), Role::key_of(role.name),
+                                 role.encode(), revokes));
+}
+
+void erase_account(SessionState& session, std::string_view name) {
+  or_fail(seal_of(session).write(session.transaction, session.block.sealed_changes(), Role::key_of(name),
+                                 std::nullopt, Revokes::yes));
+}
+
+// A script for PostgreSQL says CREATE USER till, and then GRANT INSERT. That user must not read everything.
+Revokes end_basic_use(Role& role, SessionState& session) {
+  role.is_basic = false;
+  if (role.is_direct_member_of(predefined_role::write_all_data) ||
+      std::erase_if(role.memberships, [](const Membership& each) { return each.is_implied; }) == 0)
+    return Revokes::no;
+  session.notice(NoticeLevel::notice, sqlstate::successful_completion,
+                 fmt::format(R"(user "{}" now reads only what it is granted; to let it go on reading )"
+                             "everything, grant it pg_read_all_data",
+                             role.name));
+  return Revokes::yes;
+}
+
+void end_basic_use(std::string_view name, SessionState& session) {
+  std::optional<Role> role = session.rights.stored().find_role(name);
+  if (role && role->is_basic) role = lock_account(session, name);
+  if (!role || !role->is_basic) return;
+  const Revokes revokes = end_basic_use(*role, session);
+  put_account(session, *role, revokes);
 }
 
 }  // namespace spillway::sql

@@ -1,38 +1,43 @@
-// The users that CREATE USER made. They are rows of the engine's first tree, beside the catalog, so
-// they change with their transaction and survive a failover like any other row. Only those count that
-// the signed head covers (seal.h).
+// Reading and changing the roles that CREATE ROLE made (catalog/role.h). They are rows of the engine's first
+// tree, so they change with their transaction and survive a failover like any other row. Only those count
+// that the signed head covers (seal.h).
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "spillway/transaction.h"
+#include "sql/catalog/role.h"
 #include "sql/catalog/seal.h"
-#include "sql/settings/user.h"
-#include "sql/users/password.h"
 
 namespace spillway::sql {
 
-class Execution;
 class SessionState;
 
-struct Account {
-  User user;
-  PasswordVerifier password;
-};
+// For a login, in a transaction of its own, which sees every commit that has its place in the log. The answer
+// is confirmed (R5, R6).
+Result<std::optional<Role>> find_account(Database& database, const Seal& seal, std::string_view name);
+// As of the statement's snapshot. The built-in ones come first.
+std::vector<Role> list_roles(SessionState& session);
 
-// In a transaction of its own, which sees every commit that has its place in the log. The answer is confirmed
-// (R5, R6).
-Result<std::optional<Account>> find_account(Database& database, const Seal& seal, std::string_view name);
+// For a name in a statement, which may stand for CURRENT_USER or SESSION_USER. Fails with 42704.
+Role role_named(SessionState& session, std::string_view written);
+// The same, but it also fails, with 42501, unless the user is a member.
+std::string own_role_named(SessionState& session, std::string_view written);
+[[noreturn]] void fail_undefined_role(std::string_view name);
 
-// Locks the name, whether or not it is taken.
-Result<std::optional<Account>> lock_account(Execution& execution, std::string_view name);
-// Fails as lock_unavailable instead of waiting.
-Status try_to_lock_account(Execution& execution, std::string_view name);
-Status put_account(Execution& execution, const Account& account, Revokes revokes);
-Status erase_account(Execution& execution, std::string_view name);
-Result<std::vector<Account>> list_accounts(SessionState& session);
-Result<std::vector<User>> list_users(Execution& execution);
+// Locks the name, whether or not it is taken. It fails while the user's own rights are being taken away (U2).
+std::optional<Role> lock_account(SessionState& session, std::string_view name);
+// The same, but the role's own sessions cannot make it wait.
+std::optional<Role> lock_account_to_revoke(SessionState& session, const std::string& name);
+void put_account(SessionState& session, const Role& role, Revokes revokes);
+void erase_account(SessionState& session, std::string_view name);
+
+// When a role is given something of its own. If it was a basic user, it has from then on only what it was
+// granted. The first form leaves storing it to the caller.
+Revokes end_basic_use(Role& role, SessionState& session);
+void end_basic_use(std::string_view name, SessionState& session);
 
 }  // namespace spillway::sql

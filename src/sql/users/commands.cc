@@ -1,61 +1,36 @@
 #include "sql/users/commands.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <functional>
+#include <set>
 #include <utility>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/setting_defaults.h"
+#include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
-#include "sql/settings/settings.h"
+#include "sql/types/datetime.h"
 #include "sql/types/interrupts.h"
 #include "sql/users/accounts.h"
+#include "sql/users/memberships.h"
+#include "sql/users/password.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr std::string_view readers = "pg_read_all_data";
-constexpr std::string_view writers = "pg_write_all_data";
-
-class UserCommand final : public Command {
- public:
-  UserCommand(std::string_view verb, std::function<void(Execution&)> action)
-      : verb_(verb), action_(std::move(action)) {}
-
-  Completion run(Execution& execution, RowSink&) const override {
-    action_(execution);
-    return {verb_};
-  }
-
- private:
-  std::string_view verb_;
-  std::function<void(Execution&)> action_;
-};
-
-struct Options {
-  std::optional<std::string> password;  // As given: a verifier, or yet to be hashed.
-  std::vector<std::string> roles;
-};
-
-void change_membership(User& user, std::string_view role, bool is_member) {
-  check_for_interrupts();
-  if (role == writers) {
-    user.access = is_member ? Access::read_write : Access::read_only;
-  } else if (role == "pg_read_all_stats") {
-    user.set(Privilege::pg_read_all_stats, is_member);
-  } else if (role == "pg_monitor") {
-    user.set(Privilege::pg_monitor, is_member);
-  } else if (role == "pg_signal_backend") {
-    user.set(Privilege::pg_signal_backend, is_member);
-  } else if (role != readers || !is_member) {  // Every user may read.
-    unsupported(fmt::format(R"({} the role "{}")", is_member ? "granting" : "revoking", role));
-  }
-}
+constexpr std::pair<std::string_view, bool Role::*> role_attributes[] = {
+    {"superuser", &Role::is_superuser},
+    {"inherit", &Role::inherits},
+    {"createrole", &Role::creates_roles},
+    {"createdb", &Role::creates_databases},
+    {"canlogin", &Role::can_log_in},
+    {"isreplication", &Role::replicates},
+    {"bypassrls", &Role::bypasses_row_security}};
 
 void check_password(std::string_view text) {
   // Each attempt to log in holds copies of the salt, and needs no password.
   constexpr size_t max_salt_bytes = 1024;
-  if (text.empty()) unsupported("a user without a password");
   if (const auto hashed = PasswordVerifier::parse(text)) {
     if (hashed->salt.size() <= max_salt_bytes) return;
     fail(sqlstate::program_limit_exceeded, "the salt of a password may have {} bytes", max_salt_bytes);
@@ -74,152 +49,185 @@ PasswordVerifier verifier_of(std::string_view text) {
   return PasswordVerifier::of(text);
 }
 
-Options options_of(ast::List<ast::Option> list) {
-  Options options;
-  for (const ast::Option& option : list) {
-    const std::string_view name = option.name;
-    if (std::ranges::count(list, name, &ast::Option::name) > 1) {
-      fail(sqlstate::syntax_error, "conflicting or redundant options");
+void check_role_options(ast::List<ast::Option> options) {
+  std::set<std::string_view> seen;
+  for (const ast::Option& option : options) {
+    if (!seen.insert(option.name).second) fail(sqlstate::syntax_error, "conflicting or redundant options");
+    if (option.name == "password") check_password(option.value.value_or(""));
+  }
+}
+
+bool has_option(ast::List<ast::Option> options, std::string_view name) {
+  return std::ranges::count(options, name, &ast::Option::name) > 0;
+}
+
+void require_right_to_set(ast::List<ast::Option> options, const Role& role, SessionState& session) {
+  const Authority& user = session.rights.authority();
+  const bool is_own = user.name == role.name && user.has(role.name);
+  if (is_own && options.size() == 1 && has_option(options, "password")) return;
+  require_manager_of(role, session);
+  const auto is_for_superusers = [](const ast::Option& option) {
+    return (option.name == "superuser" || option.name == "isreplication" || option.name == "bypassrls") &&
+           option.value == "true";
+  };
+  if (!user.is_superuser && (role.replicates || std::ranges::any_of(options, is_for_superusers)))
+    fail(sqlstate::insufficient_privilege, "must be superuser for SUPERUSER, REPLICATION or BYPASSRLS");
+}
+
+void set_attributes(Role& role, ast::List<ast::Option> options, const TimeContext& time) {
+  for (const ast::Option& option : options) {
+    const std::string_view value = option.value.value_or("");
+    for (const auto& [name, attribute] : role_attributes) {
+      if (option.name == name) role.*attribute = value == "true";
     }
-    if (name == "password") {
-      check_password(options.password.emplace(option.value.value_or("")));
-    } else if (name == "addroleto") {
-      options.roles.assign(option.names.begin(), option.names.end());
-    } else if (name != "canlogin" || option.value != "true") {
-      unsupported(fmt::format("the role option {}", name));
+    if (option.name == "password") role.password = value.empty() ? "" : verifier_of(value).to_string();
+    if (option.name == "validUntil") role.valid_until = parse_timestamp_with_zone(value, time);
+    if (option.name == "connectionlimit") role.connection_limit = std::stoi(std::string(value));
+  }
+  if (role.connection_limit < -1)
+    fail(sqlstate::invalid_parameter_value, "invalid connection limit: {}", role.connection_limit);
+}
+
+// CREATE USER name PASSWORD '...', perhaps IN ROLE some predefined ones.
+bool makes_basic_user(const ast::CreateRoleStmt& statement) {
+  const auto is_basic = [](const ast::Option& option) {
+    return option.name == "password" || (option.name == "canlogin" && option.value == "true") ||
+           (option.name == "addroleto" && std::ranges::all_of(option.names, is_predefined_role));
+  };
+  return statement.is_user && has_option(statement.options, "password") &&
+         std::ranges::all_of(statement.options, is_basic);
+}
+
+void create_role(const ast::CreateRoleStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  Role role{.name = std::string(statement.role),
+            .can_log_in = statement.is_user,
+            .is_basic = makes_basic_user(statement)};
+  require_manager_of(role, session);
+  require_right_to_set(statement.options, role, session);
+  if (lock_account(session, role.name))
+    fail(sqlstate::duplicate_object, R"(role "{}" already exists)", role.name);
+  set_attributes(role, statement.options, execution.time());
+  if (role.is_basic) {
+    role.memberships.push_back({.role = std::string(predefined_role::read_all_data),
+                                .grantor = session.rights.authority().name,
+                                .is_implied = true});
+  }
+  put_account(session, role, Revokes::no);
+
+  const ast::Identifiers itself{&statement.role, 1};
+  for (const ast::Option& option : statement.options) {
+    if (option.name == "addroleto") change_members({option.names, itself, /*is_grant=*/true}, session);
+    if (option.name == "rolemembers" || option.name == "adminmembers")
+      change_members({itself, option.names, /*is_grant=*/true, option.name == "adminmembers"}, session);
+  }
+}
+
+void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  // Before the lock too, since taking that may end the role's sessions.
+  const Role seen = role_named(session, statement.role);
+  require_right_to_set(statement.options, seen, session);
+  const std::optional<Role> before = lock_account_to_revoke(session, seen.name);
+  if (!before) fail_undefined_role(seen.name);
+  require_right_to_set(statement.options, *before, session);
+
+  Role role = *before;
+  set_attributes(role, statement.options, execution.time());
+  if (role.is_superuser || role.creates_roles || role.creates_databases) end_basic_use(role, session);
+  put_account(session, role, Revokes::yes);
+  if ((before->can_log_in && !role.can_log_in) || (before->is_superuser && !role.is_superuser))
+    session.block.note_revocation(role.name);
+}
+
+void require_nothing_left_to(const std::string& role, SessionState& session) {
+  constexpr size_t most_listed = 100;
+  const std::vector<StoredAcl> mentions = session.rights.stored().all_acls(role);
+  session.transaction.depend_on(session.catalog.catalog().latest().position);
+  session.catalog.refresh();
+  std::vector<std::string> lines;
+  for (const auto& [key, acl] : mentions) {
+    const Object* object = session.catalog.schema()->holder_of(key.object);
+    if (object == nullptr) {
+      session.rights.store(key, std::nullopt, Revokes::no);
+    } else if (lines.size() < most_listed) {
+      lines.push_back(fmt::format("{} {} {}",
+                                  key.future_kind     ? "default privileges in"
+                                  : acl.owner == role ? "owner of"
+                                                      : "privileges for",
+                                  name_of(object->kind()), object->name));
     }
   }
-  return options;
+  if (lines.empty()) return;
+  SqlError error(sqlstate::dependent_objects_still_exist,
+                 fmt::format(R"(role "{}" cannot be dropped because some objects depend on it)", role));
+  error.detail = fmt::format("{}", fmt::join(lines, "\n"));
+  error.hint =
+      "Run REASSIGN OWNED and DROP OWNED in each database. ALTER ROLE ... NOLOGIN locks it out at once.";
+  throw error;
 }
 
-void require_administrator(const Execution& execution) {
-  if (execution.settings().user().access != Access::administrator) {
-    fail(sqlstate::insufficient_privilege, "only the administrator may manage users");
+void drop_roles(const ast::DropRoleStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  for (const std::string_view written : statement.roles) {
+    const std::string name(written);
+    require_manager_of(session.rights.stored().find_role(name).value_or(Role()), session);
+    if (name == ast::current_role || name == ast::session_role || name == ast::public_role)
+      fail(sqlstate::invalid_parameter_value, "cannot use special role specifier in DROP ROLE");
+    const std::optional<Role> role = lock_account_to_revoke(session, name);
+    if (!role) {
+      if (!statement.if_exists) fail_undefined_role(name);
+      erase_account(session, name);  // That is a conflict if the user is missing only from the snapshot.
+      continue;
+    }
+    require_manager_of(*role, session);
+    if (name == session.rights.authority().name || name == session.rights.session_user())
+      fail(sqlstate::object_in_use, "current user cannot be dropped");
+    require_nothing_left_to(name, session);
+    remove_all_members(name, session);
+    erase_account(session, name);
+    or_fail(erase_defaults_of_user(session.transaction, name));
+    session.block.note_revocation(name);
   }
 }
 
-Revocations& revocations_of(Execution& execution) {
-  return execution.session().catalog.catalog().revocations();
+template <typename Parsed>
+std::unique_ptr<Command> change_roles(std::string_view tag, void (*run)(const Parsed&, Execution&),
+                                      const Parsed& statement, Planner& planner) {
+  planner.plan().writes_as = tag;
+  return make_action(tag, [run, &statement](Execution& execution) { run(statement, execution); });
 }
 
-std::optional<Account> locked(Execution& execution, std::string_view name) {
-  check_for_interrupts();
-  if (name == administrator_name) {
-    fail(sqlstate::reserved_name, R"(user "{}" is set in the nodes' configuration, not by SQL)", name);
-  }
-  return lock_account_for_change(execution, name);
-}
-
-// U2. Otherwise `BEGIN; ALTER USER thief PASSWORD ...` would keep DROP USER thief waiting for ever. So
-// if the account is locked and the user may be in the way, its sessions are ended. Those that it opens
-// meanwhile cannot ask for the lock.
-void lock_for_revocation(Execution& execution, const std::string& name) {
-  check_for_interrupts();
-  if (name == administrator_name) return;
-  Revocations& revocations = revocations_of(execution);
-  const Revocations::Pending pending(revocations, name);
-  const Status tried = try_to_lock_account(execution, name);
-  if (!tried.is(Code::lock_unavailable)) return or_fail(tried);
-  if (revocations.is_claimed(name)) revocations.announce(name);
-  locked(execution, name);
-}
-
-Account existing(Execution& execution, std::string_view name) {
-  std::optional<Account> account = locked(execution, name);
-  if (!account) fail(sqlstate::undefined_object, R"(role "{}" does not exist)", name);
-  return *std::move(account);
-}
-
-std::unique_ptr<Command> change_users(std::string_view verb, Planner& planner,
-                                      std::function<void(Execution&)> action) {
-  planner.plan().writes_as = "a change of users";
-  return std::make_unique<UserCommand>(verb, std::move(action));
+void grant_roles(const ast::GrantRoleStmt& statement, Execution& execution) {
+  change_members(statement, execution.session());
 }
 
 }  // namespace
 
-std::optional<Account> lock_account_for_change(Execution& execution, std::string_view name) {
-  const User& user = execution.settings().user();
-  if (!user.is_administrator()) {
-    execution.session().block.claim_account(user.name);
-    if (revocations_of(execution).is_pending(user.name)) {
-      fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")",
-           user.name);
-    }
-  }
-  return or_fail(lock_account(execution, name));
+void require_manager_of(const Role& role, SessionState& session) {
+  const Authority& user = session.rights.authority();
+  if (!user.creates_roles) fail(sqlstate::insufficient_privilege, "permission denied to manage roles");
+  if (role.is_superuser && !user.is_superuser)
+    fail(sqlstate::insufficient_privilege, "must be superuser to alter superusers");
 }
 
 std::unique_ptr<Command> plan_user_statement(const ast::CreateRoleStmt& statement, Planner& planner) {
-  if (!statement.is_user && std::ranges::count(statement.options, "canlogin", &ast::Option::name) == 0) {
-    unsupported("a role that cannot log in");
-  }
-  const Options options = options_of(statement.options);
-  if (!options.password) unsupported("a user without a password");
-  User user{std::string(statement.role)};
-  for (const std::string& role : options.roles) change_membership(user, role, true);
-  if (user.name.starts_with("pg_")) fail(sqlstate::reserved_name, R"(role name "{}" is reserved)", user.name);
-
-  return change_users("CREATE ROLE", planner, [user, password = *options.password](Execution& execution) {
-    require_administrator(execution);
-    if (locked(execution, user.name)) {
-      fail(sqlstate::duplicate_object, R"(role "{}" already exists)", user.name);
-    }
-    or_fail(put_account(execution, {user, verifier_of(password)}, Revokes::no));
-  });
+  check_role_options(statement.options);
+  return change_roles("CREATE ROLE", create_role, statement, planner);
 }
 
 std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement, Planner& planner) {
-  const std::string name(statement.role);
-  const Options options = options_of(statement.options);
-  return change_users("ALTER ROLE", planner, [=](Execution& execution) {
-    if (name != execution.settings().user().name) {
-      require_administrator(execution);
-      if (options.password) lock_for_revocation(execution, name);
-    }
-    Account account = existing(execution, name);
-    if (options.password) account.password = verifier_of(*options.password);
-    or_fail(put_account(execution, account, Revokes{options.password.has_value()}));
-  });
+  check_role_options(statement.options);
+  return change_roles("ALTER ROLE", alter_role, statement, planner);
 }
 
 std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner) {
-  const std::vector<std::string> roles(statement.roles.begin(), statement.roles.end());
-  const std::vector<std::string> names(statement.grantees.begin(), statement.grantees.end());
-  const bool is_grant = statement.is_grant;
-  const std::string_view verb = statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
-  return change_users(verb, planner, [=](Execution& execution) {
-    require_administrator(execution);
-    for (const std::string& name : names) {
-      if (!is_grant) lock_for_revocation(execution, name);
-      Account account = existing(execution, name);
-      const User before = account.user;
-      for (const std::string& role : roles) change_membership(account.user, role, is_grant);
-      // A REVOKE that is repeated after 08007 changes nothing, and must wait for the witnesses all the same.
-      if (account.user == before && is_grant) continue;
-      or_fail(put_account(execution, account, Revokes{!is_grant}));
-      if (account.user != before) execution.session().block.note_revocation(name);
-    }
-  });
+  const std::string_view tag = statement.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
+  return change_roles(statement.alters_group ? "ALTER ROLE" : tag, grant_roles, statement, planner);
 }
 
 std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement, Planner& planner) {
-  const std::vector<std::string> names(statement.roles.begin(), statement.roles.end());
-  const bool may_be_missing = statement.if_exists;
-  return change_users("DROP ROLE", planner, [=](Execution& execution) {
-    require_administrator(execution);
-    for (const std::string& name : names) {
-      lock_for_revocation(execution, name);
-      if (may_be_missing && !locked(execution, name)) {
-        // That is a conflict if the user is missing only from the snapshot.
-        or_fail(erase_account(execution, name));
-        continue;
-      }
-      or_fail(erase_account(execution, existing(execution, name).user.name));
-      or_fail(erase_defaults_of_user(execution.transaction(), name));
-      execution.session().block.note_revocation(name);
-    }
-  });
+  return change_roles("DROP ROLE", drop_roles, statement, planner);
 }
 
 }  // namespace spillway::sql

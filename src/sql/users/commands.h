@@ -1,16 +1,11 @@
-// The statements that manage users. They are the administrator's, except that a writer may change
-// their own password. Dropping a user, or changing its rights, ends its sessions.
-//   CREATE USER name PASSWORD '...' [IN ROLE pg_write_all_data]     Otherwise it may only read.
-//   ALTER USER name PASSWORD '...'
-//   GRANT pg_write_all_data TO name, and REVOKE ... FROM name      Also the roles of settings/user.h.
-//   DROP USER [IF EXISTS] name
+// The statements that manage roles and their members. Who may run them is as in PostgreSQL 15. A user's
+// sessions end if it is dropped or loses LOGIN or SUPERUSER, and a basic user's also if its roles change.
 #pragma once
 
 #include <memory>
 
 #include "sql/executor/command.h"
 #include "sql/planner/planner.h"
-#include "sql/users/accounts.h"
 
 namespace spillway::sql {
 
@@ -19,7 +14,7 @@ std::unique_ptr<Command> plan_user_statement(const ast::AlterRoleStmt& statement
 std::unique_ptr<Command> plan_user_statement(const ast::GrantRoleStmt& statement, Planner& planner);
 std::unique_ptr<Command> plan_user_statement(const ast::DropRoleStmt& statement, Planner& planner);
 
-// None if there is no such user. A user's own request fails while its rights are being taken away (U2).
-std::optional<Account> lock_account_for_change(Execution& execution, std::string_view name);
+// Fails with 42501 unless the user may alter or drop that role.
+void require_manager_of(const Role& role, SessionState& session);
 
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/search_path.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/utf8.h"
@@ -21,7 +22,9 @@ std::string text_of(Execution& execution, Type type, Value value) {
   return text;
 }
 
+// An UPDATE of one column would otherwise show all the others.
 std::string failing_row(Execution& execution, const Table& table, const Value* row) {
+  if (!execution.session().rights.holds(table, Privileges::select)) return {};
   std::vector<std::string> values;
   for (const Column& column : table.columns) {
     const std::string text = text_of(execution, column.type, *row++);
@@ -93,8 +96,9 @@ void fail_unique(Execution& execution, const Table& table, const Index& index, c
   }
   SqlError error(sqlstate::unique_violation,
                  fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name));
-  error.detail =
-      fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", "));
+  if (execution.session().rights.may_read(table, format.columns()))
+    error.detail =
+        fmt::format("Key ({})=({}) already exists.", fmt::join(names, ", "), fmt::join(values, ", "));
   error.schema = name_of_namespace(execution.schema(), table.parent);
   error.table = table.name;
   error.constraint = index.name;

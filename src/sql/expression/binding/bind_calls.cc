@@ -136,6 +136,7 @@ const Expression* NodeBinder::bind(const ast::KeywordFunction& function) {
     case current_role:
     case current_user:
     case user:
+      return call_function("current_user", {});
     case session_user:
       return call_function("session_user", {});
     case current_catalog:

@@ -43,6 +43,7 @@ Value set_config(const Expression& node, EvaluationContext& context) {
   return Value::of_bytes(context.arena->copy(shown));
 }
 
+std::string current_user(Call call) { return call.host().current_user(); }
 std::string session_user(Call call) { return call.host().setting("session_authorization"); }
 std::string client_encoding(Call call) { return call.host().setting("client_encoding"); }
 std::string server_encoding(Call call) { return call.host().setting("server_encoding"); }
@@ -68,7 +69,7 @@ Routines session_routines() {
       {"current_schema", {}, TypeId::name, current_schema, stable},
       {"current_setting", {text}, text, strict<current_setting>, stable},
       {"current_setting", {text, boolean}, text, strict<setting_if_any>, stable},
-      {"current_user", {}, TypeId::name, strict<session_user>, stable},
+      {"current_user", {}, TypeId::name, strict<current_user>, stable},
       {"gen_random_uuid", {}, uuid, strict<random_uuid>, volatile_call},
       {"getdatabaseencoding", {}, TypeId::name, strict<server_encoding>, stable},
       {"now", {}, timestamp_tz, strict<transaction_timestamp>, stable},

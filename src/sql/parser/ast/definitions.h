@@ -200,7 +200,7 @@ struct AlterObjectStmt {
   ObjectType type;
   ObjectName object;
   Property property;
-  std::string_view value;  // An owner is empty for CURRENT_USER.
+  std::string_view value;
   bool if_exists;
 };
 

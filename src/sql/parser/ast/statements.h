@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/parser/ast/definitions.h"
+#include "sql/parser/ast/privileges.h"
 #include "sql/parser/ast/queries.h"
 #include "sql/types/error.h"
 
@@ -14,10 +15,10 @@ struct Stmt
             CreateDatabaseStmt, DropDatabaseStmt, CommentStmt, DropStmt, TruncateStmt,
             struct SetConstraintsStmt, struct CopyStmt, struct ExplainStmt, struct TransactionStmt,
             struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt, struct ShowStmt,
-            struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt,
-            struct CreateRoleStmt, struct AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt,
-            struct GrantRoleStmt, struct DropRoleStmt, struct LockStmt, struct PrepareStmt,
-            struct ExecuteStmt, struct RefusedStmt> {};
+            struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt, CreateRoleStmt,
+            AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt, GrantRoleStmt, DropRoleStmt,
+            GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
+            struct PrepareStmt, struct ExecuteStmt, struct RefusedStmt> {};
 
 // From STDIN or to STDOUT.
 struct CopyStmt {
@@ -141,17 +142,6 @@ struct DiscardStmt {
 
 struct UnlistenStmt {};
 
-struct CreateRoleStmt {
-  std::string_view role;
-  List<Option> options;
-  bool is_user;  // CREATE USER, which implies LOGIN.
-};
-
-struct AlterRoleStmt {
-  std::string_view role;
-  List<Option> options;
-};
-
 // ALTER SYSTEM, ALTER DATABASE or ALTER ROLE, with SET or RESET.
 struct SetDefaultStmt {
   enum class Target : uint8_t { system, database, role };
@@ -166,18 +156,6 @@ struct SetDefaultStmt {
 struct CreateExtensionStmt {
   std::string_view name;
   std::string_view tag = "CREATE EXTENSION";
-};
-
-// GRANT or REVOKE.
-struct GrantRoleStmt {
-  Identifiers roles;
-  Identifiers grantees;
-  bool is_grant;
-};
-
-struct DropRoleStmt {
-  Identifiers roles;
-  bool if_exists;
 };
 
 // The grammar accepts it, but the tree has no place for some part of it. The error is raised only when the

@@ -202,7 +202,7 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
   if (raw.n_cmds == 1 && first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
     return make<ast::Stmt>(ast::AlterObjectStmt{type, table_name(*raw.relation),
                                                 ast::AlterObjectStmt::Property::owner,
-                                                owner_name(first.newowner), raw.missing_ok != 0});
+                                                role_name(first.newowner), raw.missing_ok != 0});
   }
   if (first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition ||
       first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition) {

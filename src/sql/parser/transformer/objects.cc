@@ -81,8 +81,8 @@ Stmt Transformer::object_statement(const RawNode& node) {
     case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT: {
       const PgQuery__AlterOwnerStmt& raw = *node.alter_owner_stmt;
       const ObjectType type = object_type(raw.object_type, "ALTER", " ... OWNER TO");
-      return make<Stmt>(ast::AlterObjectStmt{type, any_name(*raw.object), Property::owner,
-                                             owner_name(raw.newowner), false});
+      return make<Stmt>(
+          ast::AlterObjectStmt{type, any_name(*raw.object), Property::owner, role_name(raw.newowner), false});
     }
     case PG_QUERY__NODE__NODE_REINDEX_STMT: {
       const PgQuery__ReindexStmt& raw = *node.reindex_stmt;
@@ -116,7 +116,7 @@ Stmt Transformer::object_statement(const RawNode& node) {
       const PgQuery__CreateSchemaStmt& raw = *node.create_schema_stmt;
       reject(raw.n_schema_elts > 0, "CREATE SCHEMA with statements inside it");
       return make<Stmt>(
-          ast::CreateSchemaStmt{text(raw.schemaname), owner_name(raw.authrole), raw.if_not_exists != 0});
+          ast::CreateSchemaStmt{text(raw.schemaname), role_name(raw.authrole), raw.if_not_exists != 0});
     }
     case PG_QUERY__NODE__NODE_CREATEDB_STMT: {
       const PgQuery__CreatedbStmt& raw = *node.createdb_stmt;
@@ -231,11 +231,6 @@ ast::ObjectName Transformer::any_name(const RawNode& node) {
     return type_name(*node.type_name).name;
   }
   return object_name(items_of(node));
-}
-
-std::string_view Transformer::owner_name(const PgQuery__RoleSpec* role) {
-  if (role == nullptr) return {};
-  return role->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC ? "public" : text(role->rolename);
 }
 
 }  // namespace spillway::sql

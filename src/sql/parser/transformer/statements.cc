@@ -124,19 +124,9 @@ Stmt Transformer::statement(const RawNode& node) {
       return make<Stmt>(ast::DiscardStmt{kind_of(node.discard_stmt->target)});
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return make<Stmt>(ast::UnlistenStmt{});
-    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT: {
-      const PgQuery__CreateRoleStmt& raw = *node.create_role_stmt;
-      return make<Stmt>(ast::CreateRoleStmt{text(raw.role), options(nodes(raw.options, raw.n_options)),
-                                            raw.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER});
-    }
-    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT: {
-      const PgQuery__AlterRoleStmt& raw = *node.alter_role_stmt;
-      return make<Stmt>(ast::AlterRoleStmt{role_name(*raw.role), options(nodes(raw.options, raw.n_options))});
-    }
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT: {
       const PgQuery__AlterRoleSetStmt& raw = *node.alter_role_set_stmt;
-      return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::role,
-                                            raw.role == nullptr ? "" : role_name(*raw.role),
+      return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::role, role_name(raw.role),
                                             text(raw.database), set(*raw.setstmt)});
     }
     case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT: {
@@ -149,22 +139,9 @@ Stmt Transformer::statement(const RawNode& node) {
                                             set(*node.alter_system_stmt->setstmt)});
     case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
       return make<Stmt>(ast::CreateExtensionStmt{text(node.create_extension_stmt->extname)});
-    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
-      return make<Stmt>(grant_role(*node.grant_role_stmt));
-    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT: {
-      const PgQuery__DropRoleStmt& raw = *node.drop_role_stmt;
-      return make<Stmt>(ast::DropRoleStmt{identifiers(nodes(raw.roles, raw.n_roles)), raw.missing_ok != 0});
-    }
     default:
-      return object_statement(node);
+      return rights_statement(node);
   }
-}
-
-ast::GrantRoleStmt Transformer::grant_role(const PgQuery__GrantRoleStmt& raw) {
-  reject(raw.admin_opt || raw.grantor != nullptr, "ADMIN OPTION or GRANTED BY");
-  const auto role = [&](const RawNode& node) { return text(node.access_priv->priv_name); };
-  return {each(nodes(raw.granted_roles, raw.n_granted_roles), role),
-          identifiers(nodes(raw.grantee_roles, raw.n_grantee_roles)), raw.is_grant != 0};
 }
 
 ast::CopyStmt Transformer::copy(const PgQuery__CopyStmt& raw) {

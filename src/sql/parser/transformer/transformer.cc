@@ -5,7 +5,7 @@ namespace spillway::sql {
 
 ast::Identifiers Transformer::identifiers(RawNodes list) {
   return each(list, [&](const RawNode& node) {
-    return node.node_case == PG_QUERY__NODE__NODE_ROLE_SPEC ? role_name(*node.role_spec)
+    return node.node_case == PG_QUERY__NODE__NODE_ROLE_SPEC ? role_name(node.role_spec)
                                                             : text(string_of(node));
   });
 }
@@ -67,11 +67,6 @@ std::string_view Transformer::constant_text(const RawNode& node) {
     default:
       return text(string_of(node));
   }
-}
-
-std::string_view Transformer::role_name(const PgQuery__RoleSpec& role) {
-  reject(role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING, "a user that is not given by name");
-  return text(role.rolename);
 }
 
 }  // namespace spillway::sql

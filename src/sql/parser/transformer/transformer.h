@@ -34,7 +34,6 @@ class Transformer {
   ast::List<ast::ObjectName> table_names(RawNodes list);
   ast::List<ast::Option> options(RawNodes list);
   std::string_view constant_text(const RawNode& node);
-  std::string_view role_name(const PgQuery__RoleSpec& role);
 
   // expressions.cc
   ast::Expr expression(const RawNode& node);
@@ -101,14 +100,18 @@ class Transformer {
                                          bool if_not_exists);
   ast::CommentStmt comment(const PgQuery__CommentStmt& raw);
   ast::ObjectName any_name(const RawNode& node);
-  std::string_view owner_name(const PgQuery__RoleSpec* role);
   // Refuses any other kind of object, as that `verb` and `rest` around it.
   static ast::ObjectType object_type(PgQuery__ObjectType type, std::string_view verb,
                                      std::string_view rest = {});
 
+  // privileges.cc
+  ast::Stmt rights_statement(const RawNode& node);
+  ast::GrantRoleStmt grant_role(const PgQuery__GrantRoleStmt& raw);
+  ast::GrantStmt grant(const PgQuery__GrantStmt& raw);
+  std::string_view role_name(const PgQuery__RoleSpec* role);  // Empty for null.
+
   // statements.cc
   ast::Stmt statement(const RawNode& node);
-  ast::GrantRoleStmt grant_role(const PgQuery__GrantRoleStmt& raw);
   ast::CopyStmt copy(const PgQuery__CopyStmt& raw);
   ast::TransactionStmt transaction(const PgQuery__TransactionStmt& raw);
   ast::DeclareStmt declare(const PgQuery__DeclareCursorStmt& raw);

@@ -1,0 +1,233 @@
+#include "sql/executor/session_rights.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/types/error.h"
+#include "sql/types/interrupts.h"
+#include "sql/types/text_scanner.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t most_remembered_objects = 32;
+// Each change of a list writes all of it again.
+constexpr size_t max_acl_bytes = 256 * KiB;
+
+bool is_table_or_sequence(const Object& object) {
+  return object.kind() == ObjectKind::table || object.kind() == ObjectKind::sequence;
+}
+
+}  // namespace
+
+SessionRights::SessionRights(CatalogView& catalog, Transaction& transaction, SealedChanges& changes,
+                             Settings& settings)
+    : seal_(catalog.catalog().seal()),
+      changes_(changes),
+      settings_(settings),
+      seal_version_(seal_.version()),
+      catalog_(catalog),
+      transaction_(transaction) {
+  if (const auto* entry = catalog.schema()->find<DatabaseEntry>(cluster_id, settings.database()))
+    database_ = entry->database();
+  catalog.set_observer(*this);
+}
+
+std::string_view SessionRights::session_user() const {
+  const User& user = settings_.user();
+  const bool is_administrator = user.is_administrator() && settings_.session_user() == user.name;
+  return is_administrator ? administrator_name : settings_.session_user();
+}
+
+std::shared_ptr<const SharedAuthority> SessionRights::shared_authority_of(std::string_view role) {
+  if (changes_.size() > 0)
+    return std::make_shared<SharedAuthority>(SharedAuthority{stored().authority_of(role, database())});
+  auto shared = catalog_.catalog().authorities().get(seal_, seal_.version(), role, database());
+  transaction_.depend_on(shared->position);
+  return shared;
+}
+
+bool SessionRights::may_use_role_of_settings() {
+  const User& user = settings_.user();
+  if (settings_.session_user() != user.name && !user.is_administrator() &&
+      !shared_authority_of(user.name)->authority.is_superuser)
+    return false;
+  return !settings_.role() || shared_authority_of(session_user())->authority.may_become(*settings_.role());
+}
+
+void SessionRights::follow_user() {
+  user_version_ = seal_version_;
+  if (!settings_.user().may_only_read()) return;
+  const std::optional<Role> own = stored().find_role(settings_.user().name);
+  if (own && !own->is_basic) settings_.note_grants_to_user();
+}
+
+void SessionRights::adopt() {
+  const std::optional<std::string>& role = settings_.definer() ? settings_.definer() : settings_.role();
+  const std::string_view name = role ? *role : session_user();
+  adopted_ = settings_.definer() || may_use_role_of_settings()
+                 ? shared_authority_of(name)
+                 : std::make_shared<SharedAuthority>(SharedAuthority{{std::string(name)}});  // SR3.
+  id_ = adopted_->id;
+  held_.clear();
+  adopted_version_ = version();
+}
+
+void SessionRights::require_role_of_settings(std::string_view changed_setting) {
+  if (!equals_ignoring_case(changed_setting, "role") &&
+      !equals_ignoring_case(changed_setting, "session_authorization"))
+    return;
+  const std::string name = authority().name;
+  if (!stored().find_role(name)) fail(sqlstate::invalid_parameter_value, R"(role "{}" does not exist)", name);
+  if (!may_use_role_of_settings())
+    fail(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")", name);
+}
+
+bool SessionRights::meets(const Requirement& requirement, Rights& rights) {
+  check_for_interrupts();
+  const std::optional<Authority> of_view =
+      requirement.view == nullptr
+          ? std::nullopt
+          : std::optional(rights.authority_of(rights.acl_of(*requirement.view).owner, database()));
+  const Authority& actor = of_view ? *of_view : authority();
+  if (actor.is_superuser) return true;
+  const Acl acl = rights.acl_of(*requirement.object);
+  const auto holds_on = [&](int16_t column) {
+    check_for_interrupts(static_cast<int32_t>(acl.grants.size()));
+    return overlap(actor.privileges(acl, securable_of(*requirement.object), column), requirement.privilege);
+  };
+  if (holds_on(0)) return true;
+  if (requirement.by == Requirement::Columns::listed_or_any && requirement.columns.empty())
+    return holds_on(Authority::any_column);
+  return requirement.by != Requirement::Columns::none && std::ranges::all_of(requirement.columns, holds_on);
+}
+
+bool SessionRights::meets(const Requirement& requirement) {
+  Rights rights = stored();
+  return meets(requirement, rights);
+}
+
+void SessionRights::require(const Requirement& requirement) {
+  if (!meets(requirement)) fail_permission_denied(*requirement.object);
+}
+
+void SessionRights::check_and_approve(const std::vector<Requirement>& requirements, Approvals& approvals) {
+  Rights rights = stored();
+  for (const Requirement& requirement : requirements) {
+    if (!meets(requirement, rights)) fail_permission_denied(*requirement.object);
+  }
+  // Others would not know that their replies must wait for a GRANT which may yet be lost (R5).
+  if (id_ != AuthorityId::none && seal_.is_durable(rights.position())) approvals.add(id_);
+}
+
+bool SessionRights::holds(const Object& object, Privileges privileges) {
+  const Authority& own = authority();
+  if (own.is_superuser) return true;
+  auto known = std::ranges::find(held_, object.id, &std::pair<ObjectId, Privileges>::first);
+  if (known == held_.end()) {
+    if (held_.size() == most_remembered_objects) held_.clear();
+    known = held_.emplace(held_.end(), object.id, own.privileges(acl_of(object), securable_of(object)));
+  }
+  return overlap(known->second, privileges);
+}
+
+void SessionRights::require(const Object& object, Privileges privileges) {
+  if (!holds(object, privileges)) fail_permission_denied(object);
+}
+
+void SessionRights::require_as_helper(const Object& object, Privileges privileges) const {
+  const Authority& own = adopted_->authority;
+  if (own.is_superuser) return;
+  const Acl acl = Rights(seal_, changes_, nullptr).acl_of(object);
+  if (!overlap(own.privileges(acl, securable_of(object)), privileges)) fail_permission_denied(object);
+}
+
+bool SessionRights::may_read(const Table& table, std::span<const uint16_t> columns) {
+  Requirement reading{.object = &table, .privilege = Privileges::select, .by = Requirement::Columns::listed};
+  for (const uint16_t position : columns) reading.columns.push_back(table.number_of_column(position));
+  return meets(reading);
+}
+
+bool SessionRights::acts_as_owner(const Object& object) {
+  const Authority& own = authority();
+  return own.is_superuser || (is_table_or_sequence(object) && own.has(predefined_role::write_all_data)) ||
+         own.has(owner_of(object));
+}
+
+void SessionRights::require_owner(const Object& object) {
+  if (!acts_as_owner(object)) fail_not_owner(object);
+}
+
+void SessionRights::require_right_to_drop(const Object& object) {
+  const auto* space = catalog_.schema()->find<Namespace>(object.parent);
+  if (space == nullptr || !acts_as_owner(*space)) require_owner(object);
+}
+
+std::optional<Acl> SessionRights::lock(const AclKey& key) {
+  const std::optional<std::string> row = or_fail(seal_.get_for_update(transaction_, changes_, key.encode()));
+  return row ? Acl::decode(*row) : std::nullopt;
+}
+
+// The object itself is not locked, or a user could keep its rights for as long as it held the table.
+Acl SessionRights::lock_acl_of(const Object& object) {
+  lock(AclKey::of(object));
+  const auto [latest, position] = catalog_.catalog().latest();
+  if (latest->holder_of(object.id) != nullptr || catalog_.changes().contains(object.id))
+    return acl_of(object);
+  transaction_.depend_on(position);
+  fail(sqlstate::undefined_object, R"({} "{}" has been dropped)", name_of(object.kind()), object.name);
+}
+
+void SessionRights::store(const AclKey& key, const std::optional<Acl>& acl, Revokes revokes) {
+  std::optional<std::string> row = acl ? std::optional(acl->encode()) : std::nullopt;
+  if (row && row->size() > max_acl_bytes && revokes == Revokes::no)
+    fail(sqlstate::program_limit_exceeded, "an object has too many grants; grant to a group role instead");
+  or_fail(seal_.write(transaction_, changes_, key.encode(), std::move(row), revokes));
+}
+
+void SessionRights::set_first_owner(const Object& object, std::string_view owner) {
+  const Securable kind = securable_of(object);
+  const Acl usual = Acl::initial(kind, owner);
+  Rights rights = stored();
+  Acl acl = rights.find_acl({database_, kind, usual.owner}).value_or(usual);
+  if (const std::optional<Acl> in_schema = rights.find_acl({object.parent, kind, usual.owner})) {
+    for (const Grant& grant : in_schema->grants) acl.merge(grant);
+  }
+  acl.is_initial = std::ranges::is_permutation(acl.grants, usual.grants);
+  // The administrator's tables need no row, so they can be made while the Seal is not settled.
+  if (acl != rights.acl_of(object)) store(AclKey::of(object), acl, Revokes::no);
+}
+
+std::string SessionRights::owner_of_new(const Object& object) {
+  const auto* sequence = object.as<Sequence>();
+  if (const auto* table =
+          sequence == nullptr ? nullptr : catalog_.schema()->find<Table>(sequence->owning_column().id))
+    return owner_of(*table);
+  // A basic user owns no table. So DROP USER succeeds, and a REVOKE leaves it nothing to write to.
+  const std::optional<Role> creator = stored().find_role(authority().name);
+  return is_table_or_sequence(object) && creator && creator->is_basic ? std::string(administrator_name)
+                                                                      : authority().name;
+}
+
+void SessionRights::on_created(const Object& object) { set_first_owner(object, owner_of_new(object)); }
+
+void SessionRights::on_dropped(const Object& object) {
+  if (!seal_.is_settled()) return;  // Its id is never used again, and DROP ROLE tidies up.
+  const AclKey key = AclKey::of(object);
+  or_fail(transaction_.lock_key(first_tree, key.encode()));
+  if (stored().find_acl(key)) store(key, std::nullopt, Revokes::no);
+  if (object.kind() != ObjectKind::name_space && object.kind() != ObjectKind::database) return;
+  for (const StoredAcl& defaults : stored().default_acls_in(object.id))
+    store(defaults.key, std::nullopt, Revokes::no);
+}
+
+void fail_permission_denied(const Object& object) {
+  fail(sqlstate::insufficient_privilege, "permission denied for {} {}", name_of(object.kind()), object.name);
+}
+
+void fail_not_owner(const Object& object) {
+  fail(sqlstate::insufficient_privilege, "must be owner of {} {}", name_of(object.kind()), object.name);
+}
+
+}  // namespace spillway::sql

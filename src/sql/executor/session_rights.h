@@ -1,0 +1,121 @@
+// SessionRights decides what a session may do, and keeps owners and grants in step with its DDL. Each method
+// whose name begins with "require" fails with 42501.
+//   SR1. A statement goes by every change of rights that had its place in the log when the statement began.
+//   SR2. While no right changes, checking a plan compares a few words and takes no lock.
+//   SR3. The settings only name the role. Whether the user may be that role is decided here, each time that
+//        rights change. If it may not, the session may do nothing until it takes another role.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/catalog_view.h"
+#include "sql/catalog/rights.h"
+#include "sql/executor/requirements.h"
+#include "sql/settings/settings.h"
+
+namespace spillway::sql {
+
+class SessionRights final : private ObjectObserver {
+ public:
+  SessionRights(CatalogView& catalog, Transaction& transaction, SealedChanges& changes, Settings& settings);
+
+  // SR1, as a statement begins.
+  void follow(bool begins_transaction) {
+    seal_version_ = seal_.version();
+    if (begins_transaction && user_version_ != seal_version_) [[unlikely]] {
+      follow_user();
+    }
+  }
+  // After the transaction has disowned what it had seen.
+  void forget() { ++resets_; }
+  // Rises whenever an answer may have changed.
+  uint64_t version() const { return seal_version_ + resets_ + changes_.version() + settings_.role_version(); }
+
+  // That of current_user. It lasts until the session next changes a right or its role.
+  const Authority& authority() {
+    if (adopted_version_ != version()) [[unlikely]] {
+      adopt();
+    }
+    return adopted_->authority;
+  }
+  Authority authority_of(std::string_view role) { return shared_authority_of(role)->authority; }
+  // In a cluster without a password, any name is the administrator's.
+  std::string_view session_user() const;
+
+  Rights stored() const { return {seal_, changes_, &transaction_}; }
+  Acl acl_of(const Object& object) const { return stored().acl_of(object); }
+  std::string owner_of(const Object& object) const { return acl_of(object).owner; }
+  // Null if it was dropped while the session logged in.
+  const Object* database() const { return catalog_.schema()->find<DatabaseEntry>(database_); }
+
+  // ---- Checks
+
+  void require_all(const std::vector<Requirement>& requirements, Approvals& approvals) {
+    if (requirements.empty()) return;
+    authority();
+    if (id_ == AuthorityId::none || !approvals.has(id_)) [[unlikely]] {
+      check_and_approve(requirements, approvals);
+    }
+  }
+  bool meets(const Requirement& requirement);
+  void require(const Requirement& requirement);
+  // Any one of the privileges will do.
+  bool holds(const Object& object, Privileges privileges);
+  void require(const Object& object, Privileges privileges);
+  // The same for a helper task, which must leave the session alone.
+  void require_as_helper(const Object& object, Privileges privileges) const;
+  // Whether an error may show values of these columns, which are given by position.
+  bool may_read(const Table& table, std::span<const uint16_t> columns);
+
+  // Whether it may alter or drop the object.
+  bool acts_as_owner(const Object& object);
+  void require_owner(const Object& object);
+  void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
+  // After a setting has changed, which may have been SET ROLE.
+  void require_role_of_settings(std::string_view changed_setting);
+
+  // ---- Changes. Each locks its row until the transaction ends.
+
+  std::optional<Acl> lock(const AclKey& key);
+  // It fails if the object has been dropped.
+  Acl lock_acl_of(const Object& object);
+  void store(const AclKey& key, const std::optional<Acl>& acl, Revokes revokes);
+  // Usually current_user.
+  std::string owner_of_new(const Object& object);
+  // For a new object that is to belong to another.
+  void set_first_owner(const Object& object, std::string_view owner);
+
+ private:
+  void on_created(const Object& object) override;
+  void on_dropped(const Object& object) override;
+
+  void follow_user();
+  void adopt();
+  std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
+  bool may_use_role_of_settings();
+  bool meets(const Requirement& requirement, Rights& rights);
+  void check_and_approve(const std::vector<Requirement>& requirements, Approvals& approvals);
+
+  Seal& seal_;
+  SealedChanges& changes_;
+  Settings& settings_;
+  uint64_t seal_version_;
+  uint64_t user_version_ = 0;
+  uint64_t resets_ = 1;
+  uint64_t adopted_version_ = 0;
+  AuthorityId id_ = AuthorityId::none;  // That, while the transaction has changed rights itself.
+  std::shared_ptr<const SharedAuthority> adopted_;
+  std::vector<std::pair<ObjectId, Privileges>> held_;  // By that authority, lately.
+  CatalogView& catalog_;
+  Transaction& transaction_;
+  ObjectId database_{};
+};
+
+[[noreturn]] void fail_permission_denied(const Object& object);
+[[noreturn]] void fail_not_owner(const Object& object);
+
+}  // namespace spillway::sql

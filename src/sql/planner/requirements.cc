@@ -1,0 +1,58 @@
+// The methods of Planner that note which privileges a statement needs.
+#include <algorithm>
+
+#include "sql/planner/names.h"
+#include "sql/planner/planner.h"
+#include "sql/types/interrupts.h"
+
+namespace spillway::sql {
+namespace {
+
+Requirement& requirement_in(Plan& plan, RequirementId id) {
+  return plan.requirements.at(static_cast<size_t>(id) - 1);
+}
+
+}  // namespace
+
+RequirementId Planner::require(const Object& object, Privileges privilege, Requirement::Columns by) {
+  plan_.requirements.push_back({&object, privilege, view_context_.view, by});
+  return static_cast<RequirementId>(plan_.requirements.size());
+}
+
+void Planner::require_on_columns(const Table& table, Privileges privilege, std::span<const size_t> columns) {
+  const RequirementId requirement = require(table, privilege, Requirement::Columns::listed_or_any);
+  for (const size_t position : columns) require_column(requirement, table.number_of_column(position));
+}
+
+void Planner::require_column(RequirementId requirement, int16_t number) {
+  std::vector<int16_t>& columns = requirement_in(plan_, requirement).columns;
+  const auto place = std::ranges::lower_bound(columns, number);
+  if (place == columns.end() || *place != number) columns.insert(place, number);
+}
+
+void Planner::note_read(const NamedValue& column) {
+  mark_used(*column.value);
+  if (column.reading != RequirementId::none) require_column(column.reading, column.column_number);
+}
+
+void Planner::note_slots_of(RequirementId reading, Slot first) {
+  if (reading != RequirementId::none) readings_.push_back({reading, first, add_slots(0)});
+}
+
+void Planner::require_update_of(Slot slot) {
+  for (const auto& [reading, first, end] : readings_) {
+    check_for_interrupts();
+    if (slot < first || slot >= end) continue;
+    const Requirement read = requirement_in(plan_, reading);
+    plan_.requirements.push_back({read.object, Privileges::update, read.view, read.by});
+  }
+}
+
+// Only for a name with a qualifier, since the search path has no namespace that the user may not use.
+void Planner::require_usage_of(std::string_view name_space) const {
+  const std::optional<ObjectId> id = plan_.search_path.find_namespace(schema(), name_space);
+  if (const Namespace* space = id ? schema().find<Namespace>(*id) : nullptr)
+    plan_.requirements.push_back({space, Privileges::usage});
+}
+
+}  // namespace spillway::sql
