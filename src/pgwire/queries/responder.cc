@@ -18,14 +18,14 @@ using sql::Dependency;
 constexpr auto copy_poll_interval = std::chrono::milliseconds(100);
 
 bool leaves_commit_in_doubt(const sql::SqlError& error) {
-  return error.state == sqlstate::transaction_resolution_unknown;
+  return error.state == sqlstate::transaction_resolution_unknown && !error.raised_code;
 }
 
 bool is_refusal(const sql::SqlError& error) { return error.state.code.starts_with("53"); }
 
 // Any other error may tell of a row, a table or a lock. That a statement was told to stop tells of none.
 Dependency dependency_of(const sql::SqlError& error) {
-  return error.state == sqlstate::query_canceled ? Dependency::none : Dependency::log;
+  return error.state == sqlstate::query_canceled && !error.raised_code ? Dependency::none : Dependency::log;
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
   }
   // What failed because the server is standing down has a misleading error of its own.
   if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
-  if (has_ended() || error->state == sqlstate::admin_shutdown) {
+  if (has_ended() || (error->state == sqlstate::admin_shutdown && !error->raised_code)) {
     end(std::move(error));
     return nullptr;
   }
@@ -202,11 +202,13 @@ bool Responder::awaits_answer() const {
 }
 
 void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
+  const bool is_info = level == sql::NoticeLevel::info;
   const bool is_warning = level == sql::NoticeLevel::warning;
   const std::string least = settings_.show("client_min_messages");
-  if (least == "error" || (least == "warning" && !is_warning)) return;
-  reply(Dependency::log)
-      .report(is_warning ? Severity::warning : Severity::notice, notice, settings_.client_encoding());
+  if (!is_info && (least == "error" || (least == "warning" && !is_warning))) return;
+  const Severity severity = is_info ? Severity::info : is_warning ? Severity::warning : Severity::notice;
+  reply(Dependency::log).report(severity, notice, settings_.client_encoding());
+  if (is_full()) flush_or_throw();  // A function may raise any number.
 }
 
 bool Responder::deallocate(std::string_view statement_name) {

@@ -165,7 +165,7 @@ void Replies::begin_copy(CopyDirection direction, size_t columns, bool binary) {
 void Replies::copy_data(Bytes data) { Frame(buffer_, 'd').raw(data).end(); }
 
 void Replies::report(Severity severity, const sql::SqlError& error, const sql::Encoding* encoding) {
-  constexpr std::array<std::string_view, 4> names{"NOTICE", "WARNING", "ERROR", "FATAL"};
+  constexpr std::array<std::string_view, 5> names{"INFO", "NOTICE", "WARNING", "ERROR", "FATAL"};
   const std::string_view name = names.at(static_cast<size_t>(severity));
   Frame frame(buffer_, severity < Severity::error ? 'N' : 'E', encoding);
   frame.field('S', name).field('V', name).field('C', error.state.code).field('M', error.message);

@@ -50,6 +50,8 @@ CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
 
 EnumCatalog::Definition CatalogView::enum_of(Type type) const { return enum_in(*schema_, type); }
 
+std::vector<CompositeField> CatalogView::row_fields(Type type) const { return row_fields_in(*schema_, type); }
+
 void CatalogView::begin_ddl() {
   if (!first_ddl_) first_ddl_ = {draw_stamp().session, catalog_.begin_ddl()};
   refresh();

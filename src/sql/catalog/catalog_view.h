@@ -45,6 +45,7 @@ class CatalogView final : public EnumCatalog {
   CatalogView(Catalog& catalog, Transaction& transaction);
 
   Definition enum_of(Type type) const override;
+  std::vector<CompositeField> row_fields(Type type) const override;
 
   void set_observer(ObjectObserver& observer) { observer_ = &observer; }
   Catalog& catalog() const { return catalog_; }

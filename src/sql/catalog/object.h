@@ -29,7 +29,7 @@ inline constexpr ObjectId pg_catalog_id{11};
 inline constexpr ObjectId information_schema_id{13000};
 
 // The numbers are stored.
-enum class ObjectKind : uint8_t { database = 1, name_space, table, sequence, view, type };
+enum class ObjectKind : uint8_t { database = 1, name_space, table, sequence, view, type, function };
 
 // An object, a part of one that has an id of its own (an index or a check), or a column.
 struct ObjectAddress {

@@ -6,6 +6,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/record_fields.h"
 #include "sql/catalog/sequence.h"
+#include "sql/catalog/stored_function.h"
 #include "sql/catalog/stored_view.h"
 #include "sql/catalog/table_check.h"
 #include "sql/catalog/user_type.h"
@@ -67,9 +68,16 @@ void fields(auto& io, MaybeConst<PartitionBound> auto& bound) {
   io(bound.table, bound.table_tree, bound.from, bound.to, bound.listed);
 }
 
+void fields(auto& io, MaybeConst<Trigger> auto& trigger) {
+  io(trigger.id, trigger.name, trigger.function, trigger.type, trigger.enabled, trigger.columns,
+     trigger.condition, trigger.condition_columns, trigger.arguments, trigger.is_constraint,
+     trigger.is_deferrable, trigger.is_initially_deferred);
+}
+
 void fields(auto& io, MaybeConst<Table> auto& table) {
   io(table.tree, table.columns, table.dropped_numbers, table.fields, table.indexes, table.checks,
      table.foreign_keys);
+  io(table.triggers);
   if (table.primary_key() == nullptr) io(table.row_ids);
   io(table.partition_key, table.partition_of);
 }
@@ -89,14 +97,32 @@ void fields(auto& io, MaybeConst<RelationBinding> auto& binding) {
 
 void fields(auto& io, MaybeConst<EnumLabel> auto& label) { io(label.rank, label.text); }
 
+void fields(auto& io, MaybeConst<DeclaredType> auto& declared) { io(declared.type, declared.domain); }
+void fields(auto& io, MaybeConst<FunctionSetting> auto& setting) { io(setting.name, setting.value); }
+
+void fields(auto& io, MaybeConst<FunctionParameter> auto& parameter) {
+  io(parameter.name, parameter.declared, parameter.mode, parameter.default_text);
+}
+
+void fields(auto& io, MaybeConst<StoredFunction> auto& function) {
+  io(function.key, function.parameters, function.result, function.returns_set, function.returns_trigger,
+     function.is_procedure, function.language, function.body, function.volatility, function.is_strict,
+     function.is_security_definer, function.settings, function.is_leakproof, function.parallel, function.cost,
+     function.rows);
+}
+
+void fields(auto& io, MaybeConst<UserType::Field> auto& field) { io(field.name, field.type); }
+
 void fields(auto& io, MaybeConst<UserType> auto& type) {
-  io(type.type, type.is_domain, type.labels, type.not_null, type.default_text, type.checks);
+  io(type.type, type.is_domain, type.labels, type.fields, type.not_null, type.default_text, type.checks);
 }
 
 void fields(auto& io, MaybeConst<TypeBinding> auto& binding) { io(binding.offset, binding.type); }
 
+void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definition, binding.fields); }
+
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
-  io(view.query, view.columns, view.bindings, view.types, view.id_offsets, view.is_mergeable);
+  io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets, view.is_mergeable);
 }
 
 struct Writer {
@@ -175,6 +201,8 @@ struct Reader {
         return object<StoredView>();
       case ObjectKind::type:
         return object<UserType>();
+      case ObjectKind::function:
+        return object<StoredFunction>();
     }
     fail(sqlstate::data_corrupted, "the catalog has an object of an unknown kind");
   }
@@ -191,7 +219,20 @@ bool is_sound(const Object& object) {
     return is_sound_type(sequence->type) && is_integer(sequence->type) && range.step != 0 &&
            range.minimum < range.maximum;
   }
+  if (const auto* function = object.as<StoredFunction>()) {
+    const auto is_known = [](const DeclaredType& declared) {
+      const Type type = declared.type;
+      return is_sound_type(type) || type == TypeId::void_type || type.element() == TypeId::record ||
+             type.has_named_rows();
+    };
+    return function->parameters.size() <= max_function_parameters && is_known(function->result) &&
+           std::ranges::all_of(function->parameters, is_known, &FunctionParameter::declared);
+  }
   if (const auto* type = object.as<UserType>()) {
+    if (type->is_composite()) {
+      return DeclaredType{type->type}.definition() == type->id &&
+             std::ranges::all_of(type->fields, is_sound_type, &UserType::Field::type);
+    }
     return is_sound_type(type->type) && (type->is_domain || enum_id_of(type->type) == type->id);
   }
   const auto* view = object.as<StoredView>();
@@ -200,6 +241,7 @@ bool is_sound(const Object& object) {
   return view->columns.size() <= max_columns &&
          std::ranges::all_of(view->columns, is_sound_type, &ViewColumn::type) &&
          std::ranges::all_of(view->bindings, is_in_query, &RelationBinding::offset) &&
+         std::ranges::all_of(view->types, is_in_query, &TypeBinding::offset) &&
          std::ranges::all_of(view->id_offsets, is_in_query);
 }
 
@@ -260,6 +302,7 @@ std::string encode_object(const Object& object) {
   if (const auto* sequence = object.as<Sequence>()) write(*sequence);
   if (const auto* view = object.as<StoredView>()) write(*view);
   if (const auto* type = object.as<UserType>()) write(*type);
+  if (const auto* function = object.as<StoredFunction>()) write(*function);
   return record;
 }
 

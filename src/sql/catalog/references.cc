@@ -23,7 +23,8 @@ const ast::Expr* relation_operand(const ast::Expr& node) {
 
 }  // namespace
 
-StoredExpression::StoredExpression(const std::string& text) : tree_("SELECT " + text) {
+StoredExpression::StoredExpression(const std::string& text, ParseTree::Origin origin)
+    : tree_("SELECT " + text, origin) {
   const ast::Stmt& statement = tree_.statements().front();
   if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
   const auto* select = statement.as<ast::SelectStmt>();
@@ -80,10 +81,14 @@ void add_dependencies(ObjectAddress from, const std::string& text, std::set<Obje
     if (id) found.insert({from, {*id}});
   };
   if (const std::optional<ObjectId> sequence = sequence_of_default(text)) return add(sequence);
-  if (!may_have_relation_literals(text) && text.find("AS pg_catalog.\"") == std::string::npos) return;
+  if (!may_have_relation_literals(text) && text.find("pg_catalog.\"") == std::string::npos) return;
   const StoredExpression stored(text);
   for_each_relation_literal(stored.node(), [&](const ast::Literal& literal) { add(id_in(literal.text)); });
   for_each_type_name(stored.node(), [&](const ast::TypeName& type) { add(stored_type_id(type.name)); });
+  walk(stored.node(), [&](const ast::Expr& node) {
+    if (const auto* call = node.as<ast::FunctionCall>()) add(stored_type_id(call->name));
+    return true;
+  });
 }
 
 void record_dependencies(Table& table) {
@@ -98,6 +103,14 @@ void record_dependencies(Table& table) {
   for (const Check& check : table.checks) add_dependencies({check.id}, check.text, found);
   for (const Index& index : table.indexes) {
     for_each_text_of(index, [&](const std::string& text) { add_dependencies({index.id}, text, found); });
+  }
+  for (const Trigger& trigger : table.triggers) {
+    found.insert(ObjectDependency{.from = {trigger.id}, .on = {trigger.function}});
+    add_dependencies({trigger.id}, trigger.condition, found);
+    for (const std::vector<int16_t>* numbers : {&trigger.columns, &trigger.condition_columns}) {
+      for (const int16_t number : *numbers)
+        found.insert(ObjectDependency{.from = {trigger.id}, .on = {table.id, number}});
+    }
   }
   for (const ForeignKey& key : table.foreign_keys) {
     for (const ObjectId needed : {key.parent, key.parent_index})

@@ -17,7 +17,7 @@ namespace spillway::sql {
 // The parse tree of a default or a check, from the text that the catalog holds.
 class StoredExpression {
  public:
-  explicit StoredExpression(const std::string& text);
+  explicit StoredExpression(const std::string& text, ParseTree::Origin origin = ParseTree::Origin::catalog);
 
   const ast::Expr& node() const {
     return *tree_.statements().front().as<ast::SelectStmt>()->targets.front().value;
@@ -45,7 +45,7 @@ std::optional<ObjectId> sequence_of_default(std::string_view text);
 // Calls `visit` for the type of each cast.
 void for_each_type_name(const ast::Expr& expression, absl::FunctionRef<void(const ast::TypeName&)> visit);
 
-// Adds one for each relation and type that the stored text names by its id.
+// Adds one for each relation, type and function that the stored text names by its id.
 void add_dependencies(ObjectAddress from, const std::string& text, std::set<ObjectDependency>& found);
 
 // Sets the table's dependencies from its columns and all its stored text.

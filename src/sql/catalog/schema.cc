@@ -105,6 +105,18 @@ const Object* Schema::holder_of(ObjectId parent, std::string_view name) const {
   return committed_ ? if_unchanged(committed_->holder_of(parent, name)) : nullptr;
 }
 
+std::vector<const Object*> Schema::holders_by_prefix(ObjectId parent, std::string_view prefix) const {
+  std::vector<const Object*> holders;
+  if (committed_) holders = committed_->holders_by_prefix(parent, prefix);
+  std::erase_if(holders, [&](const Object* object) { return if_unchanged(object) == nullptr; });
+  holders_by_name_.scan_from({parent, prefix}, [&](const std::pair<ObjectId, std::string_view>& name) {
+    const bool matches = name.first == parent && name.second.starts_with(prefix);
+    if (matches) holders.push_back(*holders_by_name_.find(name));
+    return matches;
+  });
+  return holders;
+}
+
 const Object* Schema::holder_of(ObjectId id) const {
   if (const ObjectId* found = holders_by_id_.find(id)) return objects_.find(*found)->get();
   return committed_ ? if_unchanged(committed_->holder_of(id)) : nullptr;

@@ -54,7 +54,9 @@ class Schema {
   // The object that has this name or id, or one of whose parts has it.
   const Object* holder_of(ObjectId parent, std::string_view name) const;
   const Object* holder_of(ObjectId id) const;
-  // The same if it is a table.
+  // All that have a name which begins so.
+  std::vector<const Object*> holders_by_prefix(ObjectId parent, std::string_view prefix) const;
+  // As holder_of(), if it is a table.
   const Table* owner_of(ObjectId id) const;
   // It looks through all tables.
   const Table* owner_of(TreeId tree) const;

@@ -29,10 +29,16 @@ struct RelationBinding {
   std::vector<Column> columns;
 };
 
-// One mention of an enum or a domain.
+// One mention of a user's type or function.
 struct TypeBinding {
   uint32_t offset = 0;
   ObjectId type{};
+};
+
+// The fields that a row type had when the view was made. The view depends on each, so they keep their places.
+struct RowBinding {
+  ObjectId definition{};
+  std::vector<ViewColumn> fields;
 };
 
 // A View is the engine's word for a snapshot.
@@ -45,6 +51,8 @@ struct StoredView final : ObjectOfKind<StoredView, ObjectKind::view> {
       bytes += sizeof binding + 2 * name_bytes +
                binding.columns.size() * (sizeof(RelationBinding::Column) + name_bytes);
     }
+    for (const RowBinding& row : rows)
+      bytes += sizeof row + row.fields.size() * (sizeof(ViewColumn) + name_bytes);
     return bytes;
   }
 
@@ -52,6 +60,7 @@ struct StoredView final : ObjectOfKind<StoredView, ObjectKind::view> {
   std::vector<ViewColumn> columns;
   std::vector<RelationBinding> bindings;
   std::vector<TypeBinding> types;
+  std::vector<RowBinding> rows;
   std::vector<uint32_t> id_offsets;  // Of the literals in the query that hold a relation's id (references.h).
   // It only joins, filters and computes, so its tables may be joined as part of the query that reads it.
   bool is_mergeable = false;

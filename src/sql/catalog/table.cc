@@ -49,6 +49,7 @@ std::vector<ObjectId> Table::ids() const {
   for (const Index& index : indexes) ids.push_back(index.id);
   for (const Check& check : checks) ids.push_back(check.id);
   for (const ForeignKey& key : foreign_keys) ids.push_back(key.id);
+  for (const Trigger& trigger : triggers) ids.push_back(trigger.id);
   return ids;
 }
 
@@ -65,7 +66,7 @@ bool differ_only_in_names(const Table& one, const Table& other) {
     return std::tuple(column.type, column.not_null, std::string_view(column.default_text),
                       column.identity_sequence, column.domain);
   };
-  return one.trees() == other.trees() && one.fields == other.fields &&
+  return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
@@ -90,6 +91,12 @@ size_t Table::bytes() const {
   }
   for (const ForeignKey& key : foreign_keys)
     bytes += sizeof key + name_bytes + entry_bytes + 2 * bytes_of_list(key.columns);
+  for (const Trigger& trigger : triggers) {
+    bytes += sizeof trigger + name_bytes + entry_bytes + with_rounding(trigger.condition.size()) +
+             bytes_of_list(trigger.columns) + bytes_of_list(trigger.condition_columns) +
+             bytes_of_list(trigger.arguments);
+    for (const std::string& argument : trigger.arguments) bytes += with_rounding(argument.size());
+  }
   for (const RowField& field : fields) bytes += with_rounding(field.backfill.size());
   for (const Index& index : indexes) {
     bytes += name_bytes + entry_bytes + bytes_of_list(index.columns) + bytes_of_list(index.included);

@@ -20,6 +20,7 @@
 
 #include "spillway/keys.h"
 #include "sql/catalog/object.h"
+#include "sql/catalog/trigger.h"
 #include "sql/types/type.h"
 
 namespace spillway::sql {
@@ -193,6 +194,7 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<Index> indexes;  // The primary key, if there is one, comes first.
   std::vector<Check> checks;   // By name, the order in which they are tried.
   std::vector<ForeignKey> foreign_keys;
+  std::vector<Trigger> triggers;  // By name, the order in which they fire.
   PartitionKey partition_key;
   PartitionBound partition_of;
   std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.

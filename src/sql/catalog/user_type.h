@@ -1,4 +1,4 @@
-// An enum or a domain. Its name lies among those of the relations.
+// An enum, a domain or a composite type. Its name lies among those of the relations.
 //   UT1. An enum takes two ids. The second is the OID of its array type.
 //   UT2. The values of a domain have the type that it is based on. Only columns and casts know of the domain.
 //   UT3. Stored text names it by its id, as pg_catalog."16390", so it follows a rename (see references.h).
@@ -13,13 +13,34 @@ namespace spillway::sql {
 
 inline constexpr size_t max_enum_labels = 10'000;
 
+// What the name of a type stands for.
+struct DeclaredType {
+  bool operator==(const DeclaredType&) const = default;
+  uint32_t oid() const { return domain != ObjectId{} ? static_cast<uint32_t>(domain) : oid_of(type); }
+  // Zero if it is built in. The type of a table's rows is defined by the table.
+  ObjectId definition() const {
+    const bool is_defined = type.id == TypeId::enumeration || type.has_named_rows();
+    return domain != ObjectId{} || !is_defined ? domain : static_cast<ObjectId>(type.modifier);
+  }
+
+  Type type;
+  ObjectId domain{};
+};
+
 struct UserType final : ObjectOfKind<UserType, ObjectKind::type> {
+  struct Field {
+    std::string name;
+    Type type;
+  };
+
+  bool is_composite() const { return !is_domain && type.is(TypeId::record); }
   size_t bytes() const override;
   std::vector<ObjectId> ids() const override;
 
   Type type;  // Of its values.
   bool is_domain = false;
   std::vector<EnumLabel> labels;
+  std::vector<Field> fields;
 
   // A domain over another has copies of that one's rules. Its checks call the value VALUE.
   bool not_null = false;
@@ -35,21 +56,26 @@ inline ObjectId enum_id_of(Type type) {
 // As EnumCatalog::enum_of().
 EnumCatalog::Definition enum_in(const Schema& schema, Type type);
 
-// The type of the values of the enum, the array of enums or the domain that has this OID.
+// As EnumCatalog::row_fields().
+std::vector<CompositeField> row_fields_in(const Schema& schema, Type type);
+// The type of the values of the enum, the row type, the array of either, or the domain that has this OID.
 std::optional<Type> user_type_with_oid(const Schema& schema, uint32_t oid);
 
 // Nothing unless the name is written as in UT3.
 std::optional<ObjectId> stored_type_id(const ast::ObjectName& name);
 
-// Null if the name is that of a built-in type. Fails with 42704 if it is that of none.
-const UserType* find_user_type(const Schema& schema, const SearchPath& path, const ast::ObjectName& name);
+// For such an id. Null unless it is that of an object in a namespace of the path's database.
+const Object* find_in_database(const Schema& schema, const SearchPath& path, ObjectId id);
+// A UserType, a table or a view. Null if the name is that of a built-in type. Fails with 42704 if it is that
+// of none.
+const Object* find_user_type(const Schema& schema, const SearchPath& path, const ast::ObjectName& name);
 
 // What the name stands for, given what find_user_type() has found for it.
-Type type_written_as(const ast::TypeName& written, const UserType* found);
+DeclaredType type_written_as(const ast::TypeName& written, const Object* found);
 
 // With its namespace if the search path would not find it otherwise.
-std::string name_of_user_type(const Schema& schema, const SearchPath& path, const UserType& type);
-// As to_string_as_cast(), but it knows the names of enums.
-std::string name_of_type(const Schema& schema, const SearchPath& path, Type type);
+std::string name_of_user_type(const Schema& schema, const SearchPath& path, const Object& type);
+// As to_string_as_cast(), but it knows the names of users' types.
+std::string name_of_type(const Schema& schema, const SearchPath& path, const DeclaredType& declared);
 
 }  // namespace spillway::sql

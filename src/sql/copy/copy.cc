@@ -31,6 +31,7 @@ class CopyFrom final : public Command {
   }
 
   Completion run(Execution& execution, RowSink&) const override {
+    inserter_.begin_statement(execution);
     execution.client().begin_copy_in(types_.size(), is_binary(format_));
     Load load{.decoder = CopyDecoder::create(format_),
               .entries = {execution, table_, EntryQueue::Expected::several},
@@ -66,7 +67,7 @@ class CopyFrom final : public Command {
   };
 
   void insert_whole_rows(Load& load) const {
-    for (; load.decoder->next(); ++load.rows) {
+    while (load.decoder->next()) {
       load.arena.reset();
       for (size_t& column = load.column = 0; column < types_.size(); ++column) {
         load.values[column] =
@@ -74,7 +75,7 @@ class CopyFrom final : public Command {
       }
       load.entries.set_position(load.decoder->line_number());
       load.is_inserting = true;
-      inserter_.insert(load.entries, load.values);
+      if (inserter_.insert(load.entries, load.values)) ++load.rows;
       load.is_inserting = false;
     }
   }

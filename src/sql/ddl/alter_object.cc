@@ -47,6 +47,13 @@ void set_name(const std::shared_ptr<const Object>& holder, std::string_view old_
   if (holder->kind() != ObjectKind::type) require_create_in(session, holder->parent);
   if (const auto table = std::dynamic_pointer_cast<const Table>(holder))
     return rename_in_table(table, old_name, name, execution);
+  if (holder->kind() == ObjectKind::function) {
+    StoredFunction function = *holder->as<StoredFunction>();
+    function.name = name;
+    function.make_key();
+    claim_function_key(session, function.parent, function);
+    return session.catalog.store(std::move(function));
+  }
   holder->kind() == ObjectKind::name_space ? void(claim_schema_name(session, name))
   : holder->kind() == ObjectKind::type     ? claim_type_name(session, holder->parent, name)
                                            : void(claim_name(session, holder->parent, name));
@@ -60,6 +67,7 @@ void move_to_schema(const Object& holder, std::string_view name, std::string_vie
   reject(is_owned_sequence(holder), "moving an owned sequence into another schema");
   const ObjectId target = lock_target_namespace(session, schema);
   if (target == holder.parent) return;
+  if (const auto* function = holder.as<StoredFunction>()) claim_function_key(session, target, *function);
   change_with_sequences(session, holder, [&](Object& object) {
     for (const std::string_view each : object.names()) claim_name(session, target, each);
     object.parent = target;
@@ -128,13 +136,10 @@ void alter_object(const ast::AlterObjectStmt& statement, Execution& execution) {
 }
 
 void set_comment(const ast::CommentStmt& statement, Execution& execution) {
-  constexpr size_t max_comment_bytes = 1 * MiB;  // Each change of its object writes it again.
-  if (statement.text.size() > max_comment_bytes)
-    fail(sqlstate::program_limit_exceeded, "a comment can have at most {} bytes", max_comment_bytes);
   const auto holder = lock_named(execution.session(), statement.type, statement.object, LockMode::alter);
   const ObjectAddress subject = subject_of(statement, *holder);
   store_changed(execution.session(), *holder,
-                [&](Object& object) { object.set_comment(subject, statement.text); });
+                [&](Object& object) { set_comment_text(object, subject, statement.text); });
 }
 
 }  // namespace spillway::sql

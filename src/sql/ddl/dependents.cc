@@ -43,11 +43,13 @@ std::string describe(const Object& holder, ObjectAddress address, const std::set
   if (index != table->indexes.end()) return "index " + index->name;
   const auto key = std::ranges::find(table->foreign_keys, address.id, &ForeignKey::id);
   if (key != table->foreign_keys.end()) return fmt::format("constraint {} on {}", key->name, whole);
+  const auto trigger = std::ranges::find(table->triggers, address.id, &Trigger::id);
+  if (trigger != table->triggers.end()) return fmt::format("trigger {} on {}", trigger->name, whole);
   const auto check = std::ranges::find(table->checks, address.id, &Check::id);
   return check == table->checks.end() ? whole : fmt::format("constraint {} on {}", check->name, whole);
 }
 
-// A part is a check, a foreign key, an index, or a column that stands for its default.
+// A part is a check, a foreign key, an index, a trigger, or a column that stands for its default.
 Table without_parts(Table table, const std::set<ObjectAddress>& parts) {
   for (const ObjectAddress part : parts) {
     if (const auto position = table.position_of_column(part.column))
@@ -56,6 +58,7 @@ Table without_parts(Table table, const std::set<ObjectAddress>& parts) {
   std::erase_if(table.checks, [&](const Check& check) { return parts.contains({check.id}); });
   std::erase_if(table.indexes, [&](const Index& index) { return parts.contains({index.id}); });
   std::erase_if(table.foreign_keys, [&](const ForeignKey& key) { return parts.contains({key.id}); });
+  std::erase_if(table.triggers, [&](const Trigger& trigger) { return parts.contains({trigger.id}); });
   std::erase_if(table.comments, [&](const Comment& comment) { return parts.contains({comment.on.id}); });
   std::erase_if(table.dependencies, [&](const ObjectDependency& each) { return parts.contains(each.from); });
   return table;
@@ -198,6 +201,8 @@ void drop_with_dependents(SessionState& session, std::span<const ObjectAddress> 
 
 void require_no_view_on(const Schema& schema, ObjectAddress column) {
   for (const Object* dependent : schema.dependents_of(column.id)) {
+    reject(dependent->id == column.id && !dependencies_on(column, *dependent).empty(),
+           "changing the type of a column that a trigger's definition names");
     if (dependent->kind() != ObjectKind::view || dependencies_on(column, *dependent).empty()) continue;
     SqlError error(sqlstate::feature_not_supported, "cannot alter type of a column used by a view or rule");
     error.detail = fmt::format("view {} depends on the column", dependent->name);

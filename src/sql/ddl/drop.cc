@@ -6,10 +6,12 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/dependents.h"
+#include "sql/ddl/functions.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/sequences.h"
+#include "sql/planner/triggers.h"
 
 namespace spillway::sql {
 
@@ -23,6 +25,7 @@ void report_missing(const ast::DropStmt& statement, const ast::ObjectName& name,
     return session.notice(NoticeLevel::notice, sqlstate::successful_completion, message + ", skipping");
   const std::string_view schema = statement.type == ObjectType::schema ? name.name : name.schema;
   if (!schema.empty()) session.search_path().require_namespace(*session.catalog.schema(), schema);
+  if (is_function(statement.type)) throw SqlError(sqlstate::undefined_function, message);
   throw SqlError(statement.type == ObjectType::index || is_type(statement.type) ? sqlstate::undefined_object
                                                                                 : sqlstate::undefined_table,
                  message);
@@ -145,7 +148,20 @@ void drop_objects(const ast::DropStmt& statement, Execution& execution) {
 
 void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  for (const std::shared_ptr<const Table>& table : lock_truncated(statement, session)) {
+  const std::vector<std::shared_ptr<const Table>> tables = lock_truncated(statement, session);
+  DefinitionPlanner scratch(session);
+  std::vector<std::shared_ptr<const TableTriggers>> triggers;
+  for (const std::shared_ptr<const Table>& table : tables) {
+    scratch.plan.written_tables.push_back(table->lock_tree());
+    if (auto planned = plan_triggers(*table, {{TriggerEvent::truncate}}, {}, scratch.planner))
+      triggers.push_back(std::move(planned));
+  }
+  {
+    // No trigger may change the definitions that we have read.
+    const TransactionBlock::Use use(session.block, &scratch.plan);
+    for (const auto& each : triggers) each->begin_statement(execution, TriggerEvent::truncate);
+  }
+  for (const std::shared_ptr<const Table>& table : tables) {
     require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     outdate_snapshots_of_whole(*table, session);
@@ -159,6 +175,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
       session.catalog.store(std::move(sequence));
     }
   }
+  session.block.finish_statement(execution);  // While the triggers' plan lives.
 }
 
 }  // namespace spillway::sql

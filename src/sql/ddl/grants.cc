@@ -175,6 +175,9 @@ class GrantRequest {
 };
 
 bool is_target_of(GrantTarget target, const Object& object) {
+  if (const auto* function = object.as<StoredFunction>();
+      function != nullptr && target != GrantTarget::routine)
+    return target == (function->is_procedure ? GrantTarget::procedure : GrantTarget::function);
   return sql::securable_of(object) == securable_of(target);
 }
 
@@ -184,7 +187,8 @@ std::vector<std::shared_ptr<const Object>> find_targets(const ast::GrantStmt& st
   std::vector<std::shared_ptr<const Object>> targets;
   for (const ast::ObjectName& name : statement.objects) {
     const ast::ObjectType wanted =
-        std::array{table, sequence, schema, database, type, domain}.at(static_cast<size_t>(statement.target));
+        std::array{table, sequence, schema, database, type, domain, function, procedure, routine}.at(
+            static_cast<size_t>(statement.target));
     std::shared_ptr<const Object> found = require_named(session, wanted, name);
     if (wanted != table || found->name != name.name) require_type(*found, name.name, wanted);
     if (const auto* entry = found->as<DatabaseEntry>())

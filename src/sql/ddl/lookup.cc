@@ -6,6 +6,9 @@
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/columns.h"
+#include "sql/ddl/functions.h"
+#include "sql/executor/function_runner.h"
+#include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
 
@@ -19,6 +22,7 @@ const Object* find_named(const SessionState& session, ObjectType type, const ast
   const Schema& schema = *session.catalog.schema();
   if (type == ObjectType::database) return schema.holder_of(cluster_id, name.name);
   session.require_usage_of(name.schema);
+  if (is_function(type)) return find_named_function(session, name);
   if (is_type(type)) {
     const SearchPath& path = session.search_path();
     for (const ObjectId space :
@@ -43,6 +47,12 @@ const Object* find_named(const SessionState& session, ObjectType type, const ast
 bool try_claim(CatalogView& catalog, ObjectId parent, std::string_view name) {
   catalog.refresh();
   return catalog.schema()->holder_of(parent, name) == nullptr && catalog.lock_name(parent, name) == nullptr;
+}
+
+Plan& in_context_of(const SessionState& session, Plan& plan) {
+  plan.schema = session.catalog.schema();
+  plan.search_path = session.search_path();
+  return plan;
 }
 
 bool names_new_table(const SessionState& session, std::string_view text, const Table& table) {
@@ -73,6 +83,7 @@ std::string absence_of(ObjectType type, const ast::ObjectName& name) {
 
 [[noreturn]] void fail_absent(SessionState& session, ObjectType type, const ast::ObjectName& name) {
   if (is_type(type)) throw SqlError(sqlstate::undefined_object, absence_of(type, name));
+  if (is_function(type)) throw SqlError(sqlstate::undefined_function, absence_of(type, name));
   if (!is_relation(type)) {
     throw SqlError(
         type == ObjectType::schema ? sqlstate::invalid_schema_name : sqlstate::invalid_catalog_name,
@@ -160,20 +171,23 @@ ObjectType type_of(const Object& holder, std::string_view name) {
       return ObjectType::view;
     case ObjectKind::type:
       return holder.as<UserType>()->is_domain ? ObjectType::domain : ObjectType::type;
+    case ObjectKind::function:
+      return holder.as<StoredFunction>()->is_procedure ? ObjectType::procedure : ObjectType::function;
   }
   UNREACHABLE();
 }
 
 void require_type(const Object& holder, std::string_view name, ObjectType type) {
-  if (type_of(holder, name) == type || (type == ObjectType::type && holder.kind() == ObjectKind::type))
+  if (type == ObjectType::routine || type_of(holder, name) == type ||
+      (type == ObjectType::type && holder.kind() == ObjectKind::type))
     return;
   fail(sqlstate::wrong_object_type, R"("{}" is not {} {})", name, type == ObjectType::index ? "an" : "a",
        name_of(type));
 }
 
 std::string_view name_of(ObjectType type) {
-  constexpr std::array names = {"table",    "index", "sequence", "view",   "schema",
-                                "database", "type",  "domain",   "column", "constraint"};
+  constexpr std::array names = {"table",  "index",    "sequence",  "view",    "schema", "database",  "type",
+                                "domain", "function", "procedure", "routine", "column", "constraint"};
   return names.at(static_cast<size_t>(type));
 }
 
@@ -217,6 +231,25 @@ void claim_type_name(SessionState& session, ObjectId name_space, std::string_vie
   if (!try_claim(session.catalog, name_space, name)) fail_duplicate_type(name);
 }
 
+void claim_function_key(SessionState& session, ObjectId name_space, const StoredFunction& function) {
+  if (!try_claim(session.catalog, name_space, function.key)) fail_duplicate_function(function);
+}
+
+void fail_duplicate_function(const StoredFunction& function) {
+  fail(sqlstate::duplicate_function, R"(function "{}" already exists with same argument types)",
+       function.name);
+}
+
+void set_comment_text(Object& object, ObjectAddress subject, std::string_view text) {
+  constexpr size_t max_comment_bytes = 1 * MiB;  // Each change of its object writes it again.
+  if (text.size() > max_comment_bytes)
+    fail(sqlstate::program_limit_exceeded, "a comment can have at most {} bytes", max_comment_bytes);
+  object.set_comment(subject, text);
+}
+
+DefinitionPlanner::DefinitionPlanner(const SessionState& session)
+    : planner(in_context_of(session, plan), no_parameters) {}
+
 bool claim_schema_name(SessionState& session, std::string_view name, bool if_not_exists) {
   const ObjectId database = lock_own_database(session);
   require_create_in(session, database);
@@ -238,19 +271,21 @@ void lock_type(SessionState& session, ObjectId id) {
     fail(sqlstate::undefined_object, "type with OID {} does not exist", text_of(id));
 }
 
-std::shared_ptr<const UserType> lock_type(SessionState& session, const ast::ObjectName& name) {
+std::shared_ptr<const Object> lock_type(SessionState& session, const ast::ObjectName& name) {
   const auto find = [&]() -> const Object* {
     return find_user_type(*session.catalog.schema(), session.search_path(), name);
   };
   if (find() == nullptr) return nullptr;
-  return std::static_pointer_cast<const UserType>(session.catalog.lock(find, LockMode::shared));
+  return session.catalog.lock(find, LockMode::shared);
 }
 
 void set_declared_type(Column& column, const ast::TypeName& written, SessionState& session) {
-  const std::shared_ptr<const UserType> found = lock_type(session, written.name);
+  const std::shared_ptr<const Object> found = lock_type(session, written.name);
+  const DeclaredType declared = type_written_as(written, found.get());
+  reject(declared.type.has_named_rows(), "a column, field or domain of a composite type");
   if (found) session.rights.require(*found, Privileges::usage);
-  column.type = as_column_type(type_written_as(written, found.get()));
-  column.domain = found && found->is_domain ? found->id : ObjectId{};
+  column.type = as_column_type(declared.type);
+  column.domain = declared.domain;
 }
 
 ObjectId lock_referenced(SessionState& session, const ast::Literal& literal) {
@@ -292,21 +327,52 @@ std::string stored_text(const ast::Expr& written, const Expression& bound, const
                         Execution& execution) {
   Respellings respellings = lock_all_referenced(execution.session(), written, table);
   respell_time_literals(bound, execution.time(), respellings);
+  sql::visit(bound, [&](const Expression& node) {
+    const StoredCall* call = StoredCall::of(node);
+    if (call == nullptr || call->position() == 0) return true;
+    const StoredFunction& function = call->function();
+    execution.session().require_usage_of(name_of_namespace(execution.schema(), function.parent));
+    if (!execution.session().catalog.lock(function.id, LockMode::shared))
+      fail(sqlstate::undefined_function, "function {} does not exist", function.name);
+    respellings[call->position() - 1] = text_of(function.id);
+    return true;
+  });
   return deparse_expression(written, respellings);
+}
+
+void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl) {
+  const std::vector<TreeId> written = session.block.tables_written_by_callers();
+  if (written.empty()) return ddl();
+  const ObjectChanges before = session.catalog.changes();
+  ddl();
+  const auto require_unwritten = [&](const Table* table) {
+    if (table == nullptr || std::ranges::count(written, table->lock_tree()) == 0) return;
+    fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)",
+         table->name);
+  };
+  for (const auto& [id, object] : session.catalog.changes()) {
+    const Table* table = object ? object->as<Table>() : nullptr;
+    if (table == nullptr || (before.contains(id) && before.at(id) == object)) continue;
+    require_unwritten(table);
+    for (const ForeignKey& key : table->foreign_keys)
+      require_unwritten(session.catalog.schema()->find<Table>(key.parent));
+  }
 }
 
 void require_no_pending_checks(const SessionState& session, const Table& table) {
   if (!session.block.has_pending_checks_of(table)) return;
   SqlError error(
       sqlstate::object_in_use,
-      fmt::format(R"(cannot change "{}" because it has pending checks of a foreign key)", table.name));
+      fmt::format(R"(cannot change "{}" because it has pending checks of a foreign key or a trigger)",
+                  table.name));
   error.hint = "Run SET CONSTRAINTS ALL IMMEDIATE first.";
   throw error;
 }
 
 void require_no_open_query(SessionState& session, const Table& table) {
   require_no_pending_checks(session, table);
-  if (!session.cursors.any_reads(table.lock_tree()) && !session.block.portals().any_reads(table.lock_tree()))
+  if (!session.block.is_used_by_caller(table.lock_tree()) && !session.cursors.any_reads(table.lock_tree()) &&
+      !session.block.portals().any_reads(table.lock_tree()))
     return;
   fail(sqlstate::object_in_use, R"(table "{}" is being used by active queries in this session)", table.name);
 }

@@ -4,11 +4,14 @@
 #include <memory>
 #include <string_view>
 
+#include "sql/catalog/stored_function.h"
 #include "sql/catalog/user_type.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/ast/statements.h"
 #include "sql/parser/deparse.h"
+#include "sql/planner/planner.h"
 
 namespace spillway::sql {
 
@@ -61,13 +64,29 @@ bool claim_name(SessionState& session, ObjectId name_space, std::string_view nam
 void claim_type_name(SessionState& session, ObjectId name_space, std::string_view name);
 // The same for a schema of the session's database, with 42P06.
 bool claim_schema_name(SessionState& session, std::string_view name, bool if_not_exists = false);
+// The same for the name and parameters of a function, with 42723.
+void claim_function_key(SessionState& session, ObjectId name_space, const StoredFunction& function);
+[[noreturn]] void fail_duplicate_function(const StoredFunction& function);
+
+// Fails with 54000 if it is too long.
+void set_comment_text(Object& object, ObjectAddress subject, std::string_view text);
+
+// For binding the expressions of a new definition. Its plan is never run.
+struct DefinitionPlanner {
+  explicit DefinitionPlanner(const SessionState& session);
+
+  Plan plan;
+  ParameterTypes no_parameters{.may_grow = false};
+  Planner planner;
+};
+
 // Gives a new object its id, place and name.
 void initialize(Object& object, SessionState& session, ObjectId parent, std::string_view name);
 
 // These keep an enum or a domain from being dropped (CO3), or fail with 42704. The last two also take a
 // built-in type.
 void lock_type(SessionState& session, ObjectId id);
-std::shared_ptr<const UserType> lock_type(SessionState& session, const ast::ObjectName& name);
+std::shared_ptr<const Object> lock_type(SessionState& session, const ast::ObjectName& name);
 void set_declared_type(Column& column, const ast::TypeName& written, SessionState& session);
 
 // The id with which such a literal is stored (catalog/references.h). It locks the relation, since whoever
@@ -78,6 +97,10 @@ Respellings lock_all_referenced(SessionState& session, const ast::Expr& expressi
 // The text of a default or a check, to keep in the catalog.
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution);
+
+// Runs a DDL statement. It fails with 55006 if that has changed the rules of a table which a calling
+// statement is writing, since that one's plan would go on by the old rules.
+void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl);
 
 // Fails with 55006 if a deferred check of a foreign key would read the table.
 void require_no_pending_checks(const SessionState& session, const Table& table);

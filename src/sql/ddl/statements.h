@@ -5,6 +5,7 @@
 #include "sql/catalog/stored_view.h"
 #include "sql/executor/command.h"
 #include "sql/executor/execution.h"
+#include "sql/parser/ast/functions.h"
 #include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
@@ -17,6 +18,7 @@ void create_schema(const ast::CreateSchemaStmt& statement, Execution& execution)
 void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execution);
 void create_view(const ast::CreateViewStmt& statement, Execution& execution);
 void create_enum(const ast::CreateEnumStmt& statement, Execution& execution);
+void create_composite(const ast::CreateCompositeStmt& statement, Execution& execution);
 void create_domain(const ast::CreateDomainStmt& statement, Execution& execution);
 void create_database(const ast::CreateDatabaseStmt& statement, Execution& execution);
 void alter_table(const ast::AlterTableStmt& statement, Execution& execution);

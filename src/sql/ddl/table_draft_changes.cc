@@ -98,6 +98,11 @@ void TableDraft::rename_in_expressions(std::string_view old_name, std::string_vi
   };
   std::ranges::for_each(table_.checks, rename, &Check::text);
   for (Index& index : table_.indexes) for_each_text_of(index, rename);
+  for (Trigger& trigger : table_.triggers) {
+    if (trigger.condition.empty()) continue;
+    trigger.condition = deparse_renaming_column(StoredExpression(trigger.condition).node(), old_name,
+                                                new_name, /*keeps_qualifiers=*/true);
+  }
 }
 
 // Stored text leaves the type of a literal to its surroundings. With a text for an integer, amount <= '500'
@@ -108,7 +113,7 @@ void TableDraft::spell_out_types(size_t position) {
   const DefinitionWriter writer(execution_, *old_, Brackets::all, DefinitionWriter::IfUnreadable::fail);
   const auto spell_out = [&](std::string& text) {
     if (!mentions(text, table_.columns[position].name)) return;
-    const StoredExpression shown(writer.expression(text));
+    const StoredExpression shown(writer.expression(text), ParseTree::Origin::client);
     text = stored_text(shown.node(), *bind_over_row(shown.node(), *old_, planner_), table_, execution_);
   };
   std::ranges::for_each(table_.checks, spell_out, &Check::text);
@@ -119,7 +124,7 @@ void TableDraft::spell_out_types(size_t position) {
   const StoredExpression written(column.default_text);
   if (!written.node().is<ast::Literal>() && !written.node().is<ast::Collate>()) return;
   if (const std::optional<std::string> shown = writer.default_of(column)) {
-    column.default_text = text_of_default(StoredExpression(*shown).node(), column);
+    column.default_text = text_of_default(StoredExpression(*shown, ParseTree::Origin::client).node(), column);
   }
 }
 

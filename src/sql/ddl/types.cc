@@ -1,4 +1,4 @@
-// CREATE TYPE ... AS ENUM, ALTER TYPE ... ADD VALUE, and CREATE DOMAIN.
+// CREATE TYPE, ALTER TYPE ... ADD VALUE, and CREATE DOMAIN.
 #include <algorithm>
 #include <set>
 
@@ -85,11 +85,33 @@ void create_enum(const ast::CreateEnumStmt& statement, Execution& execution) {
   session.catalog.store(std::move(made));
 }
 
+void create_composite(const ast::CreateCompositeStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  if (statement.fields.size() > max_columns)
+    fail(sqlstate::too_many_columns, "a type can have at most {} fields", max_columns);
+  UserType made = new_type(session, statement.type);
+  made.type = {TypeId::record, static_cast<int32_t>(made.id)};
+  std::set<ObjectDependency> needed;
+  for (const ast::ColumnDef& field : statement.fields) {
+    if (std::ranges::count(made.fields, field.name, &UserType::Field::name) > 0)
+      fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", field.name);
+    Column column;
+    set_declared_type(column, field.type, session);
+    reject(column.domain != ObjectId{}, "a domain in a composite type");
+    made.fields.push_back({std::string(field.name), column.type});
+    if (enum_id_of(column.type) != ObjectId{})
+      needed.insert(ObjectDependency{.from = {made.id}, .on = {enum_id_of(column.type)}});
+  }
+  made.dependencies.assign(needed.begin(), needed.end());
+  session.catalog.store(std::move(made));
+}
+
 void alter_enum(const ast::AlterEnumStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
   UserType type =
       *lock_named(session, ast::ObjectType::type, statement.type, LockMode::alter)->as<UserType>();
-  if (type.is_domain) fail(sqlstate::wrong_object_type, "{} is not an enum", type.name);
+  if (type.is_domain || type.is_composite())
+    fail(sqlstate::wrong_object_type, "{} is not an enum", type.name);
   if (std::ranges::count(type.labels, statement.label, &EnumLabel::text) > 0) {
     const std::string message = fmt::format(R"(enum label "{}" already exists)", statement.label);
     if (!statement.if_not_exists) throw SqlError(sqlstate::duplicate_object, message);
@@ -124,11 +146,8 @@ void create_domain(const ast::CreateDomainStmt& statement, Execution& execution)
   }
   made.not_null |= definition.not_null.value_or(false);
 
-  Plan scratch;
-  scratch.schema = session.catalog.schema();
-  scratch.search_path = session.search_path();
-  ParameterTypes no_parameters{.may_grow = false};
-  Planner planner(scratch, no_parameters);
+  DefinitionPlanner scratch(session);
+  Planner& planner = scratch.planner;
   if (const ast::Expr* written = definition.default_value)
     made.default_text = stored_text(*written, *bind_default(*written, value, planner), {}, execution);
   const size_t inherited = made.checks.size();

@@ -100,12 +100,23 @@ bool is_mergeable(const ast::SelectStmt& query, const SessionState& session) try
   return (where == nullptr || !where->depends_on.is_volatile) &&
          std::ranges::all_of(clause.bind_targets(query.targets), may_be_repeated);
 } catch (const SqlError& error) {
-  // That is how a plain Clause refuses an aggregate, a window function, and a function that returns a set.
-  const SqlState state = error.state;
-  if (state == sqlstate::grouping_error || state == sqlstate::windowing_error ||
-      state == sqlstate::feature_not_supported)
-    return false;
+  if (Clause::needs_query(error)) return false;
   throw;
+}
+
+// For a type that the view names, or the result of a function that it calls.
+void record_row_type(StoredView& view, ObjectId named, const Schema& schema,
+                     std::set<ObjectAddress>& needed) {
+  const auto* function = schema.find<StoredFunction>(named);
+  RowBinding row{function != nullptr ? function->result.definition() : named};
+  if (std::ranges::count(view.rows, row.definition, &RowBinding::definition) > 0) return;
+  const auto* table = schema.find<Table>(row.definition);
+  for (const CompositeField& field :
+       row_fields_in(schema, {TypeId::record, static_cast<int32_t>(row.definition)})) {
+    if (table != nullptr) needed.insert({table->id, table->number_of_column(row.fields.size())});
+    row.fields.push_back({std::string(field.name), field.type});
+  }
+  if (!row.fields.empty()) view.rows.push_back(std::move(row));
 }
 
 void record_uses(StoredView& view, const Analysis& analysis) {
@@ -119,7 +130,10 @@ void record_uses(StoredView& view, const Analysis& analysis) {
     }
   }
   view.types = analysis.uses.types;
-  for (const TypeBinding& binding : view.types) needed.insert({binding.type});
+  for (const TypeBinding& binding : view.types) {
+    needed.insert({binding.type});
+    record_row_type(view, binding.type, *analysis.plan.schema, needed);
+  }
   for (const ObjectId key : analysis.uses.keys) needed.insert({key});
   for (const ast::Literal* literal : analysis.uses.relation_literals) {
     view.id_offsets.push_back(literal->offset);
@@ -142,6 +156,7 @@ void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::I
   for (size_t i = 0; i < outputs.size(); ++i) {
     const std::string_view name = i < names.size() ? names[i] : outputs[i].name;
     require_unused_name(view, name);
+    reject(outputs[i].type.has_named_rows(), "a column of a composite type");
     if (!is_sound_type(outputs[i].type)) {
       fail(sqlstate::invalid_table_definition, R"(column "{}" has pseudo-type {})", name,
            to_string(outputs[i].type));

@@ -36,7 +36,7 @@ struct Completion {
   Dependency dependency = Dependency::log;
 };
 
-enum class NoticeLevel : uint8_t { notice, warning };
+enum class NoticeLevel : uint8_t { notice, warning, info };
 
 class RowSink {
  public:

@@ -15,6 +15,7 @@ Execution::~Execution() { CHECK(borrowed_ == nullptr); }
 void Execution::take_view(const Plan& plan) {
   session_.note_query_in(plan);
   if (!plan.writes_as.empty()) session_.block.require_writable(plan.writes_as);
+  if (shared_view_ != nullptr) return;
   // Above READ COMMITTED even SELECT 1 fixes the snapshot, and a row that it lacks must not be found.
   if (plan.needs_view || (plan.is_query && session_.block.options().isolation != Isolation::read_committed)) {
     view_.emplace(
@@ -58,6 +59,8 @@ void Execution::follow_time_zone() {
 
 void Execution::finish() {
   view_.reset();
+  shared_view_ = nullptr;
+  has_nested_writes_ = false;
   cache_.clear();
   if (borrowed_) {
     needs_own_scratch_ = !workspace().scratch_pool().give_back(std::move(borrowed_));

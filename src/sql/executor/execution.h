@@ -37,6 +37,8 @@ class Execution {
 
   // Fixes what the statement will see. start() does it, unless it has been done.
   void take_view(const Plan& plan);
+  // Before start(), for a statement of a STABLE function: it sees what its caller sees.
+  void share_view(const View* view) { shared_view_ = view; }
   // Before start(), if finish() will come before the client is next waited for.
   void borrow_scratch(const Plan& plan);
   // The plan and the parameters must last until finish().
@@ -58,8 +60,11 @@ class Execution {
 
   const Plan& plan() const { return *plan_; }
   std::span<const Value> parameters() const { return parameters_; }
-  bool has_view() const { return view_.has_value(); }
-  const View& view() const { return *view_; }
+  bool has_view() const { return view_.has_value() || shared_view_ != nullptr; }
+  const View& view() const { return view_ ? *view_ : *shared_view_; }
+  // Whether a function that it has called may have changed rows.
+  bool has_nested_writes() const { return has_nested_writes_; }
+  void note_nested_writes() { has_nested_writes_ = true; }
   Value* frame() { return scratch_->frame.data(); }
   RowBuffers& buffers() { return scratch_->buffers; }
   StatementCache& cache() { return cache_; }
@@ -90,6 +95,7 @@ class Execution {
   ScanConsumer* scan_consumer_ = nullptr;
   std::span<const Value> parameters_;
   std::optional<View> view_;
+  const View* shared_view_ = nullptr;
   std::unique_ptr<Scratch> borrowed_;
   std::unique_ptr<Scratch> own_;
   Scratch* scratch_ = nullptr;  // One of those, from start() on.
@@ -97,6 +103,7 @@ class Execution {
   StatementCache cache_;
   bool needs_own_scratch_ = false;
   bool has_helpers_ = false;
+  bool has_nested_writes_ = false;
 };
 
 }  // namespace spillway::sql

@@ -64,7 +64,7 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
     if (item.kind != Item::Kind::child)
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
     if (passes(item)) return true;
-    if (has_many && !is_deferred(item) &&
+    if (has_many && !is_deferred(item) && !plan.calls_functions &&
         std::ranges::count(plan.written_tables, item.reference->parent.lock_tree()) == 0)
       require(item);
     return false;
@@ -100,6 +100,7 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
   const ReferentialAction& action =
       item.kind == Item::Kind::deleted_parent ? *reference.on_delete : *reference.on_update;
   const std::vector<Value> new_values = item.new_values();
+  action.begin(execution);
   // A child that was gone when we had its lock may only have got another primary key.
   for (bool has_missed = true; std::exchange(has_missed, false);) {
     reference.for_each_child(latest(), item.old_values(), [&](Bytes key) {
@@ -108,15 +109,22 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
       return true;
     });
   }
-  if (item.rule() == ReferentialRule::set_default)
-    require(item);  // The default may be the very key that has gone.
+  // The default may be the very key that has gone, and a trigger may have kept a child as it was.
+  if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
 }
 
 bool ForeignKeyChecks::is_deferred(const Item& item) const {
   const ForeignKey& key = item.reference->key;
   if (!key.is_deferrable || item.rule() != ReferentialRule::no_action) return false;
-  const auto named = modes_.by_key.find(key.id);
-  return named != modes_.by_key.end() ? named->second : modes_.all.value_or(key.is_initially_deferred);
+  return modes_.defers(key.id, key.is_initially_deferred);
+}
+
+void ForeignKeyChecks::swap_statement(OfStatement& other) {
+  other.is_set_aside = !other.is_set_aside;
+  set_aside_ = other.is_set_aside ? set_aside_ + waiting_.size() : set_aside_ - other.waiting.size();
+  waiting_.swap(other.waiting);
+  std::swap(tried_, other.tried);
+  std::swap(is_finishing_, other.is_finishing);
 }
 
 void ForeignKeyChecks::set_deferred(std::span<const ObjectId> keys, bool is_deferred) {

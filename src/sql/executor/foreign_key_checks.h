@@ -27,9 +27,16 @@ class ForeignKeyChecks {
  public:
   // What SET CONSTRAINTS has said. True is DEFERRED.
   struct Modes {
+    bool defers(ObjectId constraint, bool initially) const {
+      const auto named = by_key.find(constraint);
+      return named != by_key.end() ? named->second : all.value_or(initially);
+    }
+
     std::optional<bool> all;
     std::map<ObjectId, bool> by_key;
   };
+
+  struct OfStatement;
 
   struct Mark {
     size_t deferred = 0;
@@ -44,7 +51,7 @@ class ForeignKeyChecks {
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
   void note_child(const Reference& reference, Bytes key, const Value* row);
   void note_removed_parent(const Reference& reference, const Value* old_row, const Value* new_row);
-  bool is_empty() const { return waiting_.empty() && deferred_.size() == settled_.size(); }
+  bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.size() == settled_.size(); }
   // Then the statement should write all its index entries, and call try_batch().
   bool has_batch() const { return waiting_.size() >= tried_ + batch_size && !is_finishing_; }
   void try_batch(const Plan& plan);
@@ -52,7 +59,11 @@ class ForeignKeyChecks {
     if (!waiting_.empty()) work_off(execution);
   }
 
+  // Before a function runs statements of its own, and again afterwards.
+  void swap_statement(OfStatement& other);
+
   // ---- Between statements
+  const Modes& modes() const { return modes_; }
   // No keys stand for all.
   void set_deferred(std::span<const ObjectId> keys, bool is_deferred);
   void check_before_commit();
@@ -104,11 +115,19 @@ class ForeignKeyChecks {
   std::vector<Item> waiting_;  // Of the running statement.
   size_t tried_ = 0;           // So many of those have failed once.
   bool is_finishing_ = false;
+  size_t set_aside_ = 0;  // The items of the statements that have called the running one.
   std::vector<Deferred> deferred_;
   std::vector<size_t>
       settled_;  // Places in deferred_, in the order in which SET CONSTRAINTS has checked them.
   Modes modes_;
   std::string found_;
+};
+
+struct ForeignKeyChecks::OfStatement {
+  std::vector<Item> waiting;
+  size_t tried = 0;
+  bool is_finishing = false;
+  bool is_set_aside = false;
 };
 
 // For ADD FOREIGN KEY and VALIDATE CONSTRAINT: it fails unless every child has its parent.

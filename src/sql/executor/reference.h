@@ -23,6 +23,8 @@ class ReferentialAction {
   enum class Outcome : uint8_t { done, gone };
 
   virtual ~ReferentialAction() = default;
+  // Before the children of each parent, even if it has none.
+  virtual void begin(Execution& execution) const = 0;
   // For the child at `key`, if that still refers to `parent_key`. `new_values` are the parent's, after an
   // update.
   virtual Outcome apply(Execution& execution, Bytes key, Bytes parent_key,

@@ -12,6 +12,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/client.h"
 #include "sql/executor/cursors.h"
+#include "sql/executor/function_runner.h"
 #include "sql/executor/session_rights.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
@@ -90,6 +91,13 @@ class SessionState final : public FunctionHost {
     client.notice(level, SqlError(state, std::move(message)));
   }
 
+  // Only a client's session has one.
+  void set_functions(std::unique_ptr<FunctionRunner> runner) { functions_ = std::move(runner); }
+  FunctionRunner& functions() const {
+    reject(functions_ == nullptr, "calling a user's function in a repair");
+    return *functions_;
+  }
+
   int64_t clock_timestamp() override;
   uint64_t random_bits() override;
   std::string setting(std::string_view name) override { return settings.show(name); }
@@ -136,6 +144,7 @@ class SessionState final : public FunctionHost {
   std::optional<io::Instant> timer_start_;  // Only if there is a timeout.
   io::Duration time_carried_over_{};
   std::vector<uint64_t> random_words_;
+  std::unique_ptr<FunctionRunner> functions_;
 
  public:
   // It comes last. Other threads reach the transaction through it, and only its beginning is preloaded.

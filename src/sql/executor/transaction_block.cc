@@ -5,8 +5,41 @@
 #include "base/memory_account.h"
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
 
 namespace spillway::sql {
+
+TransactionBlock::Nesting::Nesting(TransactionBlock& block, const Plan* outer)
+    : block_(block), use_(block, outer) {
+  if (block.sharing_) swap_pending_work();
+}
+
+TransactionBlock::Nesting::~Nesting() {
+  if (checks_.is_set_aside) swap_pending_work();
+}
+
+// The inner statements finish their own checks and triggers, and must leave those of the outer one until it
+// ends.
+void TransactionBlock::Nesting::swap_pending_work() {
+  block_.sharing_->checks.swap_statement(checks_);
+  block_.sharing_->triggers.swap_statement(triggers_);
+}
+
+std::vector<TreeId> TransactionBlock::tables_written_by_callers() const {
+  std::vector<TreeId> tables;
+  for (const Use* use = innermost_use_; use != nullptr; use = use->outer_) {
+    if (use->plan_ != nullptr)
+      tables.insert(tables.end(), use->plan_->written_tables.begin(), use->plan_->written_tables.end());
+  }
+  return tables;
+}
+
+bool TransactionBlock::is_used_by_caller(TreeId table) const {
+  for (const Use* use = innermost_use_; use != nullptr; use = use->outer_) {
+    if (use->plan_ != nullptr && std::ranges::count(use->plan_->tables, table) > 0) return true;
+  }
+  return false;
+}
 
 void TransactionBlock::begin(int64_t now) {
   options_ = first_options_ = settings_.transaction_options();
@@ -40,7 +73,11 @@ void TransactionBlock::commit() {
 }
 
 // A COMMIT that fails ends the block.
-void TransactionBlock::check_deferred() try { sharing_->checks.check_before_commit(); } catch (...) {
+void TransactionBlock::check_deferred() try {
+  const auto refusal = MemoryRefusal::allowed();
+  sharing_->triggers.fire_deferred(/*all=*/true);
+  sharing_->checks.check_before_commit();
+} catch (...) {
   rollback();
   throw;
 }
@@ -48,6 +85,7 @@ void TransactionBlock::check_deferred() try { sharing_->checks.check_before_comm
 void TransactionBlock::end_sharing() {
   if (!sharing_) return;
   sharing_->checks.roll_back_to({});
+  sharing_->triggers.roll_back_to({});
   sharing_->shares.end();
 }
 
@@ -93,12 +131,30 @@ void TransactionBlock::abort() {
 
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
+  add_mark(name);
+  has_had_savepoints_ = true;
+}
+
+void TransactionBlock::commit_subtransaction() {
+  const Savepoint savepoint = marks_.back().savepoint;
+  marks_.pop_back();
+  or_fail(transaction_.release(savepoint));
+}
+
+Status TransactionBlock::roll_back_subtransaction() {
+  const Mark mark = std::move(marks_.back());
+  marks_.pop_back();
+  RETURN_IF_ERROR(undo_to(mark));
+  return transaction_.release(mark.savepoint);
+}
+
+void TransactionBlock::add_mark(std::string_view name) {
   marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
                     settings_.mark(), cursors_.mark(), portals_.mark(), advisory_locks_.mark(),
                     revoked_users_.size(), sealed_changes_.size(), options_.read_only,
                     sharing_ ? sharing_->shares.size() : 0,
-                    sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark()});
-  has_had_savepoints_ = true;
+                    sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
+                    sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark()});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -208,6 +264,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
   options_.read_only = settings_.transaction_options().read_only;
   if (sharing_) {
     sharing_->checks.roll_back_to(mark.foreign_keys);
+    sharing_->triggers.roll_back_to(mark.triggers);
     sharing_->shares.keep_first(mark.row_shares);
   }
   advisory_locks_.release_since(mark.advisory_locks);

@@ -19,6 +19,7 @@
 #include "sql/executor/exported_snapshots.h"
 #include "sql/executor/foreign_key_checks.h"
 #include "sql/executor/portals.h"
+#include "sql/executor/trigger_queue.h"
 #include "sql/settings/settings.h"
 
 namespace spillway::sql {
@@ -34,11 +35,50 @@ class TransactionBlock {
         share_table_(shares),
         rights_(rights) {}
 
+  // While it lives, the session's own DDL leaves the tables of that plan alone. The plan may be null.
+  class Use {
+   public:
+    Use(TransactionBlock& block, const Plan* plan)
+        : block_(block), plan_(plan), outer_(std::exchange(block.innermost_use_, this)) {}
+    Use(const Use&) = delete;
+    Use& operator=(const Use&) = delete;
+    ~Use() { block_.innermost_use_ = outer_; }
+
+   private:
+    friend class TransactionBlock;
+
+    TransactionBlock& block_;
+    const Plan* plan_;
+    const Use* outer_;
+  };
+
+  // While it lives, a statement stands still and a function runs others.
+  class Nesting {
+   public:
+    // `outer` is null between statements.
+    Nesting(TransactionBlock& block, const Plan* outer);
+    Nesting(const Nesting&) = delete;
+    Nesting& operator=(const Nesting&) = delete;
+    ~Nesting();
+
+   private:
+    void swap_pending_work();
+
+    TransactionBlock& block_;
+    Use use_;
+    ForeignKeyChecks::OfStatement checks_;
+    TriggerQueue::OfStatement triggers_;
+  };
+
   bool is_open() const { return state_ != State::none; }
   bool is_explicit() const { return state_ == State::explicit_block || has_failed(); }
   bool has_failed() const { return state_ == State::failed; }
-  // Whether other statements may share the transaction: after BEGIN, or within one simple query.
-  bool is_block() const { return is_explicit() || state_ == State::implicit_block; }
+  // Whether other statements may share the transaction: after BEGIN, or within one simple query or function.
+  bool is_block() const { return is_explicit() || state_ == State::implicit_block || is_in_function(); }
+  bool is_in_function() const { return innermost_use_ != nullptr; }
+  // By a statement that is waiting for the running function.
+  bool is_used_by_caller(TreeId table) const;
+  std::vector<TreeId> tables_written_by_callers() const;
   int64_t start_time() const { return start_time_; }
   const TransactionOptions& options() const { return options_; }
   // What AND CHAIN goes on with. As in PostgreSQL, only a commit keeps a READ ONLY that was set in a
@@ -48,12 +88,15 @@ class TransactionBlock {
   AdvisoryHolds& advisory_locks() { return advisory_locks_; }
   RowShares& row_shares() { return sharing().shares; }
   ForeignKeyChecks& foreign_keys() { return sharing().checks; }
+  TriggerQueue& triggers() { return sharing().triggers; }
   // After a statement has run, and before it answers.
   void finish_statement(Execution& execution) {
-    if (sharing_) sharing_->checks.finish_statement(execution);
+    if (!sharing_) return;
+    sharing_->checks.finish_statement(execution);
+    sharing_->triggers.finish_statement(execution);
   }
   bool has_pending_checks_of(const Table& table) const {
-    return sharing_ && sharing_->checks.involves(table);
+    return sharing_ && (sharing_->checks.involves(table) || sharing_->triggers.involves(table));
   }
 
   void begin(int64_t now);
@@ -76,6 +119,10 @@ class TransactionBlock {
   void savepoint(std::string_view name);
   void release(std::string_view name);
   void rollback_to(std::string_view name);
+  // The savepoint of a function's block that handles exceptions. No client knows of it.
+  void begin_subtransaction() { add_mark({}); }
+  void commit_subtransaction();
+  Status roll_back_subtransaction();
 
   // After a setting has changed, which may have been a mode of this transaction.
   void adopt_settings();
@@ -112,9 +159,10 @@ class TransactionBlock {
     bool read_only = false;
     size_t row_shares = 0;
     ForeignKeyChecks::Mark foreign_keys = {};
+    TriggerQueue::Mark triggers = {};
   };
 
-  // A session that uses no foreign key and no FOR SHARE goes without.
+  // A session that uses no foreign key, no trigger and no FOR SHARE goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.share_table_, block.transaction_),
@@ -122,12 +170,14 @@ class TransactionBlock {
 
     RowShares shares;
     ForeignKeyChecks checks;
+    TriggerQueue triggers{checks.modes()};
   };
 
   Sharing& sharing() {
     if (!sharing_) sharing_ = std::make_unique<Sharing>(*this);
     return *sharing_;
   }
+  void add_mark(std::string_view name);
   void check_deferred();
   void end_sharing();
 
@@ -146,6 +196,7 @@ class TransactionBlock {
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
   std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
+  const Use* innermost_use_ = nullptr;
 
   State state_ = State::none;
   bool has_queried_ = false;

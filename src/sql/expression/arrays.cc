@@ -5,7 +5,6 @@
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/compare.h"
-#include "sql/types/composite.h"
 
 namespace spillway::sql {
 namespace {
@@ -15,8 +14,6 @@ Value element_at(Value array, int64_t subscript) {
   const auto index = static_cast<size_t>(subscript - elements.lower_bound());
   return index < elements.size() ? elements[index] : Value::null();
 }
-
-Value field_at(Value record, int64_t position) { return Composite(record)[position]; }
 
 Value build_array(const Expression& node, EvaluationContext& context) {
   std::vector<Value> elements;
@@ -67,16 +64,6 @@ const Expression* make_subscript(const Expression* array, const Expression* subs
                     .evaluator = strict<element_at>,
                     .name = "ELEMENT"},
                    std::array{array, subscript}, arena);
-}
-
-const Expression* make_field(const Expression* record, size_t position, Arena& arena) {
-  const Value number = Value::of_integer(static_cast<int64_t>(position));
-  return make_node({.kind = ExpressionKind::function,
-                    .is_strict = true,
-                    .type = fields_of(record->type)[position].type,
-                    .evaluator = strict<field_at>,
-                    .name = "FIELD"},
-                   std::array{record, make_constant(TypeId::int4, number, arena)}, arena);
 }
 
 std::vector<Value> elements_of(Array array) {

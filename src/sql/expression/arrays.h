@@ -1,4 +1,4 @@
-// The nodes that make arrays, and take arrays and records apart.
+// The nodes that make arrays, and take them apart.
 #pragma once
 
 #include <vector>
@@ -13,8 +13,6 @@ const Expression* make_array(Type element, Expressions elements, Arena& arena);
 const Expression* make_array_cast(const Expression* array, const Expression* conversion, Arena& arena);
 // NULL if the subscript is out of bounds.
 const Expression* make_subscript(const Expression* array, const Expression* subscript, Arena& arena);
-// `position` is among fields_of() the record's type.
-const Expression* make_field(const Expression* record, size_t position, Arena& arena);
 
 std::vector<Value> elements_of(Array array);
 Value convert_element(const Expression& conversion, Value element, EvaluationContext context);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "sql/expression/arrays.h"
+#include "sql/expression/records.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/codecs/codec.h"
@@ -124,7 +125,8 @@ Value enforce_modifier(Call call, Value value) {
 Value read_literal_once(const Expression& node, EvaluationContext& context) {
   return context.cache->once(&node, [&] {
     const LiteralTime parsed = context.time->for_literals();
-    const TimeContext time{parsed.zone, parsed.transaction_start};
+    const TimeContext time{
+        .zone = parsed.zone, .transaction_start = parsed.transaction_start, .enums = context.time->enums};
     EvaluationContext as_written = context;
     as_written.time = &time;
     return strict<through_text>(node, as_written);
@@ -218,6 +220,10 @@ std::optional<Cast> find_cast(Type from, Type to) {
   if (is_object_reference(to)) return cast_to_reference(from, to);
   if (is_object_reference(from)) return cast_from_reference(to);
   if (const std::optional<Cast> special = find_special_cast(from, to)) return special;
+  if (from.is(record) && to.is(record)) {
+    if (!to.has_named_rows()) return Cast{implicit, unchanged};
+    return from.has_named_rows() ? std::nullopt : std::optional(Cast{implicit, reshape_row, stable});
+  }
   const TypeCategory source = category_of(from);
   const TypeCategory target = category_of(to);
   if (source == target && source == TypeCategory::number) return cast_between_numbers(from, to);
@@ -236,7 +242,7 @@ std::optional<Cast> find_cast(Type from, Type to) {
   }
   if (source != TypeCategory::string && target != TypeCategory::string) return std::nullopt;
   const auto follows_settings = [](Type type) {
-    return type.is_array || type.is(interval) || type.is(enumeration) ||
+    return type.is_array || type.is(interval) || type.is(enumeration) || type.is(record) ||
            category_of(type) == TypeCategory::date_time;
   };
   return Cast{target == TypeCategory::string ? assignment : explicit_cast, strict<through_text>,
@@ -254,6 +260,7 @@ const Expression* wrap(const Expression* operand, Type to, Evaluator evaluator, 
 }
 
 bool depends_on_session(Type type, std::string_view text, Value in_utc_at_zero, Arena& arena) {
+  if (type.id == record) return true;  // Any of its fields may.
   if (category_of(type.element()) != TypeCategory::date_time) return false;
   // It has been accepted already.
   const TimeContext elsewhere{
@@ -300,7 +307,7 @@ bool is_subtype(Type from, Type to) {
   if (is_integer(from.element()) && is_integer(to.element())) {
     return declared_size(from.id) <= declared_size(to.id);
   }
-  if (from.id == enumeration) return from == to;
+  if (from.id == enumeration || to.has_named_rows()) return from == to;
   return from.id == to.id || (from.id == float4 && to.id == float8) || (from.id == cidr && to.id == inet) ||
          (to.id == TypeId::text && (from.id == varchar || from.id == name || from.id == single_char));
 }

@@ -40,7 +40,7 @@ enum class ExpressionKind : uint8_t {
   function,
   cast,
   subquery,  // Made by the binder around a Subquery.
-  external,  // Made by the planner around an External.
+  external,  // Made by the planner around an External. For a user's function, `index` is its OID.
 };
 
 enum class Comparison : uint8_t {

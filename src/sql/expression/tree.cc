@@ -96,7 +96,8 @@ bool equivalent(const Expression& left, const Expression& right) {
   if (left.kind == column || left.kind == parameter) return left.index == right.index;
   if (left.kind == constant) return identical(left.type, left.constant, right.constant);
   return left.comparison == right.comparison && left.evaluator == right.evaluator &&
-         left.name == right.name && left.subquery == right.subquery && left.external == right.external &&
+         left.name == right.name && left.subquery == right.subquery &&
+         (left.external == right.external || (left.index != 0 && left.index == right.index)) &&
          std::ranges::equal(
              left.arguments, right.arguments,
              [](const Expression* one, const Expression* other) { return equivalent(*one, *other); });

@@ -43,7 +43,11 @@ constexpr SqlSyntax sql_syntaxes[] = {
 
 class Deparser {
  public:
-  using Renaming = std::pair<std::string_view, std::string_view>;
+  struct Renaming {
+    std::string_view old_name;
+    std::string_view new_name;
+    bool keeps_qualifiers;
+  };
 
   explicit Deparser(const Respellings& respellings, std::optional<Renaming> renaming = {})
       : respellings_(respellings), renaming_(std::move(renaming)) {}
@@ -71,7 +75,8 @@ class Deparser {
 
   void operator()(const ast::ColumnRef& node) {
     if (!renaming_) return put_name({node.schema, node.table, node.column});
-    put_name({node.column == renaming_->first ? renaming_->second : node.column});
+    put_name({renaming_->keeps_qualifiers ? node.table : "",
+              node.column == renaming_->old_name ? renaming_->new_name : node.column});
   }
 
   void operator()(const ast::TypeCast& node) {
@@ -137,7 +142,7 @@ class Deparser {
         node.over != nullptr) {
       cannot_store();
     }
-    if (!node.has_sql_syntax) return write(node.name, "(", node.arguments, ")");
+    if (!node.has_sql_syntax) return put_call(node);
     for (const SqlSyntax& syntax : sql_syntaxes) {
       if (syntax.function == node.name.name && syntax.arguments == node.arguments.size()) {
         return fill(syntax.pattern, node.arguments);
@@ -152,7 +157,7 @@ class Deparser {
   }
 
   void operator()(const ast::ParameterRef&) { cannot_store(); }
-  void operator()(const ast::Star&) { cannot_store(); }
+  void operator()(const ast::Star& node) { write(quote_identifier(node.table), ".*"); }
   void operator()(const ast::DefaultValue&) { cannot_store(); }
   void operator()(const ast::SubqueryExpr&) { cannot_store(); }
 
@@ -188,6 +193,18 @@ class Deparser {
     }
   }
 
+  void put_call(const ast::FunctionCall& call) {
+    const auto id = respellings_.find(call.name.position - 1);
+    write(id == respellings_.end() ? call.name : ast::ObjectName{"pg_catalog", id->second}, "(");
+    const size_t positional = call.arguments.size() - call.argument_names.size();
+    for (size_t i = 0; i < call.arguments.size(); ++i) {
+      write(i == 0 ? "" : ", ", call.is_variadic && i + 1 == call.arguments.size() ? "VARIADIC " : "");
+      if (i >= positional) write(quote_identifier(call.argument_names[i - positional]), " => ");
+      put(&call.arguments[i]);
+    }
+    put(")");
+  }
+
   void put_number(std::string_view digits) {
     digits.starts_with('-') ? write("(", digits, ")") : put(digits);
   }
@@ -220,8 +237,8 @@ std::string deparse_expression(const ast::Expr& expression, const Respellings& r
 }
 
 std::string deparse_renaming_column(const ast::Expr& expression, std::string_view old_name,
-                                    std::string_view new_name) {
-  return Deparser({}, Deparser::Renaming(old_name, new_name)).text_of(expression);
+                                    std::string_view new_name, bool keeps_qualifiers) {
+  return Deparser({}, Deparser::Renaming{old_name, new_name, keeps_qualifiers}).text_of(expression);
 }
 
 }  // namespace spillway::sql

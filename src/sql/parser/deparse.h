@@ -15,8 +15,8 @@ using Respellings = std::map<uint32_t, std::string>;
 // may hold: subqueries, parameters, aggregates and the like.
 std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings = {});
 
-// The same, for after a column or its table has been renamed. No column's name is qualified in the result.
+// The same, for after a column or its table has been renamed. Only OLD and NEW need their qualifiers kept.
 std::string deparse_renaming_column(const ast::Expr& expression, std::string_view old_name,
-                                    std::string_view new_name);
+                                    std::string_view new_name, bool keeps_qualifiers = false);
 
 }  // namespace spillway::sql

@@ -59,6 +59,10 @@ TokenKind Lexer::scan() {
     scanner_.take_while(continues_word);
     return word;
   }
+  if (scanner_.rest().starts_with("..")) {
+    scanner_.take(2);
+    return symbol;
+  }
   if (is_digit(first) || (first == '.' && is_digit(scanner_.peek(1)))) return scan_number();
   scanner_.take(1);
   if (first == '\'') return scan_string(/*backslash_escapes=*/false);
@@ -72,7 +76,7 @@ TokenKind Lexer::scan() {
 TokenKind Lexer::scan_number() {
   TokenKind kind = integer;
   scanner_.digits();
-  if (scanner_.skip('.')) {
+  if (scanner_.peek(1) != '.' && scanner_.skip('.')) {
     scanner_.digits();
     kind = decimal;
   }

@@ -18,7 +18,7 @@ enum class TokenKind : uint8_t {
   plain_string,  // In single quotes, which are all that has to be removed to get its value.
   other_string,
   parameter,
-  symbol,  // One character of an operator or of punctuation.
+  symbol,  // One character of an operator or of punctuation, or the two dots of a range.
 };
 
 struct Token {

@@ -203,7 +203,7 @@ std::string_view query_of_view(std::string_view statement) {
 
 }  // namespace
 
-ParseTree::ParseTree(std::string_view text) {
+ParseTree::ParseTree(std::string_view text, Origin origin) {
   if (text.size() > max_statement_bytes) {
     fail(sqlstate::program_limit_exceeded, "statement is longer than {} bytes", max_statement_bytes);
   }
@@ -222,7 +222,8 @@ ParseTree::ParseTree(std::string_view text) {
   for (const PgQuery__RawStmt* statement : std::span(job.tree->stmts, job.tree->n_stmts)) {
     const size_t bytes = statement->stmt_len == 0 ? std::string_view::npos : statement->stmt_len;
     const auto view_query = [&] { return query_of_view(text.substr(statement->stmt_location, bytes)); };
-    statements_.push_back(Transformer(arena_, view_query).statement_or_refusal(*statement->stmt));
+    statements_.push_back(
+        Transformer(arena_, view_query, origin == Origin::catalog).statement_or_refusal(*statement->stmt));
   }
 }
 

@@ -19,7 +19,9 @@ inline constexpr int max_set_operations = 1000;
 
 class ParseTree {
  public:
-  explicit ParseTree(std::string_view text);
+  enum class Origin : bool { client, catalog };
+
+  explicit ParseTree(std::string_view text, Origin origin = Origin::client);
 
   std::span<const ast::Stmt> statements() const { return statements_; }
 

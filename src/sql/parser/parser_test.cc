@@ -114,8 +114,8 @@ std::string refusal_of(std::string_view text) {
 
 TEST(Parser, WhatTheTreeLacksIsRefusedByItsNameInSql) {
   const std::pair<std::string_view, std::string_view> features[] = {
-      {"SELECT 1; CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f()", "CREATE TRIGGER"},
-      {"CREATE FUNCTION f() RETURNS int AS '' LANGUAGE sql", "CREATE FUNCTION"},
+      {"SELECT 1; CREATE RULE g AS ON INSERT TO t DO NOTHING", "CREATE RULE"},
+      {"CREATE POLICY p ON t", "CREATE POLICY"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"DROP RULE r ON t", "DROP RULE"},
       {"ALTER TABLE t ALTER c SET STORAGE plain", "ALTER TABLE ... SET STORAGE"},

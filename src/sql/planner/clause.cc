@@ -7,15 +7,33 @@
 #include "sql/executor/query.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/set_calls.h"
+#include "sql/planner/stored_calls.h"
 #include "sql/planner/table_rules.h"
+#include "sql/planner/variables.h"
 #include "sql/planner/views.h"
 #include "sql/planner/windows.h"
 
 namespace spillway::sql {
+
+namespace {
+
+// It has the row type of the table or view that the columns come from, if they are just that one's.
+const Expression* row_of_relation(std::span<const RowMember> members, std::span<const NamedValue> columns,
+                                  Planner& planner) {
+  const Expression* row = make_anonymous_row(members, planner.arena());
+  const Type named{TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+  if (!named.has_named_rows() || planner.view_context().outer != nullptr ||
+      planner.row_fields(named) != fields_of_constructor(*row))
+    return row;
+  return planner.binder().coerce(row, named, Coercion::implicit);
+}
+
+}  // namespace
 
 const Expression* Clause::bind(const ast::Expr& node) {
   if (ViewUses* uses = planner_.view_context().uses) uses->note_literals_in(node);
@@ -31,6 +49,9 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   for (const ast::SelectItem& target : targets) {
     if (const auto* star = target.value->as<ast::Star>()) {
       expand_star(star->table, bound);
+    } else if (const auto* field = target.value->as<ast::FieldSelect>();
+               field != nullptr && field->field.empty()) {
+      expand_row(*field->row, bound);
     } else {
       const Expression* value = bind(*target.value);
       const auto source = std::ranges::find(names_.columns(), value, &NamedValue::value);
@@ -43,7 +64,21 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   return bound;
 }
 
+void Clause::expand_row(const ast::Expr& written, NamedValues& targets) {
+  const Expression* row = bind(written);
+  const std::vector<CompositeField> fields = planner_.binder().fields_in(*row);
+  if (fields.empty()) fail(sqlstate::wrong_object_type, "record type has not been registered");
+  for (size_t i = 0; i < fields.size(); ++i)
+    targets.push_back({std::string(fields[i].name), make_field(row, i, fields[i].type, planner_.arena())});
+}
+
 void Clause::expand_star(std::string_view table, NamedValues& targets) {
+  if (variables() != nullptr && names_with_table(table) == nullptr) {
+    if (const auto members = variables()->expand(table, planner_.arena())) {
+      for (const RowMember& member : *members) targets.push_back({std::string(member.name), member.value});
+      return;
+    }
+  }
   if (table.empty() && names_.empty()) {
     fail(sqlstate::syntax_error, "SELECT * with no tables specified is not valid");
   }
@@ -73,20 +108,17 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
   std::string_view table;
   if (const auto* star = node.as<ast::Star>()) table = star->table;
   if (const auto* name = node.as<ast::ColumnRef>(); name != nullptr && name->table.empty()) {
-    const auto has_column = [&](const EnclosingQuery& query) {
-      return query.names->find({}, name->column) != nullptr;
-    };
-    if (names_.find({}, name->column) == nullptr &&
-        std::ranges::none_of(planner_.enclosing_queries(), has_column))
-      table = name->column;
+    if (!has_column({}, name->column)) table = name->column;
   }
   const Names* names = table.empty() ? nullptr : names_with_table(table);
+  if (names == nullptr && node.is<ast::Star>() && variables() != nullptr)
+    return variables()->expand(table, planner_.arena());
   if (names == nullptr || names->shape_of(table) == Names::Shape::scalar) return std::nullopt;
   reject(names->shape_of(table) == Names::Shape::nullable_row,
          "a whole row from the nullable side of an outer join");
   std::vector<RowMember> members;
   for (const NamedValue& each : names->columns(table)) {
-    if (!each.is_hidden) members.push_back({each.name, column(table, each.name)});
+    if (!each.is_hidden) members.push_back({each.name, table_column(table, each.name)});
   }
   return members;
 }
@@ -98,7 +130,36 @@ const Expression* Clause::constrain(const Expression* value, uint32_t domain) {
   return make_case(value->type, std::array{passes, value, value}, planner_.arena());
 }
 
+Variables* Clause::variables() const {
+  return planner_.view_context().outer == nullptr ? planner_.variables() : nullptr;
+}
+
+bool Clause::has_column(std::string_view table, std::string_view name) const {
+  const auto has_it = [&](const EnclosingQuery& query) { return query.names->find(table, name) != nullptr; };
+  return names_.find(table, name) != nullptr || std::ranges::any_of(planner_.enclosing_queries(), has_it);
+}
+
+// Null if the name does not mean one.
+const Expression* Clause::variable(std::string_view qualifier, std::string_view name) {
+  using enum Variables::Precedence;
+  const bool is_column = has_column(qualifier, name);
+  if (is_column && variables()->precedence() == Variables::Precedence::column) return nullptr;
+  const std::array parts{qualifier, name};
+  const Expression* found =
+      variables()->find(std::span(parts).subspan(qualifier.empty() ? 1 : 0), is_column, planner_.arena());
+  if (found == nullptr || !is_column || variables()->precedence() != neither) return found;
+  SqlError error(sqlstate::ambiguous_column, fmt::format(R"(column reference "{}{}{}" is ambiguous)",
+                                                         qualifier, qualifier.empty() ? "" : ".", name));
+  error.detail = "It could refer to either a PL/pgSQL variable or a table column.";
+  throw error;
+}
+
 const Expression* Clause::column(std::string_view table, std::string_view name) {
+  const Expression* found = variables() == nullptr ? nullptr : variable(table, name);
+  return found != nullptr ? found : table_column(table, name);
+}
+
+const Expression* Clause::table_column(std::string_view table, std::string_view name) {
   if (const NamedValue* found = names_.find(table, name)) {
     planner_.note_read(*found);
     return found->value;
@@ -118,8 +179,10 @@ const Expression* Clause::column(std::string_view table, std::string_view name) 
          fmt::format("the system column {} in this place", name));
   if (table.empty()) {
     if (const Names* names = names_with_table(name)) {
-      reject(names->shape_of(name) != Names::Shape::scalar, "a reference to a whole row");
-      return column(name, names->columns(name).front().name);
+      const ast::Star star{name};
+      if (const auto members = whole_row(ast::Expr{{&star}}))
+        return row_of_relation(*members, names->columns(name), planner_);
+      return table_column(name, names->columns(name).front().name);
     }
     fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);
   }
@@ -140,6 +203,11 @@ const Expression* Clause::qualified_column(const ast::ColumnRef& name) {
     if (const auto columns = planner_.enclosing_queries()[level].names->columns_in(name.schema, name.table)) {
       return planner_.pass_inward(value_among(*columns), name.column, level);
     }
+  }
+  if (variables() != nullptr) {
+    const std::array parts{name.schema, name.table, name.column};
+    if (const Expression* field = variables()->find(parts, /*has_other_meaning=*/false, planner_.arena()))
+      return field;
   }
   fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", name.table);
 }
@@ -210,6 +278,20 @@ std::span<const Routine> Clause::system_routines(const ast::ObjectName& name) {
 
 const Expression* Clause::function(std::string_view name, Expressions arguments) {
   return bind_session_function(name, arguments, planner_);
+}
+
+bool Clause::has_stored_functions(const ast::FunctionCall& call) {
+  return !stored_candidates(call, planner_).empty();
+}
+
+const Expression* Clause::stored_call(const ast::FunctionCall& call, Expressions arguments,
+                                      std::span<const Routine> rivals) {
+  const StoredFunction* chosen = choose_stored_function(call, arguments, rivals, planner_);
+  if (chosen == nullptr) return nullptr;
+  if (chosen->is_procedure)
+    fail(sqlstate::wrong_object_type, "{} is a procedure, and needs CALL", chosen->name);
+  const Expression* node = make_stored_call(*chosen, call, arguments, *this, planner_);
+  return chosen->returns_set ? set_call({node, nullptr}) : node;
 }
 
 }  // namespace spillway::sql

@@ -24,6 +24,13 @@ class Clause : public Scope {
   void allow(SetCalls& sets) { sets_ = &sets; }
   void allow(Windows& windows) { windows_ = &windows; }
 
+  // Whether that is how a plain Clause refuses an aggregate, a window function, or a function that returns a
+  // set.
+  static bool needs_query(const SqlError& error) {
+    return error.state == sqlstate::grouping_error || error.state == sqlstate::windowing_error ||
+           error.state == sqlstate::feature_not_supported;
+  }
+
   // Its type may be unknown.
   const Expression* bind(const ast::Expr& node);
   const Expression* bind_value(const ast::Expr& node) { return planner_.binder().resolve(bind(node)); }
@@ -43,9 +50,18 @@ class Clause : public Scope {
   const Expression* window_call(const WindowCall& call) override;
   std::span<const Routine> system_routines(const ast::ObjectName& name) override;
   const Expression* function(std::string_view name, Expressions arguments) override;
+  bool has_stored_functions(const ast::FunctionCall& call) override;
+  const Expression* stored_call(const ast::FunctionCall& call, Expressions arguments,
+                                std::span<const Routine> rivals) override;
+  // Null unless its text is that of a function's statement.
+  virtual Variables* variables() const;
 
  private:
   void expand_star(std::string_view table, NamedValues& targets);
+  void expand_row(const ast::Expr& written, NamedValues& targets);
+  bool has_column(std::string_view table, std::string_view name) const;
+  const Expression* variable(std::string_view qualifier, std::string_view name);
+  const Expression* table_column(std::string_view table, std::string_view name);
   bool is_outer_table(std::string_view table) const;
   const Names* names_with_table(std::string_view table) const;
   bool has_only_outer_columns(const AggregateCall& call) const;

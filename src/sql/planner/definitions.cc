@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "sql/catalog/stored_function.h"
 #include "sql/catalog/user_type.h"
 #include "sql/executor/reference.h"
 #include "sql/executor/session_state.h"
@@ -89,15 +90,55 @@ std::string DefinitionWriter::constraint(const ForeignKey& key) const {
 }
 
 std::string DefinitionWriter::create_index(const Index& index) const {
-  return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING {} {}{}", index.is_unique() ? "UNIQUE " : "",
-      quote_identifier(index.name), table_.is_partitioned() ? "ONLY " : "",
-      brackets_ == Brackets::fewer ? relation_name(text_of(table_.id))
-                                   : qualified_name(execution_.schema(), table_.parent, table_.name),
-      index.method, key_of(index), index.predicate.empty() ? "" : " WHERE " + expression(index.predicate));
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING {} {}{}", index.is_unique() ? "UNIQUE " : "",
+                     quote_identifier(index.name), table_.is_partitioned() ? "ONLY " : "", table_name(),
+                     index.method, key_of(index),
+                     index.predicate.empty() ? "" : " WHERE " + expression(index.predicate));
 }
 
-TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type) const {
+std::string DefinitionWriter::create_trigger(const Trigger& trigger) const {
+  std::vector<std::string> events;
+  for (const TriggerEvent event :
+       {TriggerEvent::insert, TriggerEvent::erase, TriggerEvent::update, TriggerEvent::truncate}) {
+    if (!trigger.is_for(event)) continue;
+    events.emplace_back(keyword_of(event));
+    if (event != TriggerEvent::update) continue;
+    for (std::string_view separator = " OF "; const int16_t number : trigger.columns) {
+      if (const std::optional<size_t> position = table_.position_of_column(number))
+        events.back()
+            .append(std::exchange(separator, ", "))
+            .append(quote_identifier(table_.columns[*position].name));
+    }
+  }
+  const std::string timing = fmt::format(" {}DEFERRABLE INITIALLY {}", trigger.is_deferrable ? "" : "NOT ",
+                                         trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
+  return fmt::format("CREATE {}TRIGGER {} {} {} ON {}{} FOR EACH {}{} EXECUTE FUNCTION {}",
+                     trigger.is_constraint ? "CONSTRAINT " : "", quote_identifier(trigger.name),
+                     trigger.is_before() ? "BEFORE" : "AFTER", fmt::join(events, " OR "), table_name(),
+                     trigger.is_constraint ? timing : "", trigger.is_for_rows() ? "ROW" : "STATEMENT",
+                     trigger.condition.empty() ? "" : " WHEN (" + condition_of(trigger) + ")",
+                     action_of(trigger));
+}
+
+std::string DefinitionWriter::condition_of(const Trigger& trigger) const {
+  return print_term(*analyze(trigger.condition, TypeId::boolean, /*keeps_qualifiers=*/true), brackets_);
+}
+
+std::string DefinitionWriter::action_of(const Trigger& trigger) const {
+  std::vector<std::string> arguments;
+  for (const std::string& argument : trigger.arguments) arguments.push_back(quote_literal(argument));
+  return fmt::format(
+      "{}({})", execution_.session().object_name(TypeId::regproc, static_cast<uint32_t>(trigger.function)),
+      fmt::join(arguments, ", "));
+}
+
+std::string DefinitionWriter::table_name() const {
+  if (brackets_ == Brackets::fewer) return relation_name(text_of(table_.id));
+  return qualified_name(execution_.schema(), table_.parent, table_.name);
+}
+
+TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
+                                      bool keeps_qualifiers) const {
   const Schema& schema = execution_.schema();
   const SearchPath& path = execution_.session().search_path();
   DefinitionContext context{
@@ -106,13 +147,18 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type)
       .name_of_sequence = [&](std::string_view text) { return relation_name(text); },
       .find_type =
           [&](const ast::TypeName& written) {
-            const UserType* found = find_user_type(schema, path, written.name);
-            return std::pair(type_written_as(written, found), found != nullptr && found->is_domain
-                                                                  ? name_of_user_type(schema, path, *found)
-                                                                  : "");
+            const DeclaredType found = type_written_as(written, find_user_type(schema, path, written.name));
+            return std::pair(found.type, found.domain == ObjectId{} ? "" : name_of_type(schema, path, found));
           },
-      .name_of_type = [&](Type named) { return name_of_type(schema, path, named); },
-      .time = execution_.time()};
+      .name_of_type = [&](Type named) { return name_of_type(schema, path, {named}); },
+      .find_function = [&](const ast::FunctionCall& call) -> std::optional<DefinitionContext::Callee> {
+        const auto* function = schema.find<StoredFunction>(stored_type_id(call.name).value_or(ObjectId{}));
+        const auto match = function == nullptr ? std::nullopt : ArgumentMatch::of(*function, call);
+        if (!match) return std::nullopt;
+        return {{name_of_function(schema, path, *function), match->types, function->result.type}};
+      },
+      .time = execution_.time(),
+      .keeps_qualifiers = keeps_qualifiers};
   context.time.is_stored_text = true;
   try {
     return Analyzer(context).analyze_as(StoredExpression(stored_text).node(), type);

@@ -36,10 +36,15 @@ class DefinitionWriter {
   std::string constraint(const Index& index) const;
   std::string constraint(const ForeignKey& key) const;
   std::string create_index(const Index& index) const;
+  std::string create_trigger(const Trigger& trigger) const;
+  std::string condition_of(const Trigger& trigger) const;
+  // What follows EXECUTE FUNCTION.
+  std::string action_of(const Trigger& trigger) const;
 
  private:
-  TermPointer analyze(const std::string& stored_text, Type type) const;
+  TermPointer analyze(const std::string& stored_text, Type type, bool keeps_qualifiers = false) const;
   std::string key_of(const Index& index) const;
+  std::string table_name() const;
   // For a literal that holds an id (catalog/references.h). With its schema, if the search path would not find
   // it otherwise.
   std::string relation_name(std::string_view literal) const;

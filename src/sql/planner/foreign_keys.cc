@@ -1,11 +1,13 @@
 #include "sql/planner/foreign_keys.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "sql/executor/writes/child_change.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/table_rules.h"
+#include "sql/planner/triggers.h"
 
 namespace spillway::sql {
 namespace {
@@ -18,8 +20,9 @@ class ForeignKeyPlanner {
   void plan(TableWriter& writer, const RowWrites& writes) {
     for (unplanned_.emplace_back(&writer, writes); !unplanned_.empty();) {
       check_for_interrupts();
-      const auto [next, its_writes] = std::move(unplanned_.back());
+      auto [next, its_writes] = std::move(unplanned_.back());
       unplanned_.pop_back();
+      add_triggers(*next, its_writes);
       next->set_references(references_of(next->table(), its_writes));
       if (next->is_partitioned()) add_partitions_of(*next, its_writes);
     }
@@ -31,7 +34,23 @@ class ForeignKeyPlanner {
     for (const uint16_t column : partition_columns(writer.table())) {
       if (std::ranges::count(writes.updated_columns, column) > 0) writes.inserts = writes.deletes = true;
     }
+    for (const TableWriter& partition : writer.partitions()) {
+      if (!writes.updated_columns.empty() && may_change_updated_rows(planner_.schema(), partition.table()))
+        writes.inserts = writes.deletes = true;
+    }
     for (TableWriter& partition : writer.partitions()) unplanned_.emplace_back(&partition, writes);
+  }
+
+  void add_triggers(TableWriter& writer, RowWrites& writes) {
+    std::vector<TriggerEvent> events;
+    if (writes.inserts) events.push_back(TriggerEvent::insert);
+    if (writes.deletes) events.push_back(TriggerEvent::erase);
+    if (!writes.updated_columns.empty()) events.push_back(TriggerEvent::update);
+    writer.set_triggers(plan_triggers(writer.table(), events, writes.updated_columns, planner_));
+    if (!writes.updated_columns.empty() && may_change_updated_rows(planner_.schema(), writer.table())) {
+      writes.updated_columns.resize(writer.table().columns.size());
+      std::iota(writes.updated_columns.begin(), writes.updated_columns.end(), 0);
+    }
   }
 
   TableReferences references_of(const Table& table, const RowWrites& writes) {

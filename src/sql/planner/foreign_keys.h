@@ -14,7 +14,7 @@ struct RowWrites {
   std::vector<uint16_t> updated_columns = {};
 };
 
-// It has every table that is involved locked whenever the plan runs.
+// It has every table that is involved locked whenever the plan runs, and gives each writer its triggers.
 void plan_foreign_keys(TableWriter& writer, const RowWrites& writes, Planner& planner);
 
 // The lock that UPDATE, or DELETE, takes on a row.

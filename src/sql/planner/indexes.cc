@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/function_runner.h"
 #include "sql/expression/arrays.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/logic.h"
@@ -116,6 +117,12 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   planner.binder().set_case_rules(case_rules_of(*plan.schema, table.parent));
   const Expression* value = planner.fold(bind_over_row(StoredExpression(text).node(), table, planner));
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
+  sql::visit(*value, [](const Expression& node) {
+    const StoredCall* call = StoredCall::of(node);
+    reject(call != nullptr && call->function().volatility == Volatility::immutable,
+           "a user's function in an index");
+    return true;
+  });
   fail(sqlstate::invalid_object_definition, "functions in an index must be marked IMMUTABLE");
 }
 

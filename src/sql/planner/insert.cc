@@ -167,8 +167,13 @@ class InsertPlanner {
     Clause clause(planner_, none, "VALUES");
     for (const ast::Exprs row : rows) {
       std::vector<const Expression*> values;
-      for (const ast::Expr& item : row)
-        values.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
+      for (const ast::Expr& item : row) {
+        if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
+          for (const RowMember& member : *members) values.push_back(member.value);
+        } else {
+          values.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
+        }
+      }
       add_row(values);
     }
   }

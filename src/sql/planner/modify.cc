@@ -84,8 +84,8 @@ class ModificationPlanner {
     if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {
       parts.primary_key = path.search.equal;
     }
-    parts.is_decided_by_row =
-        parts.change && !parts.returning.columns && is_decided_by_row(*parts.change, parts.writer);
+    parts.is_decided_by_row = parts.change && !parts.returning.columns && !planner_.plan().calls_functions &&
+                              is_decided_by_row(*parts.change, parts.writer);
   }
 
   void find_rows_by_join(Modification::Parts& parts) {

@@ -43,19 +43,32 @@ const Object& Planner::find_relation(const ast::ObjectName& name) const {
 
 EnumCatalog::Definition Planner::enum_of(Type type) const { return enum_in(schema(), type); }
 
+std::vector<CompositeField> Planner::row_fields(Type type) const {
+  if (const StoredView* view = view_context_.view) {
+    const auto bound =
+        std::ranges::find(view->rows, DeclaredType{type}.definition(), &RowBinding::definition);
+    if (bound != view->rows.end()) {
+      std::vector<CompositeField> fields;
+      for (const ViewColumn& field : bound->fields) fields.push_back({field.name, field.type});
+      return fields;
+    }
+  }
+  return row_fields_in(schema(), type);
+}
+
 NamedType Planner::find_type(const ast::TypeName& written) {
   const auto offset = static_cast<uint32_t>(written.name.position - 1);
-  const UserType* found = nullptr;
+  const Object* found = nullptr;
   if (const StoredView* view = view_context_.view) {
     const auto binding = std::ranges::find(view->types, offset, &TypeBinding::offset);
-    if (binding != view->types.end()) found = schema().find<UserType>(binding->type);
+    if (binding != view->types.end()) found = schema().holder_of(binding->type);
   }
   if (found == nullptr) require_usage_of(written.name.schema);
   if (found == nullptr) found = find_user_type(schema(), plan_.search_path, written.name);
   if (found != nullptr && view_context_.uses != nullptr)
     view_context_.uses->types.push_back({offset, found->id});
-  return {type_written_as(written, found),
-          found != nullptr && found->is_domain ? static_cast<uint32_t>(found->id) : 0};
+  const auto [type, domain] = type_written_as(written, found);
+  return {type, static_cast<uint32_t>(domain)};
 }
 
 const Table& Planner::use_table(const ast::ObjectName& name) {

@@ -18,6 +18,7 @@ class Names;
 enum class RequirementId : uint32_t;
 struct NamedValue;
 struct SystemRelation;
+class Variables;
 struct ViewUses;
 
 // A query around the one that is being planned.
@@ -68,6 +69,10 @@ class Planner final : public EnumCatalog {
   // A table, a view or a sequence. Fails with 42P01 if there is none.
   const Object& find_relation(const ast::ObjectName& name) const;
   Definition enum_of(Type type) const override;
+  std::vector<CompositeField> row_fields(Type type) const override;
+  // Null unless the statement stands in a function.
+  Variables* variables() const { return variables_; }
+  void set_variables(Variables* variables) { variables_ = variables; }
   NamedType find_type(const ast::TypeName& written);
   // Null unless the name stands in the query of a stored view.
   const RelationBinding* binding_of(const ast::ObjectName& name) const;
@@ -86,6 +91,7 @@ class Planner final : public EnumCatalog {
   // The columns are given by position. Without any, the privilege on any column will do.
   void require_on_columns(const Table& table, Privileges privilege, std::span<const size_t> columns);
   void require_column(RequirementId requirement, int16_t number);
+  void require_usage_of(std::string_view name_space) const;
   // For a column that the statement names. It also marks it as used.
   void note_read(const NamedValue& column);
   // The relation of that reading has taken all slots from `first` on.
@@ -132,12 +138,11 @@ class Planner final : public EnumCatalog {
     Slot end;
   };
 
-  void require_usage_of(std::string_view name_space) const;
-
   Plan& plan_;
   ParameterTypes& parameters_;
   Binder binder_;
   ViewContext view_context_;
+  Variables* variables_ = nullptr;
   size_t row_locks_ = 0;
   std::vector<bool> used_;
   std::vector<Reading> readings_;

@@ -19,14 +19,16 @@ RowInserter::RowInserter(Planner& planner, const Table& table, std::vector<size_
   }
 }
 
-void RowInserter::insert(EntryQueue& entries, std::span<const Value> values) const {
+bool RowInserter::insert(EntryQueue& entries, std::span<const Value> values) const {
   Execution& execution = entries.execution();
   check_for_interrupts();
   Value* row = execution.frame() + row_;
   for (size_t i = 0; i < columns_.size(); ++i) row[columns_[i]] = values[i];
   Evaluation evaluation(execution);
   evaluation.assign(defaults_);
+  if (!writer_.admits(execution, TriggerEvent::insert, nullptr, row, evaluation.arena())) return false;
   writer_.insert(entries, row);
+  return true;
 }
 
 }  // namespace spillway::sql

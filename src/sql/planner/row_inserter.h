@@ -15,8 +15,12 @@ class RowInserter {
   // `columns` are the positions in the table of the values that insert() will get.
   RowInserter(Planner& planner, const Table& table, std::vector<size_t> columns);
 
-  // The values have their columns' types, modifiers included. It polls the execution.
-  void insert(EntryQueue& entries, std::span<const Value> values) const;
+  void begin_statement(Execution& execution) const {
+    writer_.begin_statement(execution, TriggerEvent::insert);
+  }
+  // The values have their columns' types, modifiers included. It polls the execution. False if a trigger has
+  // had the row skipped.
+  bool insert(EntryQueue& entries, std::span<const Value> values) const;
 
  private:
   TableWriter writer_;

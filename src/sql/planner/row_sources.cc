@@ -2,15 +2,29 @@
 
 #include <array>
 
+#include "sql/executor/function_runner.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/arrays.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/set_calls.h"
 
 namespace spillway::sql {
 namespace {
+
+// Empty unless a user's function has one OUT parameter, and that has a name.
+std::string_view name_of_sole_output(const Expression& call) {
+  const StoredCall* stored = StoredCall::of(call);
+  if (stored == nullptr) return {};
+  if (call.type == TypeId::record) {
+    fail(sqlstate::syntax_error, R"(a column definition list is required for functions returning "record")");
+  }
+  const std::vector<FunctionParameter>& parameters = stored->function().parameters;
+  const auto output = std::ranges::find_if(parameters, &FunctionParameter::is_output);
+  return output == parameters.end() ? std::string_view() : output->name;
+}
 
 // In FROM alone, unnest(a, b) stands for unnest(a) beside unnest(b).
 std::vector<const Expression*> bind_calls(const ast::Expr& written, Clause& clause) {
@@ -103,18 +117,26 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
 
   NamedValues outputs;
   const bool takes_alias = values.size() == 1 && !function.alias.name.empty();
+  std::vector<Assignment> assignments;
   for (const Expression* value : values) {
     if (!sets.empty() && value->kind != ExpressionKind::column) {
       fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
     }
-    const std::span<const CompositeField> fields = fields_of(value->type);
+    const std::string_view output = name_of_sole_output(sets.empty() ? *value : sets.first_call());
+    if (sets.empty() && value->type.is(TypeId::record)) {  // It must be called once, not once for each field.
+      assignments.push_back({planner.add_slots(1), planner.fold(value)});
+      value = make_column(assignments.back().slot, value->type, value->name, planner.arena());
+    }
+    const std::vector<CompositeField> fields =
+        value->type.is(TypeId::record) ? planner.binder().fields_in(*value) : std::vector<CompositeField>();
     for (size_t i = 0; i < fields.size(); ++i)
-      outputs.push_back({std::string(fields[i].name), make_field(value, i, planner.arena())});
+      outputs.push_back({std::string(fields[i].name), make_field(value, i, fields[i].type, planner.arena())});
     if (!fields.empty()) continue;
     const std::string name = ast::column_name({function.call});
     // In PostgreSQL these functions have an OUT parameter, which names the column.
     const bool is_named_value = name.starts_with("json") && name.find("_array_elements") != std::string::npos;
     outputs.push_back({is_named_value                     ? "value"
+                       : !output.empty()                  ? std::string(output)
                        : name == "pg_partition_ancestors" ? "relid"
                        : takes_alias                      ? std::string(function.alias.name)
                                                           : name,
@@ -127,9 +149,9 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
   }
 
   PlannedQuery query{.first = planner.add_slots(outputs.size())};
-  std::vector<Assignment> assignments;
   for (const NamedValue& output : outputs) {
-    assignments.push_back({query.first + static_cast<Slot>(assignments.size()), planner.fold(output.value)});
+    assignments.push_back(
+        {query.first + static_cast<Slot>(query.columns.size()), planner.fold(output.value)});
     query.columns.push_back(output.describe());
   }
   query.root = with_projection(sets.empty() ? one_empty_row() : sets.plan(), std::move(assignments));

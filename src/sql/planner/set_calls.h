@@ -17,6 +17,7 @@ class SetCalls {
   // The column that numbers the rows of each expansion.
   const Expression* ordinality();
   bool empty() const { return outputs_.empty(); }
+  const Expression& first_call() const { return *outputs_.front().set.call; }
   bool is_read_by(const Expression& expression) const;
 
   void rewrite_arguments(absl::FunctionRef<const Expression*(const Expression&)> replacement);

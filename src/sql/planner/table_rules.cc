@@ -20,6 +20,8 @@ class CheckClause : public Clause {
  public:
   using Clause::Clause;
 
+  Variables* variables() const override { return nullptr; }
+
   PlannedSubquery subquery(const ast::SelectStmt& /*select*/) override {
     fail(sqlstate::feature_not_supported,
          "cannot use subquery in a check constraint, an index or a DEFAULT expression");
@@ -57,6 +59,12 @@ const UserType& domain_with_id(ObjectId id, const Planner& planner) {
   const auto* domain = planner.schema().find<UserType>(id);
   if (domain == nullptr) fail(sqlstate::data_corrupted, "the domain of a column is not in the catalog");
   return *domain;
+}
+
+// For text that is not that of a view which is being read or defined.
+auto leave_view(Planner& planner) {
+  return absl::Cleanup(
+      [&planner, view = std::exchange(planner.view_context(), {})] { planner.view_context() = view; });
 }
 
 auto read_stored_text(Binder& binder) {
@@ -125,6 +133,12 @@ const Expression* bind_over_row(const ast::Expr& expression, const Table& table,
   return CheckClause(planner, names, "index expressions").bind_value(expression);
 }
 
+const Expression* bind_trigger_condition(const ast::Expr& expression, const Table& table, Planner& planner) {
+  Names names("old", columns_of(table, 0, planner.arena()));
+  names.add({"new", columns_of(table, static_cast<Slot>(table.columns.size()), planner.arena())});
+  return CheckClause(planner, names, "WHEN").bind_condition(&expression);
+}
+
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,
                                   Planner& planner) {
   const Names names(old.name, columns_of(old, 0, planner.arena()));
@@ -156,6 +170,8 @@ const Expression* plan_default(const Column& column, Planner& planner) {
   const std::string& text =
       inherits ? domain_with_id(column.domain, planner).default_text : column.default_text;
   if (text.empty()) return make_constant(column.type, Value::null(), planner.arena());
+  const auto back_to_view = leave_view(planner);
+  check_stack_depth();  // The default of a parameter may call its own function.
   return planner.fold(bind_default(StoredExpression(text), column, planner));
 }
 
@@ -169,10 +185,7 @@ const Expression* bind_domain_check(const ast::Expr& expression, const Expressio
 }
 
 const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planner& planner) {
-  // The text of the checks is not that of a view which is being read or defined.
-  const absl::Cleanup back_to_view = [&planner, view = std::exchange(planner.view_context(), {})] {
-    planner.view_context() = view;
-  };
+  const auto back_to_view = leave_view(planner);
   check_stack_depth();
   const UserType& domain = domain_with_id(id, planner);
   Arena& arena = planner.arena();

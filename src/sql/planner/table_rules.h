@@ -17,7 +17,9 @@ const Expression* bind_check(const ast::Expr& expression, const Table& table, Pl
 const Expression* bind_default(const StoredExpression& stored, const Column& column, Planner& planner);
 const Expression* bind_check(const StoredExpression& stored, const Table& table, Planner& planner);
 
-// For an index, over the same frame.
+// WHEN, over a frame of the old row and then the new one.
+const Expression* bind_trigger_condition(const ast::Expr& expression, const Table& table, Planner& planner);
+// For an index, over the frame of a check.
 const Expression* bind_over_row(const ast::Expr& expression, const Table& table, Planner& planner);
 // What ALTER COLUMN ... TYPE gives `column`, over a frame that is just the old table's row.
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,

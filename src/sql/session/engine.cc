@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
+#include "sql/procedural/function_plans.h"
 #include "sql/repair/repairs.h"
 #include "sql/session/plan_cache.h"
 
@@ -24,6 +25,7 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
     : database_(database),
       catalog_(std::make_unique<Catalog>(database, environment.credentials())),
       plans_(std::make_unique<PlanCache>()),
+      functions_(std::make_unique<procedural::FunctionCache>()),
       workspace_(std::make_unique<Workspace>(environment, options.temporary_directory,
                                              options.temporary_file_bytes, options.total_memory_bytes)),
       sessions_(std::make_unique<ActivityRegistry>(environment.worker_count())),

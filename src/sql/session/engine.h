@@ -28,6 +28,10 @@ class Workspace;
 struct Role;
 struct User;
 
+namespace procedural {
+class FunctionCache;
+}
+
 struct EngineOptions {
   std::string temporary_directory = "/tmp";    // For sorts that spill.
   uint64_t temporary_file_bytes = UINT64_MAX;  // For all their files. They leave half the disk in any case.
@@ -63,6 +67,7 @@ class Engine {
   Database& database_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<PlanCache> plans_;
+  std::unique_ptr<procedural::FunctionCache> functions_;
   std::unique_ptr<Workspace> workspace_;
   std::unique_ptr<ActivityRegistry> sessions_;
   std::unique_ptr<ActivityMonitor> monitor_;

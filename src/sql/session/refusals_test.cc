@@ -24,6 +24,7 @@ void for_each_refusal(absl::FunctionRef<void(Refusing)> story) {
 }
 
 constexpr std::string_view make_table =
+    "DROP FUNCTION IF EXISTS f CASCADE; "
     "DROP SCHEMA IF EXISTS s CASCADE; DROP TABLE IF EXISTS t CASCADE; DROP TABLE IF EXISTS u; "
     "CREATE TABLE t (id int PRIMARY KEY, code text, n serial, CHECK (n > 0)); CREATE INDEX by_n ON t (n); "
     "INSERT INTO t VALUES (1, 'a', 1), (2, 'b', 2), (3, 'c', 3)";
@@ -86,6 +87,16 @@ INSTANTIATE_TEST_SUITE_P(
         "CREATE UNIQUE INDEX ON t (code)", "DROP INDEX by_n", "ALTER TABLE t ADD m int DEFAULT 7, DROP code",
         "ALTER TABLE t ALTER id TYPE bigint", "ALTER TABLE t ADD CHECK (id < 9)", "ALTER TABLE t RENAME TO u",
         "TRUNCATE t",
+        "CREATE FUNCTION f(int DEFAULT 1) RETURNS SETOF t LANGUAGE plpgsql SET lock_timeout = 5 AS 'DECLARE "
+        "r record; BEGIN FOR r IN SELECT * FROM t WHERE id > $1 LOOP r.code := repeat(r.code, 30); UPDATE t "
+        "SET code = r.code WHERE id = r.id; RETURN NEXT r; END LOOP; END'; SELECT * FROM f()",
+        "DO $$BEGIN DELETE FROM t WHERE id = 1; BEGIN CREATE TABLE u (); UPDATE t SET n = 0; EXCEPTION WHEN "
+        "check_violation THEN EXECUTE 'UPDATE t SET code = $1' USING sqlerrm; END; END$$",
+        "CREATE TABLE u (id int REFERENCES t); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS "
+        "'BEGIN INSERT INTO u VALUES (NEW.id); NEW.n := 7; RETURN NEW; END'; CREATE TRIGGER a BEFORE UPDATE "
+        "ON t FOR EACH ROW WHEN (NEW.id > 1) EXECUTE FUNCTION f(); CREATE CONSTRAINT TRIGGER b AFTER UPDATE "
+        "ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f(); UPDATE t SET code = 'x'; SET CONSTRAINTS "
+        "b IMMEDIATE",
         "CREATE UNIQUE INDEX ON t (lower(code)) WHERE n > 0; UPDATE t SET code = code || 'x' WHERE "
         "lower(code) = 'a' AND n = 1",
         "CREATE TABLE u (id int REFERENCES t ON DELETE CASCADE INITIALLY DEFERRED); INSERT INTO u VALUES "

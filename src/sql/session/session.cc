@@ -8,6 +8,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
+#include "sql/procedural/runner.h"
 #include "sql/session/memory_waiver.h"
 #include "sql/session/simple_query.h"
 #include "sql/system/system.h"
@@ -47,7 +48,9 @@ Session::Session(Engine& engine, Client& client, Settings& settings, int32_t bac
     : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, system::catalog(),
                                             *engine.workspace_, *engine.sessions_, client, settings,
                                             backend_id, socket)),
-      statements_(*state_, *engine.plans_) {}
+      statements_(*state_, *engine.plans_) {
+  state_->set_functions(std::make_unique<procedural::Runner>(*state_, *engine.functions_));
+}
 
 Session::~Session() = default;
 

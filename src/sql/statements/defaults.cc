@@ -4,6 +4,7 @@
 #include "sql/catalog/setting_defaults.h"
 #include "sql/ddl/lookup.h"
 #include "sql/executor/action.h"
+#include "sql/parser/set_values.h"
 #include "sql/statements/set_and_show.h"
 #include "sql/users/accounts.h"
 #include "sql/users/commands.h"

@@ -66,7 +66,7 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
     for (const ast::TypeName& type : statement.parameter_types)
       parameters.types.push_back(
           type_written_as(type, find_user_type(execution.schema(), session.search_path(), type.name))
-              .unmodified());
+              .type.unmodified());
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
     session.prepared_queries.emplace(
         statement.name,

@@ -9,9 +9,6 @@
 
 namespace spillway::sql {
 
-// The values of a SET, as one text.
-std::string value_of(const ast::SetStmt& statement);
-
 std::unique_ptr<Command> plan_set(const ast::SetStmt& statement);
 std::unique_ptr<Command> plan_show(const ast::ShowStmt& statement);
 

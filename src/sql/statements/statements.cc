@@ -5,11 +5,14 @@
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/user_type.h"
 #include "sql/copy/copy.h"
+#include "sql/ddl/functions.h"
 #include "sql/ddl/grants.h"
+#include "sql/ddl/lookup.h"
 #include "sql/ddl/owners.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
 #include "sql/planner/with.h"
+#include "sql/statements/calls.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/defaults.h"
 #include "sql/statements/explain.h"
@@ -38,7 +41,10 @@ Tags tags_of(ast::ObjectType type) {
                                              {"ALTER SCHEMA", "DROP SCHEMA"},
                                              {"ALTER DATABASE", "DROP DATABASE"},
                                              {"ALTER TYPE", "DROP TYPE"},
-                                             {"ALTER DOMAIN", "DROP DOMAIN"}});
+                                             {"ALTER DOMAIN", "DROP DOMAIN"},
+                                             {"ALTER FUNCTION", "DROP FUNCTION"},
+                                             {"ALTER PROCEDURE", "DROP PROCEDURE"},
+                                             {"ALTER ROUTINE", "DROP ROUTINE"}});
   return tags.at(static_cast<size_t>(type));
 }
 
@@ -98,6 +104,25 @@ class StatementPlanner {
     return plan_create_table_as(node, planner_);
   }
 
+  CommandPointer operator()(const ast::CreateCompositeStmt& node) {
+    return ddl("CREATE TYPE", create_composite, node);
+  }
+  CommandPointer operator()(const ast::CreateFunctionStmt& node) {
+    return ddl(node.is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION", create_function, node);
+  }
+  CommandPointer operator()(const ast::AlterFunctionStmt& node) {
+    return ddl(tags_of(node.type).alter, alter_function, node);
+  }
+  CommandPointer operator()(const ast::CreateTriggerStmt& node) {
+    return ddl("CREATE TRIGGER", create_trigger, node);
+  }
+  CommandPointer operator()(const ast::AlterTriggerStmt& node) {
+    constexpr std::array tags = {"DROP TRIGGER", "ALTER TRIGGER", "COMMENT", "ALTER TABLE"};
+    return ddl(tags.at(static_cast<size_t>(node.action)), alter_trigger, node);
+  }
+  CommandPointer operator()(const ast::CallStmt& node) { return plan_call(node, planner_); }
+  CommandPointer operator()(const ast::DoStmt& node) { return plan_do(node, planner_); }
+
   CommandPointer operator()(const ast::TransactionStmt& node) { return plan_transaction_control(node); }
   CommandPointer operator()(const ast::SetConstraintsStmt& node) { return plan_set_constraints(node); }
   CommandPointer operator()(const ast::CopyStmt& node) { return plan_copy(node, planner_); }
@@ -149,7 +174,7 @@ class StatementPlanner {
     // It takes no snapshot before it needs one. That of a build of hours would grow too old.
     return make_action(tag, [run, &node](Execution& execution) {
       execution.session().catalog.begin_ddl();
-      run(node, execution);
+      run_beside_callers(execution.session(), [&] { run(node, execution); });
     });
   }
 
@@ -209,7 +234,7 @@ bool closes_something(const ast::Stmt& statement) {
 }  // namespace
 
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
-                                const ast::Stmt* statement, ParameterTypes parameters) {
+                                const ast::Stmt* statement, ParameterTypes parameters, Variables* variables) {
   auto plan = std::make_shared<Plan>();
   session.set_context_of(*plan);
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
@@ -221,6 +246,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   };
   for (Type& type : parameters.types) settle_declared_type(type, *plan->schema);
   Planner planner(*plan, parameters);
+  planner.set_variables(variables);
   if (statement == nullptr) {
     plan->command = make_action({}, [](Execution&) {});
   } else {

@@ -10,6 +10,7 @@ namespace spillway::sql {
 
 // `statement` belongs to the tree, and is null for an empty query. Planning never suspends.
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
-                                const ast::Stmt* statement, ParameterTypes parameters);
+                                const ast::Stmt* statement, ParameterTypes parameters,
+                                class Variables* variables = nullptr);
 
 }  // namespace spillway::sql

@@ -97,9 +97,13 @@ std::vector<ObjectId> foreign_keys_named(const ast::ObjectName& name, bool is_de
       const Index* index = table->find_index(name.name);
       has_fixed |= (index != nullptr && index->is_constraint()) ||
                    std::ranges::count(table->checks, name.name, &Check::name) > 0;
-      for (const ForeignKey& key : table->foreign_keys) {
-        if (key.name == name.name && key.is_deferrable) keys.push_back(key.id);
-        has_fixed |= key.name == name.name && !key.is_deferrable;
+      const auto consider = [&](const auto& constraint) {
+        if (constraint.name == name.name && constraint.is_deferrable) keys.push_back(constraint.id);
+        has_fixed |= constraint.name == name.name && !constraint.is_deferrable;
+      };
+      std::ranges::for_each(table->foreign_keys, consider);
+      for (const Trigger& trigger : table->triggers) {
+        if (trigger.is_constraint) consider(trigger);
       }
     }
     if (has_fixed && is_deferred)
@@ -149,8 +153,10 @@ std::unique_ptr<Command> plan_set_constraints(const ast::SetConstraintsStmt& sta
     std::vector<ObjectId> keys;
     for (const ast::ObjectName& name : statement.constraints)
       std::ranges::copy(foreign_keys_named(name, statement.is_deferred, session), std::back_inserter(keys));
-    if (!keys.empty() || statement.constraints.empty())
-      session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
+    if (keys.empty() && !statement.constraints.empty()) return;
+    session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
+    session.block.triggers().fire_deferred(/*all=*/false);
+    execution.note_nested_writes();
   });
 }
 

@@ -6,10 +6,12 @@
 #include <map>
 
 #include "base/memory_account.h"
+#include "sql/executor/execution.h"
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
+#include "sql/system/stored_functions.h"
 #include "sql/system/system.h"
 #include "sql/types/array.h"
 #include "sql/types/datetime.h"
@@ -88,7 +90,8 @@ const FunctionList& listed_functions() {
     const auto add_all = [&](ObjectId space, const Routines& routines) {
       for (const Routine& routine : routines) {
         const bool is_built = routine.evaluator != nullptr || routine.generator != nullptr;
-        if (is_built && (routine.name[0] == '_' || absl::ascii_isalpha(routine.name[0])))
+        const bool is_conversion = routine.name.ends_with("send");  // It is listed already.
+        if (is_built && !is_conversion && (routine.name[0] == '_' || absl::ascii_isalpha(routine.name[0])))
           add(space, std::string(routine.name), routine);
       }
     };
@@ -114,13 +117,21 @@ std::string parameter_list(const Routine& routine, std::string_view separator) {
   return fmt::format("{}", fmt::join(names, separator));
 }
 
+template <bool with_defaults>
 Value function_arguments(Call call, int64_t oid) {
+  const Execution& execution = Execution::of(call.context);
+  if (const StoredFunction* stored = stored_function_with_oid(execution.session(), oid))
+    return Value::of_bytes(call.arena().copy(parameter_list_of(*stored, with_defaults, execution)));
   const ListedFunction* function = function_with_oid(oid);
   return function == nullptr ? Value::null()
                              : Value::of_bytes(call.arena().copy(parameter_list(function->routine, ", ")));
 }
 
 Value function_result(Call call, int64_t oid) {
+  const Execution& execution = Execution::of(call.context);
+  if (const StoredFunction* stored = stored_function_with_oid(execution.session(), oid))
+    return stored->is_procedure ? Value::null()
+                                : Value::of_bytes(call.arena().copy(result_of(*stored, execution)));
   const ListedFunction* function = function_with_oid(oid);
   if (function == nullptr) return Value::null();
   const Routine& routine = function->routine;
@@ -128,7 +139,11 @@ Value function_result(Call call, int64_t oid) {
       call.arena().copy((routine.generator != nullptr ? "SETOF " : "") + declared_name(routine.result)));
 }
 
-Value function_is_visible(int64_t oid) {
+Value function_is_visible(Call call, int64_t oid) {
+  const SessionState& session = Execution::of(call.context).session();
+  if (const StoredFunction* stored = stored_function_with_oid(session, oid))
+    return Value::of_bool(sql::name_of_function(*session.catalog.schema(), session.search_path(), *stored) ==
+                          quote_identifier(stored->name));
   const ListedFunction* function = function_with_oid(oid);
   return function == nullptr ? Value::null() : Value::of_bool(function->space == pg_catalog_id);
 }
@@ -206,10 +221,12 @@ void fill_functions(RowWriter& writer) {
                 {"proargtypes", Array::pack(parameters, writer.arena(), 0)},
                 {"prosrc", function.name}});
   }
+  add_stored_functions(writer);
 }
 
 void fill_languages(RowWriter& writer) {
   writer.add({{"oid", internal_language}, {"lanname", "internal"}, {"lanowner", oids::administrator}});
+  add_stored_languages(writer);
 }
 
 // A type has one order, which is that of all its indexes.
@@ -251,8 +268,8 @@ Routines builtin_description_routines() {
       {"pg_collation_is_visible", {oid}, boolean, strict<is_in_catalog>, stable},
       {"pg_encoding_to_char", {int4}, name, strict<encoding_name>, stable},
       {"pg_function_is_visible", {oid}, boolean, strict<function_is_visible>, stable},
-      {"pg_get_function_arguments", {oid}, text, strict<function_arguments>, stable},
-      {"pg_get_function_identity_arguments", {oid}, text, strict<function_arguments>, stable},
+      {"pg_get_function_arguments", {oid}, text, strict<function_arguments<true>>, stable},
+      {"pg_get_function_identity_arguments", {oid}, text, strict<function_arguments<false>>, stable},
       {"pg_get_function_result", {oid}, text, strict<function_result>, stable},
       {"pg_opclass_is_visible", {oid}, boolean, strict<is_in_catalog>, stable},
   };

@@ -1,8 +1,10 @@
 #include "sql/system/contents.h"
 
 #include <charconv>
+#include <set>
 
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/stored_function.h"
 #include "sql/catalog/user_type.h"
 #include "sql/executor/session_state.h"
 #include "sql/planner/definitions.h"
@@ -57,6 +59,7 @@ std::string_view alignment_of(Type type) {
 std::string_view category_letter(Type type) {
   if (type.is_array) return "A";
   if (type.is(TypeId::enumeration)) return "E";
+  if (type.has_named_rows()) return "C";
   if (type.is(TypeId::single_char)) return "Z";
   if (type.is(TypeId::record) || type.is(TypeId::void_type)) return "P";
   constexpr std::array letters{"B", "N", "S", "D", "T", "I", "U"};  // In the order of TypeCategory.
@@ -124,7 +127,7 @@ void add_type(RowWriter& writer, Type type, std::string_view name) {
               {"typnamespace", pg_catalog_id},
               {"typowner", oids::administrator},
               {"typlen", declared_size(type)},
-              {"typtype", type.id == TypeId::record || type.id == TypeId::void_type ? "p" : "b"},
+              {"typtype", type.element() == TypeId::record || type.id == TypeId::void_type ? "p" : "b"},
               {"typcategory", category_letter(type)},
               {"typispreferred", is_preferred(type)},
               {"typbyval", is_by_value(type)},
@@ -155,12 +158,30 @@ void add_constraint(RowWriter& writer, const Object& holder, ObjectId id, std::s
               {"convalidated", true}});
 }
 
+void add_type_of(RowWriter& writer, const Object& definition, Type values, std::string_view name) {
+  add_type(writer, values, name);
+  writer.amend(
+      {{"typnamespace", definition.parent}, {"typowner", oid_of_role(writer.acl_of(definition).owner)}});
+}
+
+// Right after its element.
+void add_array_type(RowWriter& writer, const Object& definition, Type element) {
+  writer.amend({{"typarray", oid_of(element.array())}});
+  add_type_of(writer, definition, element.array(), "_" + definition.name);
+  writer.amend({{"typelem", definition.id}});
+}
+
+void add_row_type(RowWriter& writer, const Object& definition) {
+  const Type row{TypeId::record, static_cast<int32_t>(definition.id)};
+  add_type_of(writer, definition, row, definition.name);
+  if (definition.kind() == ObjectKind::type) writer.amend_rights(definition, "typowner", "typacl");
+  writer.amend({{"typtype", "c"}, {"typrelid", definition.id}});
+  add_array_type(writer, definition, row);
+}
+
 void add_user_type(RowWriter& writer, const UserType& type) {
-  const auto add = [&](Type values, std::string_view name) {
-    add_type(writer, values, name);
-    writer.amend({{"typnamespace", type.parent}, {"typowner", oid_of_role(writer.acl_of(type).owner)}});
-  };
-  add(type.type, type.name);
+  if (type.is_composite()) return add_row_type(writer, type);
+  add_type_of(writer, type, type.type, type.name);
   writer.amend_rights(type, "typowner", "typacl");
   if (type.is_domain) {
     writer.amend({{"oid", type.id},
@@ -174,9 +195,8 @@ void add_user_type(RowWriter& writer, const UserType& type) {
           {{"typdefault", *shown}, {"typdefaultbin", expression_handle(table, table.columns.front())}});
     return;
   }
-  writer.amend({{"typtype", "e"}, {"typarray", oid_of(type.type.array())}});
-  add(type.type.array(), "_" + type.name);
-  writer.amend({{"typelem", type.id}});
+  writer.amend({{"typtype", "e"}});
+  add_array_type(writer, type, type.type);
 }
 
 }  // namespace
@@ -252,14 +272,19 @@ void fill_classes(RowWriter& writer) {
       writer.amend({{"relispartition", true}, {"relpartbound", bound_handle(*table)}});
     writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
     // In PostgreSQL triggers enforce foreign keys, so psql and pg_dump look for none without this.
-    writer.amend({{"relhastriggers",
-                   !table->foreign_keys.empty() || !writer.schema().foreign_keys_to(table->id).empty()}});
+    writer.amend({{"relhastriggers", !table->triggers.empty() || !table->foreign_keys.empty() ||
+                                         !writer.schema().foreign_keys_to(table->id).empty()}});
     for (const Index& index : table->indexes) {
       add_stored(*table, index.id, index.name, table->is_partitioned() ? "I" : "i",
                  all_parts_of(index).size());
       writer.amend(
           {{"relhassubclass", has_partitions}, {"relispartition", index.inherited_from != ObjectId{}}});
     }
+  }
+  for (const auto* type : writer.all<UserType>()) {
+    if (!type->is_composite()) continue;
+    add_stored(*type, type->id, type->name, "c", type->fields.size());
+    writer.amend({{"reltype", type->id}, {"relacl", Value::null()}});
   }
   for (const auto* view : writer.all<StoredView>())
     add_stored(*view, view->id, view->name, "v", view->columns.size());
@@ -282,6 +307,7 @@ void fill_attributes(RowWriter& writer) {
   };
   for (const SystemRelation& relation : all_relations())
     add_all(ObjectId{relation.oid}, columns_of(relation, writer.execution().session()), false);
+  for (const auto* type : writer.all<UserType>()) add_all(type->id, type->fields, false);
   for (const auto* view : writer.all<StoredView>()) add_all(view->id, view->columns, false);
   for (const auto* sequence : writer.all<Sequence>()) add_all(sequence->id, sequence_columns(), true);
   for_each_column(writer, [&](const Table& table, const Column& column, size_t number) {
@@ -376,6 +402,13 @@ void fill_constraints(RowWriter& writer) {
       add(index, index.is_primary() ? "p" : "u");
       writer.amend({{"conindid", index.id}, {"conkey", column_numbers(*table, index, writer, 1)}});
     }
+    for (const Trigger& trigger : table->triggers) {
+      if (!trigger.is_constraint) continue;
+      add_constraint(writer, *table, trigger.id, trigger.name, "t");
+      writer.amend({{"conrelid", table->id},
+                    {"condeferrable", trigger.is_deferrable},
+                    {"condeferred", trigger.is_initially_deferred}});
+    }
     for (const ForeignKey& key : table->foreign_keys) {
       const auto letter = [](const ReferentialRule& rule) {
         return std::string_view(reinterpret_cast<const char*>(&rule), 1);
@@ -427,6 +460,18 @@ void fill_types(RowWriter& writer) {
     writer.amend({{"typelem", oid_of(type)}});
   }
   for (const auto* type : writer.all<UserType>()) add_user_type(writer, *type);
+  // Drivers read all of pg_type when they connect, so a relation's row type is listed only if a function uses
+  // it.
+  std::set<ObjectId> used;
+  for (const auto* function : writer.all<StoredFunction>()) {
+    used.insert(function->result.definition());
+    for (const FunctionParameter& parameter : function->parameters)
+      used.insert(parameter.declared.definition());
+  }
+  for (const ObjectId id : used) {
+    const Object* definition = writer.schema().holder_of(id);
+    if (definition != nullptr && definition->kind() != ObjectKind::type) add_row_type(writer, *definition);
+  }
   for (const Type type : {int2_vector, oid_vector}) {
     add_type(writer, type, to_string(type));
     writer.amend({{"typelem", oid_of(type.element())}});

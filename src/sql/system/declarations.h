@@ -25,7 +25,7 @@ struct DeclaredView {
 };
 
 std::span<const ComputedRelation> filled_relations();
-// Those about what Spillway lacks, such as triggers. Operators, casts and aggregates are built in, and not
+// Those about what Spillway lacks, such as policies. Operators, casts and aggregates are built in, and not
 // listed.
 std::span<const ComputedRelation> empty_relations();
 std::span<const DeclaredView> catalog_views();

@@ -20,8 +20,11 @@ CatalogAddress address_of(const Schema& schema, ObjectAddress address) {
   if (holder == nullptr) return {oids::pg_class, oid};
   if (holder->kind() == ObjectKind::name_space) return {oids::pg_namespace, oid};
   if (holder->kind() == ObjectKind::type) return {oids::pg_type, static_cast<uint32_t>(holder->id)};
+  if (holder->kind() == ObjectKind::function) return {oids::pg_proc, oid};
   if (holder->id == address.id) return {oids::pg_class, oid, address.column};
   const auto* table = holder->as<Table>();
+  if (table != nullptr && std::ranges::count(table->triggers, address.id, &Trigger::id) > 0)
+    return {oids::pg_trigger, oid};
   const bool is_plain_index =
       table != nullptr && std::ranges::any_of(table->indexes, [&](const Index& index) {
         return index.id == address.id && !index.is_constraint();
@@ -53,6 +56,9 @@ void add_parts_of(RowWriter& writer, const Table& table) {
           {oids::pg_class, id, key.is_computed() ? int16_t{0} : table.number_of_column(key.column)},
           DependencyKind::automatic);
   }
+  for (const Trigger& trigger : table.triggers)
+    add_dependency(writer, address_of(writer.schema(), {trigger.id}), {oids::pg_class, id},
+                   DependencyKind::automatic);
   for (const Check& check : table.checks)
     add_dependency(writer, {oids::pg_constraint, static_cast<uint32_t>(check.id)}, {oids::pg_class, id},
                    DependencyKind::automatic);
@@ -85,7 +91,7 @@ void fill_dependencies(RowWriter& writer) {
       CatalogAddress dependent = address_of(schema, from);
       const CatalogAddress needed = address_of(schema, on);
       if (is_view) dependent = {oids::pg_rewrite, whole.oid};
-      if (table != nullptr && from.column != 0 && needed.catalog == oids::pg_class)
+      if (table != nullptr && from.column != 0 && needed.catalog != oids::pg_type)
         dependent = {oids::pg_attrdef, oid_of_default(*table, from.column)};
       add_dependency(writer, dependent, needed, kind);
     }

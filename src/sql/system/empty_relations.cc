@@ -73,11 +73,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "subsynccommit text, subpublications text[]"},
     {"pg_subscription_rel", 6102, "srsubid oid, srrelid oid, srsubstate char, srsublsn text?"},
     {"pg_transform", 3576, "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"},
-    {"pg_trigger", 2620,
-     "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
-     "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool, "
-     "tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea, tgqual text?, tgoldtable name?, "
-     "tgnewtable name?"},
     {"pg_ts_config", 3602, "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
     {"pg_ts_config_map", 3603, "mapcfg oid, maptokentype int4, mapseqno int4, mapdict oid"},
     {"pg_ts_dict", 3600,
@@ -144,13 +139,6 @@ constexpr ComputedRelation all_empty_relations[] = {
     {"foreign_tables", 12216,
      "foreign_table_catalog name, foreign_table_schema name, foreign_table_name name, "
      "foreign_server_catalog name, foreign_server_name name",
-     nullptr, information_schema_id},
-    {"triggers", 12217,
-     "trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar, "
-     "event_object_catalog name, event_object_schema name, event_object_table name, action_order int4, "
-     "action_condition varchar, action_statement varchar, action_orientation varchar, "
-     "action_timing varchar, action_reference_old_table name, action_reference_new_table name, "
-     "action_reference_old_row name, action_reference_new_row name, created timestamptz",
      nullptr, information_schema_id},
     {"triggered_update_columns", 12218,
      "trigger_catalog name, trigger_schema name, trigger_name name, event_object_catalog name, "

@@ -11,6 +11,7 @@
 #include "sql/system/roles.h"
 #include "sql/system/sessions.h"
 #include "sql/system/statement_views.h"
+#include "sql/system/stored_functions.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -159,6 +160,19 @@ constexpr ComputedRelation all_filled_relations[] = {
     {"pg_tablespace", 1213, "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
      fill_tablespaces},
     {"pg_timezone_names", 12003, "name text, abbrev text, utc_offset interval, is_dst bool", fill_time_zones},
+    {"pg_trigger", 2620,
+     "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
+     "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool, "
+     "tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea, tgqual text?, tgoldtable name?, "
+     "tgnewtable name?",
+     fill_triggers},
+    {"triggers", 12217,
+     "trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar, "
+     "event_object_catalog name, event_object_schema name, event_object_table name, action_order int4, "
+     "action_condition varchar?, action_statement varchar, action_orientation varchar, "
+     "action_timing varchar, action_reference_old_table name?, action_reference_new_table name?, "
+     "action_reference_old_row name?, action_reference_new_row name?, created timestamptz?",
+     fill_standard_triggers, information_schema_id},
     {"pg_type", oids::pg_type,
      "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char, "
      "typcategory char, typispreferred bool, typisdefined bool, typdelim char, typrelid oid, "

@@ -61,6 +61,10 @@ Value constraint_definition(Call call, int64_t oid, bool is_pretty) {
   if (const auto [table, key] = find_part(call, &Table::foreign_keys, oid); key != nullptr) {
     return copy_of(call, definitions(call, *table, is_pretty).constraint(*key));
   }
+  if (const auto [table, trigger] = find_part(call, &Table::triggers, oid); trigger != nullptr) {
+    return copy_of(call, fmt::format("TRIGGER{}{}", trigger->is_deferrable ? " DEFERRABLE" : "",
+                                     trigger->is_initially_deferred ? " INITIALLY DEFERRED" : ""));
+  }
   if (const auto [table, check] = find_part(call, &Table::checks, oid); check != nullptr) {
     return copy_of(call, definitions(call, *table, is_pretty).constraint(*check));
   }
@@ -108,7 +112,9 @@ Value format_type(const Expression& node, EvaluationContext& context) {
   std::optional<Type> type = described_type(oid.integer());
   if (!type)
     return copy_of(call, user_type_name(execution_of(call).session(), oid.integer())
-                             .value_or(oid.integer() == 0 ? "-" : "???"));
+                             .value_or(oid.integer() == 0                    ? "-"
+                                       : oid.integer() == oids::trigger_type ? "trigger"
+                                                                             : "???"));
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == time_of_day || type->id == timestamp || type->id == timestamp_tz;
   const bool has_modifier = !modifier.is_null() && modifier.integer() >= 0;

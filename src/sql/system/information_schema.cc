@@ -157,7 +157,8 @@ constexpr DeclaredView all_information_schema_views[] = {
     {"routines", R"(
       SELECT current_database() AS specific_catalog, nspname AS specific_schema, concat(proname, '_',
         p.oid)::name AS specific_name, current_database() AS routine_catalog, nspname AS routine_schema,
-        proname AS routine_name, 'FUNCTION'::varchar AS routine_type, NULL::name AS module_catalog,
+        proname AS routine_name, (CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END)::varchar AS
+        routine_type, NULL::name AS module_catalog,
         NULL::name AS module_schema, NULL::name AS module_name, NULL::name AS udt_catalog, NULL::name AS
         udt_schema, NULL::name AS udt_name, format_type(prorettype, NULL)::varchar AS data_type, NULL::int4
         AS character_maximum_length, NULL::int4 AS character_octet_length, NULL::name AS

@@ -12,6 +12,7 @@
 #include "sql/system/builtins.h"
 #include "sql/system/contents.h"
 #include "sql/system/relations.h"
+#include "sql/system/stored_functions.h"
 #include "sql/types/object_reference.h"
 #include "sql/users/accounts.h"
 
@@ -32,7 +33,8 @@ std::optional<ClassName> name_of_class(const SessionState& session, uint32_t oid
                                           : std::optional<ClassName>({found->space, found->name});
   }
   if (session.catalog.schema()->find<Namespace>(holder->parent) == nullptr ||
-      holder->kind() == ObjectKind::type)
+      holder->kind() == ObjectKind::function ||
+      (holder->kind() == ObjectKind::type && !holder->as<UserType>()->is_composite()))
     return std::nullopt;
   if (holder->id == id) return ClassName{holder->parent, holder->name};
   for (const Index& index : holder->as<Table>()->indexes) {
@@ -66,9 +68,28 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
     name.remove_prefix(1);
     written.is_array = true;
   }
-  const UserType* found = find_user_type(*session.catalog.schema(), session.search_path(), written.name);
-  const Type type = type_written_as(written, found);
-  return found != nullptr && found->is_domain ? static_cast<uint32_t>(found->id) : oid_of(type);
+  if (written.name.name == "trigger") return oids::trigger_type;
+  return type_written_as(written,
+                         find_user_type(*session.catalog.schema(), session.search_path(), written.name))
+      .oid();
+}
+
+// A user's, or else a built-in one. `arguments` are the OIDs of types.
+uint32_t find_any_function(const SessionState& session, const QualifiedName& name,
+                           const std::optional<std::vector<uint32_t>>& arguments) {
+  std::vector<const StoredFunction*> found =
+      find_functions(*session.catalog.schema(), session.search_path(), {name.schema, name.name});
+  const auto oid = [](const FunctionParameter* parameter) { return parameter->declared.oid(); };
+  std::erase_if(found, [&](const StoredFunction* each) {
+    return arguments && !std::ranges::equal(each->inputs(), *arguments, {}, oid);
+  });
+  if (!arguments && found.size() > 1)
+    fail(sqlstate::ambiguous_function, R"(more than one function named "{}")", name.name);
+  if (!found.empty()) return static_cast<uint32_t>(found.front()->id);
+  if (!arguments) return find_function(name.name, std::nullopt);
+  std::vector<Type> types;
+  for (const uint32_t type : *arguments) types.push_back(type_with_oid(type).value_or(Type()));
+  return find_function(name.name, types);
 }
 
 // As "name(type, type)". Text stands in for cstring.
@@ -76,11 +97,10 @@ uint32_t function_with_signature(const SessionState& session, std::string_view t
   const size_t open = text.find('(');
   if (open == std::string_view::npos || !text.ends_with(')'))
     fail(sqlstate::invalid_text_representation, "expected the types of the function's arguments");
-  std::vector<Type> arguments;
+  std::vector<uint32_t> arguments;
   for (const std::string& name : list_setting(text.substr(open + 1, text.size() - open - 2)))
-    arguments.push_back(name == "cstring" ? TypeId::text
-                                          : type_with_oid(read_type_name(session, name)).value_or(Type()));
-  return find_function(read_qualified_name(text.substr(0, open)).name, arguments);
+    arguments.push_back(name == "cstring" ? oid_of(TypeId::text) : read_type_name(session, name));
+  return find_any_function(session, read_qualified_name(text.substr(0, open)), arguments);
 }
 
 Value reference_or_null(Call call, std::string_view text) try {
@@ -135,7 +155,7 @@ uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text
     return static_cast<uint32_t>(require_namespace(wanted.name));
   }
   if (!wanted.schema.empty()) require_namespace(wanted.schema);
-  if (kind == TypeId::regproc) return find_function(wanted.name, std::nullopt);
+  if (kind == TypeId::regproc) return find_any_function(session, wanted, std::nullopt);
   if (const std::optional<uint32_t> oid = find_class(session, wanted)) return *oid;
   fail(sqlstate::undefined_table, R"(relation "{}{}{}" does not exist)", wanted.schema,
        wanted.schema.empty() ? "" : ".", wanted.name);
@@ -147,7 +167,12 @@ std::string name_of_object(SessionState& session, TypeId kind, uint32_t oid) {
   if (kind == TypeId::regtype) {
     if (const std::optional<Type> type = described_type(oid)) return to_string(*type);
     if (std::optional<std::string> name = user_type_name(session, oid)) return *std::move(name);
+    if (oid == oids::trigger_type) return "trigger";
   } else if (kind == TypeId::regproc || kind == TypeId::regprocedure) {
+    if (const StoredFunction* stored = stored_function_with_oid(session, oid)) {
+      return (kind == TypeId::regproc ? sql::name_of_function : signature_of)(*session.catalog.schema(),
+                                                                              session.search_path(), *stored);
+    }
     if (std::optional<std::string> name = name_of_function(oid, kind == TypeId::regprocedure)) return *name;
   } else if (kind == TypeId::regrole) {
     for (const Role& role : list_roles(session)) {
@@ -179,10 +204,10 @@ std::optional<std::string> user_type_name(const SessionState& session, uint32_t 
   const Schema& schema = *session.catalog.schema();
   const auto* own = schema.find<UserType>(ObjectId{oid});
   const std::optional<Type> type = user_type_with_oid(schema, oid);
-  if (!type || session.find_holder(own != nullptr ? own->id : enum_id_of(*type)) == nullptr)
+  if (!type || session.find_holder(own != nullptr ? own->id : DeclaredType{*type}.definition()) == nullptr)
     return std::nullopt;
   return own != nullptr ? name_of_user_type(schema, session.search_path(), *own)
-                        : name_of_type(schema, session.search_path(), *type);
+                        : name_of_type(schema, session.search_path(), {*type});
 }
 
 Routines object_name_routines() {

@@ -24,7 +24,10 @@ CatalogClass class_of(const Object& holder, const Comment& comment) {
   if (holder.kind() == ObjectKind::database) return {oids::pg_database, "pg_database"};
   if (holder.kind() == ObjectKind::name_space) return {oids::pg_namespace, "pg_namespace"};
   if (holder.kind() == ObjectKind::type) return {oids::pg_type, "pg_type"};
+  if (holder.kind() == ObjectKind::function) return {oids::pg_proc, "pg_proc"};
   const auto* table = holder.as<Table>();
+  if (table != nullptr && std::ranges::count(table->triggers, comment.on.id, &Trigger::id) > 0)
+    return {oids::pg_trigger, "pg_trigger"};
   const bool is_check = table != nullptr && std::ranges::count(table->checks, comment.on.id, &Check::id) > 0;
   if (is_check || comment.on.column == Comment::of_constraint) return {oids::pg_constraint, "pg_constraint"};
   return {oids::pg_class, "pg_class"};

@@ -89,7 +89,7 @@ class BoundWriter {
   std::string typed_literal(const BoundValue& value, Type type) const {
     const std::string text = literal(value, type);
     return text.ends_with('\'')
-               ? text + "::" + name_of_type(execution_.schema(), execution_.session().search_path(), type)
+               ? text + "::" + name_of_type(execution_.schema(), execution_.session().search_path(), {type})
                : text;
   }
 

@@ -18,6 +18,9 @@ inline constexpr int64_t pg_namespace = 2615;
 inline constexpr int64_t pg_attrdef = 2604;
 inline constexpr int64_t pg_rewrite = 2618;
 inline constexpr int64_t pg_type = 1247;
+inline constexpr int64_t pg_proc = 1255;
+inline constexpr int64_t pg_trigger = 2620;
+inline constexpr int64_t trigger_type = 2279;
 inline constexpr int64_t btree_method = 403;
 // From here on, a relation of the catalog is shown as a view, which it is in PostgreSQL.
 inline constexpr uint32_t first_view = 12000;

@@ -14,6 +14,7 @@
 #include "sql/system/sessions.h"
 #include "sql/system/sizes.h"
 #include "sql/system/statement_views.h"
+#include "sql/system/stored_functions.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql::system {
@@ -64,8 +65,8 @@ Routines routines_of(ObjectId space) {
   for (const Routines& group :
        {absent_feature_routines(), acl_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
-        object_name_routines(), object_routines(), partition_routines(), privilege_routines(),
-        session_control_routines(), size_routines(), statement_statistics_routines()}) {
+        object_name_routines(), stored_function_routines(), object_routines(), partition_routines(),
+        privilege_routines(), session_control_routines(), size_routines(), statement_statistics_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "sql/catalog/references.h"
+#include "sql/catalog/stored_function.h"
 #include "sql/parser/identifiers.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/splice.h"
@@ -51,6 +52,7 @@ class ViewWriter {
 
   std::string text() {
     for (const RelationBinding& binding : view_.bindings) rewrite(binding);
+    for (const TypeBinding& binding : view_.types) rewrite(binding);
     for (const uint32_t offset : view_.id_offsets) {
       const std::string_view digits = std::string_view(view_.query).substr(offset + 1);
       const ObjectId id = id_in(digits.substr(0, digits.find('\''))).value_or(ObjectId{});
@@ -78,6 +80,16 @@ class ViewWriter {
   }
 
   size_t offset_of(const Token& token) const { return token.text.data() - view_.query.data(); }
+
+  void rewrite(const TypeBinding& binding) {
+    const Schema& schema = *session_.catalog.schema();
+    const Object* named = schema.holder_of(binding.type);
+    if (named == nullptr) return;
+    const auto* function = named->as<StoredFunction>();
+    splicer_.replace(binding.offset, splicer_.end_of_name(binding.offset),
+                     function != nullptr ? sql::name_of_function(schema, session_.search_path(), *function)
+                                         : name_of_user_type(schema, session_.search_path(), *named));
+  }
 
   void rewrite(const RelationBinding& binding) {
     check_for_interrupts();

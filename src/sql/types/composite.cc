@@ -1,10 +1,15 @@
 #include "sql/types/composite.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <deque>
 #include <mutex>
 
+#include "base/bytes.h"
 #include "base/check.h"
+#include "io/tasks/task.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
@@ -31,24 +36,63 @@ Type composite_type(std::span<const CompositeField> fields) {
 }
 
 std::span<const CompositeField> fields_of(Type type) {
-  if (!type.is(TypeId::record) || type.modifier == Type::no_modifier) return {};
+  if (!type.is(TypeId::record) || type.modifier < 0 || type.has_named_rows()) return {};
   auto& [mutex, shapes] = registry();
   const std::lock_guard held(mutex);
   return shapes.at(type.modifier);
 }
 
-Value Composite::pack(Type type, std::span<const Value> values, Arena& arena) {
-  const std::span<const CompositeField> fields = fields_of(type);
-  CHECK(fields.size() == values.size());
-  std::vector<Value> parts;
-  for (size_t i = 0; i < fields.size(); ++i) {
-    parts.insert(parts.end(), {Value::of_integer(oid_of(fields[i].type)), values[i]});
+// A word for the count, a word for each type, and then each name with a zero byte after it.
+std::string RowShape::encode(std::span<const CompositeField> fields) {
+  std::string bytes;
+  const auto append = [&](uint64_t word) { bytes.append(reinterpret_cast<const char*>(&word), sizeof word); };
+  append(fields.size());
+  for (const auto& [name, type] : fields) {
+    append(uint64_t{static_cast<uint32_t>(type.modifier)} << 32 | uint64_t{type.is_array} << 16 |
+           static_cast<uint64_t>(type.id));
   }
+  for (const CompositeField& field : fields) bytes.append(field.name).push_back('\0');
+  return bytes;
+}
+
+size_t RowShape::size() const { return load<uint64_t>(bytes_.data()); }
+
+Type RowShape::type_of(size_t field) const {
+  const auto word = load<uint64_t>(bytes_.data() + (field + 1) * sizeof(uint64_t));
+  return {static_cast<TypeId>(word & 0xffff), static_cast<int32_t>(word >> 32), (word >> 16 & 1) != 0};
+}
+
+std::vector<CompositeField> RowShape::fields() const {
+  std::vector<CompositeField> all;
+  for (std::string_view names = bytes_.substr((size() + 1) * sizeof(uint64_t)); !names.empty();) {
+    all.push_back({names.substr(0, names.find('\0')), type_of(all.size())});
+    names.remove_prefix(all.back().name.size() + 1);
+  }
+  return all;
+}
+
+Composite Composite::to_recurse_into(Value value) {
+  constexpr size_t reserve_bytes = 64 * KiB;
+  if (io::stack_bytes_left() < reserve_bytes)
+    fail(sqlstate::statement_too_complex, "stack depth limit exceeded");
+  return Composite(value);
+}
+
+Value Composite::field_as(size_t field, Type type) const {
+  if (field < size() && type_of(field).unmodified() == type.unmodified()) return (*this)[field];
+  fail(sqlstate::datatype_mismatch, "field {} of a row no longer has the type that the statement expects",
+       field + 1);
+}
+
+Value Composite::pack(RowShape shape, std::span<const Value> values, Arena& arena) {
+  CHECK(shape.size() == values.size());
+  absl::InlinedVector<Value, 16> parts{Value::of_bytes(shape.bytes())};
+  parts.insert(parts.end(), values.begin(), values.end());
   return Array::pack(parts, arena);
 }
 
-Type Composite::type_of(size_t field) const {
-  return type_with_oid(static_cast<uint32_t>(parts_[2 * field].integer())).value();
+Value Composite::pack(Type type, std::span<const Value> values, Arena& arena) {
+  return pack(RowShape(RowShape::encode(fields_of(type))), values, arena);
 }
 
 }  // namespace spillway::sql

@@ -1,9 +1,11 @@
-// Composite reads a value of type record, which is what a function with several outputs returns. The value
-// carries the types of its fields, so the codecs need nothing else. Their names are needed only to bind
-// (value).field. As in PostgreSQL, the type's modifier is the number under which those are registered.
+// Composite reads a value of type record: a row. The value carries the names and types of its fields, so
+// printing and comparing it need no catalog. Binding (value).field needs them earlier, and finds them by the
+// type's modifier. That is the OID of a table, a view or a composite type; or the negated OID of a function
+// with several outputs; or the number that composite_type() gave; or absent.
 #pragma once
 
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -15,29 +17,51 @@ namespace spillway::sql {
 struct CompositeField {
   friend bool operator==(const CompositeField&, const CompositeField&) = default;
 
-  std::string_view name;  // A literal.
+  std::string_view name;
   Type type;
 };
 
 // Equal lists give equal types. Any thread may call these two. Lists come only from the declarations of
-// functions, never from clients, and so are few enough to be kept for good.
+// built-in functions, whose names are literals, and so are few enough to be kept for good.
 Type composite_type(std::span<const CompositeField> fields);
 // Empty unless composite_type() made the type.
 std::span<const CompositeField> fields_of(Type type);
 
+// The names and types of a row's fields, in bytes that need no other memory.
+class RowShape {
+ public:
+  explicit RowShape(std::string_view bytes) : bytes_(bytes) {}
+  static std::string encode(std::span<const CompositeField> fields);
+
+  std::string_view bytes() const { return bytes_; }
+  size_t size() const;
+  Type type_of(size_t field) const;
+  std::vector<CompositeField> fields() const;
+
+ private:
+  std::string_view bytes_;
+};
+
 class Composite {
  public:
   explicit Composite(Value value) : parts_(value) {}
+  // For a caller that recurses into the fields. A loop can nest rows without end, so it fails with 54001.
+  static Composite to_recurse_into(Value value);
 
-  // There is one value for each of fields_of(type).
+  // There is one value for each field.
+  static Value pack(RowShape shape, std::span<const Value> values, Arena& arena);
+  // For a type that composite_type() has made.
   static Value pack(Type type, std::span<const Value> values, Arena& arena);
 
-  size_t size() const { return parts_.size() / 2; }
-  Type type_of(size_t field) const;
-  Value operator[](size_t field) const { return parts_[2 * field + 1]; }
+  RowShape shape() const { return RowShape(parts_[0].bytes()); }
+  size_t size() const { return parts_.size() - 1; }
+  Type type_of(size_t field) const { return shape().type_of(field); }
+  Value operator[](size_t field) const { return parts_[field + 1]; }
+  // Fails with 42804 unless it has a field of that type there, as it may not after an ALTER TABLE.
+  Value field_as(size_t field, Type type) const;
 
  private:
-  Array parts_;  // For each field, the OID of its type and then its value.
+  Array parts_;  // The shape, and then the fields.
 };
 
 }  // namespace spillway::sql

@@ -5,7 +5,9 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
+#include "sql/types/composite.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -39,6 +41,8 @@ class EnumCatalog {
   virtual ~EnumCatalog() = default;
   // Fails with 42704 if the type has been dropped.
   virtual Definition enum_of(Type type) const = 0;
+  // Of a record. Empty if its type does not tell them.
+  virtual std::vector<CompositeField> row_fields(Type type) const = 0;
 };
 
 }  // namespace spillway::sql

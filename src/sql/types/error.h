@@ -5,13 +5,14 @@
 #include <fmt/format.h>
 
 #include <exception>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
 
 namespace spillway::sql {
 
-// A five-character code from appendix A of PostgreSQL's manual. It always points at a literal.
+// A five-character code from appendix A of PostgreSQL's manual. It points at a literal, or into its SqlError.
 struct SqlState {
   std::string_view code;
   friend bool operator==(SqlState, SqlState) = default;
@@ -59,6 +60,7 @@ inline constexpr SqlState no_active_sql_transaction{"25P01"};
 inline constexpr SqlState in_failed_sql_transaction{"25P02"};
 inline constexpr SqlState idle_in_transaction_session_timeout{"25P03"};
 inline constexpr SqlState invalid_sql_statement_name{"26000"};
+inline constexpr SqlState triggered_data_change_violation{"27000"};
 inline constexpr SqlState invalid_authorization_specification{"28000"};
 inline constexpr SqlState invalid_password{"28P01"};
 inline constexpr SqlState dependent_objects_still_exist{"2BP01"};
@@ -77,6 +79,7 @@ inline constexpr SqlState undefined_column{"42703"};
 inline constexpr SqlState undefined_object{"42704"};
 inline constexpr SqlState duplicate_object{"42710"};
 inline constexpr SqlState duplicate_alias{"42712"};
+inline constexpr SqlState duplicate_function{"42723"};
 inline constexpr SqlState ambiguous_function{"42725"};
 inline constexpr SqlState grouping_error{"42803"};
 inline constexpr SqlState datatype_mismatch{"42804"};
@@ -96,6 +99,7 @@ inline constexpr SqlState ambiguous_parameter{"42P08"};
 inline constexpr SqlState ambiguous_alias{"42P09"};
 inline constexpr SqlState invalid_foreign_key{"42830"};
 inline constexpr SqlState invalid_column_reference{"42P10"};
+inline constexpr SqlState invalid_function_definition{"42P13"};
 inline constexpr SqlState invalid_table_definition{"42P16"};
 inline constexpr SqlState invalid_object_definition{"42P17"};
 inline constexpr SqlState indeterminate_datatype{"42P18"};
@@ -139,6 +143,7 @@ struct SqlError : std::exception {
   std::string constraint;
   std::string routine;  // Of PostgreSQL's source. Drivers recognise a few errors by it.
   int position = 0;     // Counts from 1 in the statement's text; 0 if there is none.
+  std::shared_ptr<const std::string> raised_code;  // Holds the state, if a function has chosen it.
 };
 
 template <typename... Arguments>

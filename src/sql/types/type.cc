@@ -66,6 +66,8 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
 }  // namespace
 
 uint32_t oid_of(Type type) {
+  if (type.has_named_rows())
+    return static_cast<uint32_t>(type.modifier) | (type.is_array ? row_array_oid_bit : 0);
   if (type.id == TypeId::enumeration) return static_cast<uint32_t>(type.modifier) + (type.is_array ? 1 : 0);
   if (is_vector(type)) return type == int2_vector ? int2_vector_oid : oid_vector_oid;
   return type.is_array ? descriptor_of(type.id).array_oid.value : static_cast<uint32_t>(type.id);

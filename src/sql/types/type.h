@@ -54,6 +54,9 @@ enum class TypeId : uint16_t {
 // Overloads and common types are chosen within a category.
 enum class TypeCategory : uint8_t { boolean, number, string, date_time, timespan, network, other };
 
+// PostgreSQL gives its own objects the OIDs below this one.
+inline constexpr uint32_t first_user_oid = 16'384;
+
 struct Type {
   static constexpr int32_t no_modifier = -1;
 
@@ -65,8 +68,12 @@ struct Type {
   constexpr bool is(TypeId other) const { return id == other && !is_array; }
   constexpr Type element() const { return {id, modifier}; }
   constexpr Type array() const { return {id, modifier, true}; }
+  // A row of a table, a view or a composite type, or an array of those. The modifier is that object's OID.
+  constexpr bool has_named_rows() const {
+    return id == TypeId::record && modifier >= int32_t{first_user_oid};
+  }
   constexpr Type unmodified() const {
-    return {id, id == TypeId::enumeration ? modifier : no_modifier, is_array};
+    return {id, id == TypeId::enumeration || has_named_rows() ? modifier : no_modifier, is_array};
   }
   friend constexpr bool operator==(Type, Type) = default;
 
@@ -82,8 +89,8 @@ inline constexpr Type oid_vector{TypeId::oid, 0, true};
 constexpr bool is_vector(Type type) { return type == int2_vector || type == oid_vector; }
 constexpr Type element_type(Type array) { return is_vector(array) ? array.id : array.element(); }
 
-// PostgreSQL gives its own objects the OIDs below this one.
-inline constexpr uint32_t first_user_oid = 16'384;
+// A row type has the OID of its table, view or composite type. That of its array has this bit too.
+inline constexpr uint32_t row_array_oid_bit = 1U << 30;
 
 // The built-in ones, in the order of their OIDs.
 std::span<const TypeId> all_type_ids();

@@ -23,7 +23,7 @@ SELECT rank FROM item LEFT JOIN (SELECT price AS rank FROM item) priced USING (r
 SELECT avg(zero), sum(zero) FROM (VALUES ('-0'::float8)) AS given (zero)
 
 SELECT EXISTS (SELECT item.* FROM ticket) FROM item -- 0A000
-SELECT (SELECT item FROM ticket LIMIT 1) FROM item -- 0A000
+SELECT (SELECT item FROM ticket LIMIT 1) FROM item
 SELECT EXISTS (SELECT absent.* FROM ticket) FROM item
 
 SELECT set_config('application_name', 'shop', false), current_setting('application_name')

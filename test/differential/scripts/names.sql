@@ -105,7 +105,7 @@ SELECT (SELECT v FROM u LIMIT 1) IS NULL FROM t
 SELECT count(row_number) FROM (SELECT row_number() OVER () FROM t) s
 SELECT g FROM t GROUP BY ROLLUP (g) -- 0A000
 SELECT * FROM t FULL JOIN u ON t.id = u.id
-SELECT t FROM t -- 0A000
+SELECT t FROM t
 -- A quoted literal is read anew for each comparison.
 CREATE TABLE span (first date, last timestamp)
 INSERT INTO span VALUES ('2024-01-01', '2024-01-01 06:00')

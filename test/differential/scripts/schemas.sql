@@ -57,7 +57,7 @@ COMMENT ON COLUMN t.missing IS 'x'
 COMMENT ON COLUMN t IS 'x'
 COMMENT ON CONSTRAINT j ON t IS 'x'
 COMMENT ON SCHEMA nowhere IS 'x'
-COMMENT ON FUNCTION f IS 'x' -- 0A000
+COMMENT ON FUNCTION f IS 'x'
 SELECT classoid, objsubid, description FROM pg_description WHERE objoid >= 16384
 SELECT obj_description('k'::regclass, 'pg_class'), col_description('t'::regclass, 2), obj_description('public'::regnamespace, 'pg_namespace')
 ALTER TABLE t DROP n, ADD n int; COMMENT ON TABLE t IS NULL; COMMENT ON INDEX k IS ''

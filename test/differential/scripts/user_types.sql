@@ -50,7 +50,7 @@ DROP TYPE IF EXISTS phase
 DROP TYPE phase
 DROP DOMAIN other
 ALTER TYPE other RENAME VALUE 'new' TO 'old' -- 0A000
-CREATE TYPE pair AS (a int, b int) -- 0A000
+CREATE TYPE pair AS (a int, b int)
 -- Domains.
 CREATE DOMAIN amount AS numeric(10, 2) NOT NULL DEFAULT 1 CHECK (VALUE > 0)
 CREATE DOMAIN small amount CONSTRAINT below CHECK (VALUE < 100)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/explanation.h"
+#include "sql/executor/function_runner.h"
 #include "sql/executor/operators/tuple_store.h"
 #include "sql/types/interrupts.h"
 
@@ -37,7 +38,12 @@ class FunctionRows final : public Rows {
   void start() override {
     evaluate_.reset();
     for (size_t i = 0; i < calls_.size(); ++i) {
-      auto& [arguments, has_ended, previous] = calls_[i];
+      auto& [arguments, has_ended, previous, stored] = calls_[i];
+      if (const Expression& call = *scan_.outputs[i].set.call; call.kind == ExpressionKind::external) {
+        stored = std::make_unique<StoredSet>(Execution::of(evaluate_.context()));
+        static_cast<const StoredCall*>(call.external)->expand(call, evaluate_.context(), stored->values);
+        continue;
+      }
       arguments.clear();
       for (const Expression* argument : scan_.outputs[i].set.call->arguments)
         arguments.push_back(evaluate_(*argument));
@@ -52,9 +58,11 @@ class FunctionRows final : public Rows {
     bool has_row = false;
     for (size_t i = 0; i < calls_.size(); ++i) {
       const auto& [set, slot] = scan_.outputs[i];
-      auto& [arguments, has_ended, previous] = calls_[i];
+      auto& [arguments, has_ended, previous, stored] = calls_[i];
       std::optional<Value> value;
-      if (!has_ended) {
+      if (stored) {
+        if (!stored->reader.is_at_end()) stored->reader.read(&value.emplace());
+      } else if (!has_ended) {
         value = set.successor != nullptr && position_ > 0
                     ? set.successor(arguments, previous, evaluate_.context().time->zone, results_)
                     : set.generator(*set.call, arguments, position_, results_);
@@ -70,10 +78,19 @@ class FunctionRows final : public Rows {
   }
 
  private:
+  // A user's function runs to its end before its first value is read.
+  struct StoredSet {
+    explicit StoredSet(Execution& execution) : values(execution, 1) {}
+
+    TupleStore values;
+    TupleStore::Reader reader{values};
+  };
+
   struct RunningCall {
     std::vector<Value> arguments;
     bool has_ended = false;
     Value previous;  // A successor's values have no bytes.
+    std::unique_ptr<StoredSet> stored;
   };
 
   const FunctionScan& scan_;

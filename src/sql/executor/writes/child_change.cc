@@ -21,7 +21,11 @@ ReferentialAction::Outcome ChildChange::apply(Execution& execution, Bytes key, B
   evaluate.context().row = new_values.data();
   std::vector<Value> new_row(old_row, old_row + reference.child.columns.size());
   for (size_t i = 0; i < values.size(); ++i) new_row[reference.child_columns[i]] = evaluate(*values[i]);
-  values.empty() ? writer.erase(entries, key, old_row) : writer.update(entries, key, old_row, new_row.data());
+  if (!writer.admits(execution, event(), old_row, values.empty() ? nullptr : new_row.data(),
+                     evaluate.arena()))
+    return Outcome::done;
+  values.empty() ? writer.erase(entries, key, old_row)
+                 : void(writer.update(entries, key, old_row, new_row.data()));
   entries.flush();
   return Outcome::done;
 }

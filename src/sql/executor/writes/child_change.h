@@ -10,6 +10,8 @@ struct ChildChange final : ReferentialAction {
   ChildChange(const Reference& its_reference, RowLock its_lock, TableWriter its_writer)
       : reference(its_reference), lock(std::move(its_lock)), writer(std::move(its_writer)) {}
 
+  TriggerEvent event() const { return values.empty() ? TriggerEvent::erase : TriggerEvent::update; }
+  void begin(Execution& execution) const override { writer.begin_statement(execution, event()); }
   Outcome apply(Execution& execution, Bytes key, Bytes parent_key,
                 std::span<const Value> new_values) const override;
 

@@ -101,7 +101,7 @@ class Upserter {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
-    update_.change.apply(entries_, evaluation_, site_.writer, buffers_.locked_key);
+    if (!update_.change.apply(entries_, evaluation_, site_.writer, buffers_.locked_key)) return false;
     entries_.flush();
     std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
     return true;
@@ -123,6 +123,9 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
   Evaluation evaluation(execution);
   EntryQueue entries(execution, parts_.writer.table(), expected_entries());
 
+  parts_.writer.begin_statement(execution, TriggerEvent::insert);
+  if (parts_.on_conflict && parts_.on_conflict->update)
+    parts_.writer.begin_statement(execution, TriggerEvent::update);
   const auto store = [&](const Value* row) {
     if (parts_.on_conflict) {
       const ConflictSite site(parts_, entries, row);
@@ -137,7 +140,10 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
     check_for_interrupts();
     evaluation.reset();
     evaluation.assign(row);
-    if (!store(execution.frame() + parts_.row)) return;
+    Value* const made = execution.frame() + parts_.row;
+    if (!parts_.writer.admits(execution, TriggerEvent::insert, nullptr, made, evaluation.arena()) ||
+        !store(made))
+      return;
     parts_.returning.emit(execution, evaluation, sink);
     ++count;
   };

@@ -8,6 +8,8 @@
 #include "sql/executor/partition_map.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/writes/violations.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 namespace {
@@ -27,14 +29,18 @@ void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const
   evaluation.assign(assignments);
 }
 
-void RowChange::apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer,
+bool RowChange::apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer,
                       Bytes key) const {
   Execution& execution = entries.execution();
   make_new_row(execution, evaluation, writer.table());
-  writer.update(entries, key, execution.frame() + old_row, execution.frame() + new_row);
+  Value* const frame = execution.frame();
+  if (!writer.admits(execution, TriggerEvent::update, frame + old_row, frame + new_row, evaluation.arena()))
+    return false;
+  return writer.update(entries, key, frame + old_row, frame + new_row);
 }
 
 Completion Modification::run(Execution& execution, RowSink& sink) const {
+  parts_.writer.begin_statement(execution, parts_.change ? TriggerEvent::update : TriggerEvent::erase);
   // With a view, the statement must not touch a row that the view does not show.
   const bool by_key = !parts_.primary_key.empty() && !execution.has_view();
   EntryQueue entries(execution, parts_.writer.table(), EntryQueue::Expected::several);
@@ -72,17 +78,18 @@ uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& l
     // A long row that has lost a chunk can be deleted, if nothing needs its values.
     const Table& table = writer.table();
     const bool needs_values = parts_.change || parts_.returning.columns || table.indexes.size() > 1 ||
-                              !writer.references().is_empty() || *table.has_shared_rows;
+                              !writer.references().is_empty() || *table.has_shared_rows ||
+                              execution.plan().calls_functions;
     if (failure.state != sqlstate::data_corrupted || needs_values) throw;
     is_torn = true;
   }
   if (is_torn) return erase_unread(execution.transaction(), writer.table().tree, key) ? 1 : 0;
-  modify_locked(entries, evaluation, key, sink);
+  if (!modify_locked(entries, evaluation, key, sink)) return 0;
   // A client that heard of this only when the row's last change was durable would hold its lock that
   // long, and a hot row would take one transaction for each write to the log
   // (journal/hot-rows-over-round-trips.md).
   if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
-      execution.session().block.is_explicit()) {
+      execution.session().block.is_explicit() && !execution.session().block.is_in_function()) {
     const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
     execution.transaction().excuse_statement(writer.table().tree, key, std::cref(succeeds));
   }
@@ -108,31 +115,43 @@ uint64_t Modification::modify_by_scan(EntryQueue& entries, RowSink& sink) const 
   uint64_t count = 0;
   const std::unique_ptr<Rows> rows = parts_.scan->open(execution);
   ScannedVersions scanned;
+  // A row that the statement meets again is skipped, but one that its functions have changed is an error.
+  const bool tells_own_rows = execution.plan().calls_functions;
+  HashSet<size_t> own_rows;  // The hashes of their keys.
   for (rows->start(); rows->next(); scanned.put_back(execution.frame())) {
     scanned.keep(execution.frame(), parts_.lock.slots());
     evaluation.reset();
     const Bytes key = execution.frame()[parts_.lock.slots().key()].bytes();
+    const TreeId tree =
+        tells_own_rows ? parts_.writer.tree_of(execution.frame() + parts_.lock.slots().first) : TreeId{};
     const RowLock::Outcome outcome = parts_.lock.acquire_scanned(execution, execution.buffers().locked_value);
+    if (tells_own_rows && own_rows.insert(std::hash<Bytes>()(key) + static_cast<size_t>(tree)).second &&
+        outcome == RowLock::Outcome::gone && execution.has_nested_writes() &&
+        or_fail(execution.view().was_written_since(tree, key))) {
+      fail_changed_by_function();
+    }
     if (outcome == RowLock::Outcome::gone) continue;
     if (outcome == RowLock::Outcome::changed) {
       scanned.note_changed(parts_.lock.slots());
       if (!parts_.recheck.passes(evaluation, scanned)) continue;
     }
-    modify_locked(entries, evaluation, key, sink);
-    ++count;
+    if (modify_locked(entries, evaluation, key, sink)) ++count;
   }
   return count;
 }
 
-void Modification::modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key,
+bool Modification::modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key,
                                  RowSink& sink) const {
   Execution& execution = entries.execution();
   if (parts_.change) {
-    parts_.change->apply(entries, evaluation, parts_.writer, key);
+    if (!parts_.change->apply(entries, evaluation, parts_.writer, key)) return false;
   } else {
-    parts_.writer.erase(entries, key, execution.frame() + parts_.lock.slots().first);
+    const Value* const row = execution.frame() + parts_.lock.slots().first;
+    if (!parts_.writer.admits(execution, TriggerEvent::erase, row, nullptr, evaluation.arena())) return false;
+    parts_.writer.erase(entries, key, row);
   }
   parts_.returning.emit(execution, evaluation, sink);
+  return true;
 }
 
 void Modification::explain(Explanation& explanation) const {

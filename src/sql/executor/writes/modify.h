@@ -24,7 +24,8 @@ struct Returning {
 // A SET clause. It makes the new row from the old one, which is locked, and stores it.
 struct RowChange {
   void make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const;
-  void apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
+  // False if a trigger has had the row skipped.
+  bool apply(EntryQueue& entries, Evaluation& evaluation, const TableWriter& writer, Bytes key) const;
 
   Slot old_row = 0;
   Slot new_row = 0;
@@ -58,7 +59,7 @@ class Modification final : public Command {
                          Evaluation& evaluation, RowSink& sink) const;
   bool would_succeed(const TableWriter& writer, const RowLock& lock, Execution& execution, Bytes value) const;
   uint64_t modify_by_scan(EntryQueue& entries, RowSink& sink) const;
-  void modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key, RowSink& sink) const;
+  bool modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key, RowSink& sink) const;
 
   Parts parts_;
 };

@@ -1,5 +1,8 @@
 // The methods of TableWriter that pass a row of a partitioned table on to its partition.
+#include <vector>
+
 #include "sql/executor/partition_map.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/table_writer.h"
 #include "sql/executor/writes/violations.h"
@@ -27,7 +30,28 @@ void TableWriter::check_bounds(Execution& execution, const Value* row) const {
     fail_partition_bounds(execution, table_, row);
 }
 
-void TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row,
+TreeId TableWriter::tree_of(const Value* row) const {
+  if (!is_partitioned_) return table_.tree;
+  const std::optional<PartitionMap::Place> place = partition_map_->find(row);
+  if (!place) fail_damaged_row();
+  return partitions_[*place].table_.tree;
+}
+
+// The triggers for rows are those of the row's partition, which has its table's too.
+bool TableWriter::partition_admits(Execution& execution, TriggerEvent event, const Value* old_row,
+                                   Value* new_row, Arena& arena) const {
+  if (!execution.plan().calls_functions) return true;
+  const std::optional<PartitionMap::Place> place =
+      partition_map_->find(old_row != nullptr ? old_row : new_row);
+  if (!place) return true;  // The write fails.
+  if (!partitions_[*place].admits(execution, event, old_row, new_row, arena)) return false;
+  // In another partition, a new row would have passed none of its triggers.
+  if (old_row == nullptr && partition_map_->find(new_row) != place)
+    fail_partition_bounds(execution, partitions_[*place].table_, new_row);
+  return true;
+}
+
+bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row,
                                      const Value* new_row) const {
   const TableWriter& source = partition_holding(entries, old_row);
   if (partition_map_->find(new_row) == place_of(source)) return source.update(entries, key, old_row, new_row);
@@ -37,9 +61,14 @@ void TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value
   if (!*left.has_moved_rows) *left.has_moved_rows = true;
   if (*left.has_shared_rows || !source.references_.from_children.empty())
     entries.execution().session().block.row_shares().acquire(left, key, RowLockMode::update);
+  Arena arena;
+  if (!source.admits(entries.execution(), TriggerEvent::erase, old_row, nullptr, arena)) return false;
   source.erase(entries, key, old_row);
-  insert(entries, new_row);
+  std::vector<Value> moved(new_row, new_row + table_.columns.size());
+  if (!admits(entries.execution(), TriggerEvent::insert, nullptr, moved.data(), arena)) return false;
+  insert(entries, moved.data());
   entries.flush();  // The row that is locked next may be the one in its way.
+  return true;
 }
 
 }  // namespace spillway::sql

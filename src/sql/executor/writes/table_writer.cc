@@ -4,6 +4,7 @@
 
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/violations.h"
 #include "sql/expression/tree.h"
@@ -56,6 +57,7 @@ void TableWriter::insert(EntryQueue& entries, const Value* row) const {
   for (const Index& index : table_.indexes) add_entry(entries, index, row);
   if (!references_.to_parents.empty())
     references_.note_insert(entries, entries.execution().buffers().key, row);
+  finish_row(entries, TriggerEvent::insert, nullptr, row);
 }
 
 const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
@@ -81,13 +83,15 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
     if (!arbitrates(&index)) add_entry(entries, index, row);
   }
   if (!references_.to_parents.empty()) references_.note_insert(entries, execution.buffers().key, row);
+  finish_row(entries, TriggerEvent::insert, nullptr, row);
   return nullptr;
 }
 
-void TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
+bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
   if (is_partitioned_) return update_partitioned(entries, key, old_row, new_row);
   Execution& execution = entries.execution();
   check_constraints(execution, new_row);
+  if (execution.has_nested_writes()) require_unchanged(execution, key, old_row);
   RowBuffers& buffers = execution.buffers();
   if (table_.row_ids || keeps_entry(*table_.primary_key(), old_row, new_row)) {
     buffers.key = key;
@@ -119,10 +123,13 @@ void TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
   if (changes_key && *table_.has_shared_rows)
     execution.session().block.row_shares().acquire(table_, key, RowLockMode::update);
   if (!references_.is_empty()) references_.note_update(entries, table_, key, old_row, buffers.key, new_row);
+  finish_row(entries, TriggerEvent::update, old_row, new_row);
+  return true;
 }
 
 void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) const {
   if (is_partitioned_) return partition_holding(entries, old_row).erase(entries, key, old_row);
+  if (entries.execution().has_nested_writes()) require_unchanged(entries.execution(), key, old_row);
   std::string& index_key = entries.execution().buffers().old_index_key;
   or_fail(entries.execution().transaction().erase(table_.tree, key));
   for (const Index& index : secondary_indexes_) {
@@ -130,6 +137,28 @@ void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) co
     if (!index_key.empty()) entries.remove(index, index_key);
   }
   if (!references_.from_children.empty()) references_.note_erase(entries, old_row);
+  finish_row(entries, TriggerEvent::erase, old_row, nullptr);
+}
+
+// A function may have changed the row since it was read. Going on would lose that change, and would look for
+// index entries that are no longer there.
+void TableWriter::require_unchanged(Execution& execution, Bytes key, const Value* old_row) const {
+  std::string value;
+  if (!or_fail(execution.transaction().get_for_update(table_.tree, key, value))) fail_changed_by_function();
+  std::vector<Value> row(table_.columns.size());
+  RowReader(table_).read(key, value, row.data());
+  for (size_t i = 0; i < row.size(); ++i) {
+    if (!identical(table_.columns[i].type, row[i], old_row[i])) fail_changed_by_function();
+  }
+}
+
+void TableWriter::finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row,
+                             const Value* new_row) const {
+  if (!entries.execution().plan().calls_functions) [[likely]] {
+    return;
+  }
+  entries.flush();  // TT2.
+  if (triggers_) triggers_->after_row(entries.execution(), event, old_row, new_row);
 }
 
 // The key and the value, for a row whose own are in the buffers. The key is empty if the row has no entry.

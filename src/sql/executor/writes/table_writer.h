@@ -5,15 +5,18 @@
 //   W4. No row is stored outside its partition's bounds. The writer of a partitioned table passes each row on
 //   to
 //       that of its partition, and moves a row whose key has changed.
+//   W5. Each change is queued for its AFTER triggers. The caller asks the BEFORE triggers, by admits().
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "sql/catalog/table.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/table_triggers.h"
 #include "sql/executor/writes/entry_queue.h"
 #include "sql/executor/writes/table_references.h"
 #include "sql/rows/index_format.h"
@@ -34,7 +37,20 @@ class TableWriter {
   const TableReferences& references() const { return references_; }
   // While the statement is planned.
   void set_references(TableReferences references) { references_ = std::move(references); }
+  void set_triggers(std::shared_ptr<const TableTriggers> triggers) { triggers_ = std::move(triggers); }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
+
+  // As in TableTriggers.
+  void begin_statement(Execution& execution, TriggerEvent event) const {
+    if (triggers_) [[unlikely]] {
+      triggers_->begin_statement(execution, event);
+    }
+  }
+  bool admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
+              Arena& arena) const {
+    if (is_partitioned_) return partition_admits(execution, event, old_row, new_row, arena);
+    return !triggers_ || triggers_->before_row(execution, event, old_row, new_row, arena);
+  }
 
   void check_constraints(Execution& execution, const Value* row) const;
   // Leaves the key and value of a new row in the execution's buffers.
@@ -46,8 +62,9 @@ class TableWriter {
   const Index* try_insert(EntryQueue& entries, const Value* row,
                           std::span<const Index* const> arbiters) const;
 
-  // The caller has locked the row at `key`. The new key is left in the execution's buffers.
-  void update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
+  // The caller has locked the row at `key`. The new key is left in the execution's buffers. False if a
+  // trigger has kept it from another partition.
+  bool update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   void erase(EntryQueue& entries, Bytes key, const Value* old_row) const;
 
   // ---- Partitions (partition_writes.cc)
@@ -62,18 +79,24 @@ class TableWriter {
   std::span<TableWriter> partitions() { return partitions_; }
   std::span<const TableWriter> partitions() const { return partitions_; }
   size_t place_of(const TableWriter& partition) const { return &partition - partitions_.data(); }
+  // Of a row that is stored.
+  TreeId tree_of(const Value* row) const;
   // Where a new row goes. try_insert() must be called on that. Fails with 23514 if there is none.
   const TableWriter& partition_for(EntryQueue& entries, const Value* row) const;
 
  private:
   const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
   void check_bounds(Execution& execution, const Value* row) const;
-  void update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
+  bool partition_admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
+                        Arena& arena) const;
+  bool update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
   void add_row_without_key(Execution& execution) const;
+  void require_unchanged(Execution& execution, Bytes key, const Value* old_row) const;
+  void finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row, const Value* new_row) const;
 
   const Table& table_;
   bool is_partitioned_ = table_.is_partitioned();
@@ -83,6 +106,7 @@ class TableWriter {
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
   TableReferences references_;
+  std::shared_ptr<const TableTriggers> triggers_;  // Null if none can fire.
   std::vector<uint16_t> required_columns_;
   std::span<const Index> secondary_indexes_;
   std::vector<TableWriter> partitions_;

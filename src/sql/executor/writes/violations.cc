@@ -105,4 +105,11 @@ void fail_unique(Execution& execution, const Table& table, const Index& index, c
   throw error;
 }
 
+void fail_changed_by_function() {
+  SqlError error(sqlstate::triggered_data_change_violation,
+                 "the row was already modified by an operation triggered by the current command");
+  error.hint = "Use an AFTER trigger to change other rows of the table.";
+  throw error;
+}
+
 }  // namespace spillway::sql

@@ -13,4 +13,6 @@ namespace spillway::sql {
 [[noreturn]] void fail_partition_bounds(Execution& execution, const Table& partition, const Value* row);
 [[noreturn]] void fail_unique(Execution& execution, const Table& table, const Index& index, const Value* row);
 
+[[noreturn]] void fail_changed_by_function();
+
 }  // namespace spillway::sql

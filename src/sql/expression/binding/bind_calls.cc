@@ -24,16 +24,17 @@ std::optional<Type> conversion_named(std::string_view name) {
 }
 
 const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
-  const std::span<const Routine> of_system = scope_.system_routines(call.name);
-  const std::string_view name =
-      of_system.empty() && !is_extension_function(call.name.name) ? builtin_name(call.name) : call.name.name;
-  if (call.over != nullptr || window_function_named(name)) return bind_window_call(name, call);
-  if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
+  const std::string_view name = call.name.name;
+  if (call.over != nullptr) return bind_window_call(builtin_name(call.name), call);
+  if (may_be_builtin(call.name) && call.is_positional()) {
+    if (window_function_named(name)) return bind_window_call(name, call);
+    if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
+  }
   const size_t earlier_set_calls = set_calls_;
-  const Operands arguments = bind_arguments(name, call.arguments);
+  const bool is_stored = !is_postgres_function(name) && scope_.has_stored_functions(call);
+  const Operands arguments = is_stored ? bind_all(call.arguments) : bind_arguments(name, call.arguments);
   const size_t set_calls_in_arguments = set_calls_ - earlier_set_calls;
-  const Expression* result =
-      of_system.empty() ? call_function(name, arguments) : call_routine(name, of_system, arguments);
+  const Expression* result = call_any_function(call, arguments);
   if (set_calls_in_arguments > 0 && set_calls_ > earlier_set_calls + set_calls_in_arguments) {
     unsupported("a set as the argument of a function that returns a set");
   }
@@ -43,7 +44,33 @@ const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
   return result;
 }
 
-// A whole row is a value only where it becomes JSON at once.
+const Expression* NodeBinder::call_any_function(const ast::FunctionCall& call, Expressions arguments) {
+  const std::string_view name = call.name.name;
+  const std::span<const Routine> of_system = scope_.system_routines(call.name);
+  const bool has_builtins = may_be_builtin(call.name) || is_extension_function(name);
+  if (scope_.has_stored_functions(call)) {
+    std::span<const Routine> rivals = of_system.empty() && has_builtins ? routines_named(name) : of_system;
+    // The likes of nextval and concat have no list of overloads. A user's function must not capture their
+    // calls.
+    const bool is_hidden =
+        rivals.empty() && has_builtins && call.is_positional() && is_postgres_function(name);
+    if (is_hidden) {
+      if (const Expression* special = call_unlisted_function(name, arguments)) return special;
+    }
+    if (!call.is_positional()) rivals = {};
+    if (const Expression* stored = scope_.stored_call(call, arguments, rivals)) {
+      if (stored->kind == ExpressionKind::column) ++set_calls_;
+      return stored;
+    }
+  }
+  reject(!call.is_positional() && has_builtins && is_postgres_function(name),
+         "a named or VARIADIC argument of a built-in function");
+  if (!call.is_positional() || (!has_builtins && of_system.empty()))
+    no_such_routine(ExpressionKind::function, name, arguments);
+  return of_system.empty() ? call_function(name, arguments) : call_routine(name, of_system, arguments);
+}
+
+// A whole row that becomes JSON at once need not be packed first.
 NodeBinder::Operands NodeBinder::bind_arguments(std::string_view function, ast::Exprs list) {
   if (!converts_to_json(function)) return bind_all(list);
   Operands arguments;
@@ -54,10 +81,14 @@ NodeBinder::Operands NodeBinder::bind_arguments(std::string_view function, ast::
   return arguments;
 }
 
-const Expression* NodeBinder::call_function(std::string_view name, Expressions arguments) {
+const Expression* NodeBinder::call_unlisted_function(std::string_view name, Expressions arguments) {
   if (const Expression* built = make_json_call(name, arguments, binder_)) return built;
   if (const Expression* planned = scope_.function(name, arguments)) return planned;
-  if (const Expression* concatenation = make_concat(name, arguments, binder_)) return concatenation;
+  return make_concat(name, arguments, binder_);
+}
+
+const Expression* NodeBinder::call_function(std::string_view name, Expressions arguments) {
+  if (const Expression* special = call_unlisted_function(name, arguments)) return special;
   if (const std::optional<Type> type = conversion_named(name); type && arguments.size() == 1) {
     if (const Expression* converted = binder_.coerce(arguments[0], *type, Coercion::explicit_cast)) {
       return converted;

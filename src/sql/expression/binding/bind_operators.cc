@@ -1,13 +1,16 @@
 #include <algorithm>
 
 #include "sql/expression/arrays.h"
+#include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/binding/node_binder.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/strict.h"
 #include "sql/expression/subquery.h"
 #include "sql/expression/tree.h"
 #include "sql/types/error.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
 namespace {
@@ -68,6 +71,20 @@ Type array_comparison_type(std::string_view symbol, const Expression* left, cons
   return is_vector(type) && (left->type.is(unknown) || right->type.is(unknown)) ? type : type.unmodified();
 }
 
+// 1 for 'Infinity'::numeric, -1 for its negative, and otherwise 0.
+int sign_of_infinity(const ast::Expr& node) {
+  const auto* cast = node.as<ast::TypeCast>();
+  const auto* literal = cast == nullptr ? nullptr : cast->operand->as<ast::Literal>();
+  if (literal == nullptr || !may_be_builtin(cast->type.name) || cast->type.name.name != "numeric" ||
+      cast->type.is_array)
+    return 0;
+  return equals_ignoring_case(literal->text, "infinity")    ? 1
+         : equals_ignoring_case(literal->text, "-infinity") ? -1
+                                                            : 0;
+}
+
+int64_t zero_if_finite(Value /*number*/) { return 0; }
+
 bool is_semi_join(const ast::SubqueryExpr& link, const PlannedSubquery& planned) {
   using Kind = ast::SubqueryExpr::Kind;
   if (link.kind != Kind::exists) {
@@ -91,10 +108,11 @@ Type comparison_type(std::string_view symbol, const Expression* left, const Expr
   }();
   reject(left->type.id == tid && symbol != "=" && symbol != "<>", "ordering by ctid");
   if (left->type.is_array || right->type.is_array) return array_comparison_type(symbol, left, right);
-  if (left->type.is(record) || right->type.is(record)) unsupported("comparing records");
+  if (left->type.is(record) && right->type.is(record)) return record;
   // Beside a real, any other number is a double precision, but a quoted literal is a real.
   for (const auto& [one, other] : {std::pair(left->type, right->type), {right->type, left->type}}) {
-    if ((one.is(enumeration) || one.is(tid) || one.is(float4)) && (other == one || other.is(unknown)))
+    if ((one.is(enumeration) || one.is(record) || one.is(tid) || one.is(float4)) &&
+        (other == one || other.is(unknown)))
       return one;
   }
   const std::optional<Routine> chosen =
@@ -127,8 +145,31 @@ const Expression* NodeBinder::bind_binary(std::string_view symbol, const ast::Ex
   if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>() && comparison_with_symbol(symbol)) {
     return compare_rows(symbol, *left.as<ast::RowExpr>(), *right.as<ast::RowExpr>());
   }
+  reject(left.is<ast::RowExpr>() && right.is<ast::SubqueryExpr>(), "comparing a row with a subquery");
+  if ((sign_of_infinity(left) != 0 || sign_of_infinity(right) != 0) && comparison_with_symbol(symbol)) {
+    return compare_with_infinity(symbol, left, right);
+  }
   const Expression* first = bind(left);
   return binder_.apply_operator(symbol, first, bind(right));
+}
+
+// No numeric is infinite here. Ledgers write amount < 'Infinity'::numeric to keep such values out of
+// PostgreSQL, and that has an answer without one.
+const Expression* NodeBinder::compare_with_infinity(std::string_view symbol, const ast::Expr& left,
+                                                    const ast::Expr& right) {
+  const auto sign_of = [&](const ast::Expr& side) {
+    if (const int sign = sign_of_infinity(side)) return make_constant(int4, Value::of_integer(sign), arena_);
+    const Expression* number = binder_.coerce(bind(side), numeric, Coercion::implicit);
+    reject(number == nullptr, "an infinite numeric in this place");
+    return make_node({.kind = function,
+                      .is_strict = true,
+                      .type = int4,
+                      .evaluator = strict<zero_if_finite>,
+                      .name = "SIGN IF INFINITE"},
+                     {&number, 1}, arena_);
+  };
+  const Expression* first = sign_of(left);
+  return binder_.apply_operator(symbol, first, sign_of(right));
 }
 
 const Expression* NodeBinder::compare_rows(std::string_view symbol, const ast::RowExpr& left,
@@ -237,7 +278,15 @@ const Expression* NodeBinder::bind_is_distinct(const ast::Expr& left, const ast:
   if (is_null_literal(left) || is_null_literal(right)) {
     return make_null_test(is_not_null, bind(is_null_literal(right) ? left : right), arena_);
   }
-  if (left.is<ast::RowExpr>()) unsupported("IS DISTINCT FROM on rows");
+  if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>()) {
+    const ast::Exprs lefts = left.as<ast::RowExpr>()->fields;
+    const ast::Exprs rights = right.as<ast::RowExpr>()->fields;
+    if (lefts.size() != rights.size())
+      fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
+    Operands tests;
+    for (const ast::Expr& field : lefts) tests.push_back(bind_is_distinct(field, rights[tests.size()]));
+    return make_connective(logical_or, tests, arena_);
+  }
   const Expressions sides = bind_binary("=", left, right)->arguments;
   return make_is_distinct(sides[0], sides[1], arena_);
 }
@@ -259,6 +308,7 @@ const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   PlannedSubquery planned = scope_.subquery(*link.select);
   planned.is_semi_join = is_semi_join(link, planned);
   if (link.kind == Kind::exists) return make_exists(planned, arena_);
+  reject(link.left != nullptr && link.left->is<ast::RowExpr>(), "comparing a row with a subquery");
   const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   if (link.kind == Kind::array) return make_array_subquery(planned, arena_);

@@ -7,8 +7,10 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
+#include "sql/types/enumeration.h"
 #include "sql/types/error.h"
 #include "sql/types/modifier.h"
 #include "sql/types/name.h"
@@ -80,14 +82,37 @@ const Expression* NodeBinder::bind(const ast::ColumnRef& reference) {
   return scope_.column(reference.table, reference.column);
 }
 
-const Expression* NodeBinder::bind(const ast::Star& /*star*/) { unsupported("a whole row as a value"); }
+const Expression* NodeBinder::bind(const ast::Star& star) {
+  const std::optional<std::vector<RowMember>> members = scope_.whole_row(ast::Expr{{&star}});
+  if (!members) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", star.table);
+  return make_anonymous_row(*members, arena_);
+}
+
+const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena) {
+  std::vector<std::string_view> names;
+  std::vector<const Expression*> values;
+  for (const RowMember& member : members) {
+    names.push_back(member.name);
+    values.push_back(member.value);
+  }
+  return make_row(record, names, values, arena);
+}
 
 const Expression* NodeBinder::bind(const ast::DefaultValue& /*value*/) {
   fail(sqlstate::syntax_error, "DEFAULT is not allowed in this context");
 }
 
-const Expression* NodeBinder::bind(const ast::RowExpr& /*row*/) {
-  unsupported("a row constructor outside a comparison");
+const Expression* NodeBinder::bind(const ast::RowExpr& row) {
+  constexpr size_t max_fields = 1664;
+  std::vector<RowMember> members;
+  for (const ast::Expr& field : row.fields) {
+    const auto expanded = field.is<ast::Star>() ? scope_.whole_row(field) : std::nullopt;
+    for (const RowMember& member : expanded ? *expanded : std::vector<RowMember>{{{}, bind(field)}})
+      members.push_back({arena_.copy(fmt::format("f{}", members.size() + 1)), member.value});
+    if (members.size() > max_fields)
+      fail(sqlstate::too_many_columns, "ROW expressions can have at most {} entries", max_fields);
+  }
+  return make_anonymous_row(members, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
@@ -116,14 +141,23 @@ const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
 
 const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
   const Expression* row = bind(*selection.row);
-  if (!row->type.is(record)) unsupported("a field selection from anything but the result of a function");
-  const std::span<const CompositeField> fields = fields_of(row->type);
+  reject(selection.field.empty(), "expanding a row with .* in this place");
+  const std::vector<CompositeField> fields = binder_.fields_in(*row);
   const auto field = std::ranges::find(fields, selection.field, &CompositeField::name);
   if (field == fields.end()) {
     fail(sqlstate::undefined_column, R"(could not identify column "{}" in record data type)",
          selection.field);
   }
-  return make_field(row, field - fields.begin(), arena_);
+  return make_field(row, field - fields.begin(), field->type, arena_);
+}
+
+std::vector<CompositeField> Binder::fields_in(const Expression& row) const {
+  if (!row.type.is(record))
+    fail(sqlstate::wrong_object_type, "type {} is not composite", to_string(row.type.unmodified()));
+  if (is_row_constructor(row)) return fields_of_constructor(row);
+  const std::span<const CompositeField> known = fields_of(row.type);
+  return known.empty() && enums_ != nullptr ? enums_->row_fields(row.type)
+                                            : std::vector(known.begin(), known.end());
 }
 
 const Expression* NodeBinder::bind(const ast::TypeCast& cast) {
@@ -176,6 +210,7 @@ const Expression* NodeBinder::bind(const ast::IsTest& test) {
   using Kind = ast::IsTest::Kind;
   const Expression* operand = bind(*test.operand);
   if (test.kind != Kind::is_null) operand = binder_.require(operand, boolean, "IS");
+  if (operand->type.is(record)) return make_row_null_test(operand, test.negated, arena_);
   if (test.kind == Kind::is_null || test.kind == Kind::is_unknown) {
     return make_null_test(test.negated ? is_not_null : is_null, operand, arena_);
   }

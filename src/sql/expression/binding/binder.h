@@ -32,6 +32,8 @@ struct RowMember {
   const Expression* value;
 };
 
+const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena);
+
 // What the names in an expression mean. Each method throws if its construct is not allowed here.
 class Scope {
  public:
@@ -55,6 +57,13 @@ class Scope {
   virtual const Expression* window_call(const WindowCall& call);
   // The functions of this name that read the catalog or the server's state.
   virtual std::span<const Routine> system_routines(const ast::ObjectName& /*name*/) { return {}; }
+  // Whether CREATE FUNCTION has made any that the call may mean.
+  virtual bool has_stored_functions(const ast::FunctionCall& /*call*/) { return false; }
+  // Null if none of those fits, or one of the built-in `rivals` fits better. A set comes as its column.
+  virtual const Expression* stored_call(const ast::FunctionCall& /*call*/, Expressions /*arguments*/,
+                                        std::span<const Routine> /*rivals*/) {
+    return nullptr;
+  }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };
@@ -92,6 +101,8 @@ class Binder {
   const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
 
   const Expression* parameter(int32_t number);
+  // As far as they are known before it is evaluated. Fails with 42809 if it is no row.
+  std::vector<CompositeField> fields_in(const Expression& row) const;
 
   // Those of the database whose rows the expressions are for. An index depends on them.
   void set_case_rules(CaseRules rules) { case_rules_ = rules; }
@@ -109,6 +120,7 @@ class Binder {
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);
+  const Expression* coerce_row(const Expression& row, Type type, Coercion coercion);
 
   Arena& arena_;
   ParameterTypes& parameters_;

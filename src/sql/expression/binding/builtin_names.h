@@ -7,8 +7,12 @@
 
 namespace spillway::sql {
 
+inline bool may_be_builtin(const ast::ObjectName& object) {
+  return object.schema.empty() || object.schema == "pg_catalog";
+}
+
 inline std::string_view builtin_name(const ast::ObjectName& object) {
-  if (!object.schema.empty() && object.schema != "pg_catalog") {
+  if (!may_be_builtin(object)) {
     unsupported(fmt::format(R"(a type, function or collation of schema "{}")", object.schema));
   }
   return object.name;

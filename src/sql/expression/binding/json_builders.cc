@@ -6,6 +6,7 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/tree.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/composite.h"
 #include "sql/types/json/json.h"
 #include "sql/types/text_scanner.h"
 
@@ -24,12 +25,19 @@ void append_as_json(Type type, Value value, const TimeZone& zone, std::string& o
       append_as_json(element_type(type), element, zone, out.append(std::exchange(separator, ",")));
     }
     out += ']';
+  } else if (type.is(record)) {
+    const Composite row = Composite::to_recurse_into(value);
+    out += '{';
+    for (size_t position = 0; const CompositeField& field : row.shape().fields()) {
+      append_json_string(field.name, out.append(position == 0 ? "" : ","));
+      append_as_json(field.type, row[position++], zone, out.append(":"));
+    }
+    out += '}';
   } else if (is_json(type)) {
     out += value.bytes();
   } else if (type.is(boolean)) {
     out += value.boolean() ? "true" : "false";
   } else {
-    reject(type.is(record), "a record as JSON");
     std::string shown;
     TimeZone in_iso = zone;  // JSON ignores DateStyle.
     in_iso.style.notation = TimeStyle::Notation::iso;
@@ -57,7 +65,7 @@ void append_as_json(const Expression& value, EvaluationContext& context, std::st
 void append_as_json_key(const Expression& key, EvaluationContext& context, std::string& out) {
   const Value value = key.evaluate(context);
   if (value.is_null()) fail(sqlstate::invalid_parameter_value, "the key of a JSON object must not be null");
-  if (key.type.is_array || is_json(key.type))
+  if (key.type.is_array || key.type.is(record) || is_json(key.type))
     fail(sqlstate::invalid_parameter_value, "key value must be scalar, not array, composite, or json");
   std::string shown;
   append_as_json(key.type, value, context.time->zone, shown);
@@ -124,8 +132,7 @@ const Expression* make_json_conversion(std::string_view name, Expressions argume
   const Type type = arguments[0]->type;
   if (type.is(unknown))
     fail(sqlstate::datatype_mismatch, "could not determine polymorphic type because input has type unknown");
-  if ((name == "row_to_json" && !is_json_row(*arguments[0]) && !type.is(record)) ||
-      (name == "array_to_json" && !type.is_array)) {
+  if ((name == "row_to_json" && !is_json_row(*arguments[0])) || (name == "array_to_json" && !type.is_array)) {
     no_such_routine(ExpressionKind::function, name, arguments);
   }
   Expression node =
@@ -168,7 +175,9 @@ const Expression* make_json_row(std::span<const RowMember> members, Arena& arena
   return make_json_node("ROW", json, build_json_object<true>, arguments, arena);
 }
 
-bool is_json_row(const Expression& value) { return value.evaluator == build_json_object<true>; }
+bool is_json_row(const Expression& value) {
+  return value.evaluator == build_json_object<true> || value.type.is(record);
+}
 
 const Expression* make_json_call(std::string_view name, Expressions arguments, Binder& binder) {
   if (is_json_conversion(name)) return make_json_conversion(name, arguments, binder.arena());

@@ -46,6 +46,8 @@ class NodeBinder {
   const Expression* bind_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
   const Expression* compare_rows(std::string_view symbol, const ast::RowExpr& left,
                                  const ast::RowExpr& right);
+  const Expression* compare_with_infinity(std::string_view symbol, const ast::Expr& left,
+                                          const ast::Expr& right);
   const Expression* bind_is_distinct(const ast::Expr& left, const ast::Expr& right);
   const Expression* quantify(ExpressionKind kind, std::string_view symbol, const Expression* left,
                              const Expression* array);
@@ -56,7 +58,9 @@ class NodeBinder {
   const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
   std::vector<OrderKey> bind_order(ast::List<ast::SortItem> items);
   Operands bind_arguments(std::string_view function, ast::Exprs list);
+  const Expression* call_any_function(const ast::FunctionCall& call, Expressions arguments);
   const Expression* call_function(std::string_view name, Expressions arguments);
+  const Expression* call_unlisted_function(std::string_view name, Expressions arguments);
   const Expression* call_routine(std::string_view name, std::span<const Routine> candidates,
                                  Expressions arguments);
   // A set is expanded for every row, so it cannot stand where only some rows would reach it.

@@ -126,7 +126,7 @@ Routines builtin_routines() {
         session_routines(), array_routines(), regular_expression_routines(), set_routines(),
         text_conversion_routines(), datetime_format_routines(), number_format_routines(),
         exponential_routines(), json_routines(), jsonb_routines(), network_routines(), identifier_routines(),
-        time_of_day_routines()}) {
+        time_of_day_routines(), binary_string_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -34,12 +34,14 @@ struct Routine {
   std::vector<CompositeField> outputs = {};  // If its result is a record.
   RowSuccessor successor = nullptr;          // If each value of the set is made from the one before.
   Evaluator unicode_evaluator = nullptr;     // In place of the evaluator, under CaseRules::unicode.
+  uint32_t stored_function = 0;              // The OID of the one that it stands for in a choice.
 };
 
 using Routines = std::vector<Routine>;
 
 Routines number_routines();
 Routines string_routines();
+Routines binary_string_routines();
 Routines pattern_routines();
 Routines datetime_routines();
 Routines calendar_routines();

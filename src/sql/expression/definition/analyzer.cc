@@ -8,6 +8,7 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/comparison.h"
+#include "sql/expression/definition/printer.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/types/codecs/codec.h"
@@ -114,7 +115,16 @@ TermPointer Analyzer::analyze(const ast::KeywordFunction& function) {
   return make({word, type, std::move(keyword)});
 }
 
+TermPointer Analyzer::analyze(const ast::Star& star) {
+  return make({word, record, quote_identifier(star.table) + ".*"});
+}
+
 TermPointer Analyzer::analyze(const ast::ColumnRef& reference) {
+  if (context_.keeps_qualifiers) {
+    if (reference.table.empty()) return analyze(ast::Star{reference.column});
+    return make({word, context_.type_of_column(reference.column),
+                 fmt::format("{}.{}", reference.table, quote_identifier(reference.column))});
+  }
   return make({TermKind::column, context_.type_of_column(reference.column), std::string(reference.column)});
 }
 
@@ -288,6 +298,8 @@ TermPointer Analyzer::analyze(const ast::Subscript& written) {
 TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   const std::string_view function = written.name.name;
   Terms arguments = analyze_all(written.arguments);
+  if (const auto callee = context_.find_function ? context_.find_function(written) : std::nullopt)
+    return stored_call(written, *callee, std::move(arguments));
   if (function == "nextval" || function == "currval" || function == "setval" || function == "lastval") {
     return sequence_call(function, std::move(arguments));
   }
@@ -319,6 +331,19 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
     }
   }
   return make(std::move(term));
+}
+
+TermPointer Analyzer::stored_call(const ast::FunctionCall& written, const DefinitionContext::Callee& callee,
+                                  Terms arguments) {
+  const size_t positional = arguments.size() - written.argument_names.size();
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    arguments[i] = converted(arguments[i], callee.arguments[i]);
+    std::string prefix = written.is_variadic && i + 1 == arguments.size() ? "VARIADIC " : "";
+    if (i >= positional) prefix += quote_identifier(written.argument_names[i - positional]) + " => ";
+    if (!prefix.empty())
+      arguments[i] = make({word, arguments[i]->type, prefix + print_term(*arguments[i], Brackets::all)});
+  }
+  return make({call, callee.result, callee.name, std::move(arguments)});
 }
 
 TermPointer Analyzer::sequence_call(std::string_view function, Terms arguments) {

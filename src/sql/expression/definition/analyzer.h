@@ -4,7 +4,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 #include "sql/expression/definition/term.h"
 #include "sql/parser/ast/expressions.h"
@@ -16,13 +18,22 @@ namespace spillway::sql {
 
 // What the text of a definition depends on, besides the definition.
 struct DefinitionContext {
+  struct Callee {
+    std::string name;
+    std::vector<Type> arguments;
+    Type result;
+  };
+
   std::function<Type(std::string_view column)> type_of_column;
   // How a sequence is to be named, given how the definition names it.
   std::function<std::string(std::string_view written)> name_of_sequence;
   // For a domain, also its name.
   std::function<std::pair<Type, std::string>(const ast::TypeName&)> find_type;
   std::function<std::string(Type)> name_of_type;
+  // Nothing for a built-in function.
+  std::function<std::optional<Callee>(const ast::FunctionCall&)> find_function;
   TimeContext time;
+  bool keeps_qualifiers = false;  // For OLD and NEW.
 };
 
 class Analyzer {
@@ -35,6 +46,7 @@ class Analyzer {
  private:
   TermPointer analyze(const ast::Expr& node);
   TermPointer analyze(const ast::ColumnRef& reference);
+  static TermPointer analyze(const ast::Star& star);
   TermPointer analyze(const ast::TypeCast& cast);
   TermPointer analyze(const ast::ArrayExpr& written);
   TermPointer analyze(const ast::Collate& clause);
@@ -59,6 +71,8 @@ class Analyzer {
 
   Terms analyze_all(ast::Exprs list);
   TermPointer analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
+  TermPointer stored_call(const ast::FunctionCall& written, const DefinitionContext::Callee& callee,
+                          Terms arguments);
   TermPointer sequence_call(std::string_view name, Terms arguments);
 
   TermPointer apply_operator(std::string_view symbol, Terms operands);

@@ -10,6 +10,17 @@
 namespace spillway::sql {
 namespace {
 
+// As in PostgreSQL, the distance wraps around, and bits that are shifted out are no overflow.
+template <bool is_left>
+int64_t shifted(Call call, int64_t number, int64_t distance) {
+  const TypeId type = call.result_type();
+  distance &= type == TypeId::int8 ? 63 : 31;
+  const int64_t result = is_left ? number << distance : number >> distance;
+  return type == TypeId::int8   ? result
+         : type == TypeId::int4 ? static_cast<int32_t>(result)
+                                : static_cast<int16_t>(result);
+}
+
 using enum TypeId;
 
 [[noreturn]] void division_by_zero() { fail(sqlstate::division_by_zero, "division by zero"); }
@@ -59,8 +70,8 @@ Routines integer_routines() {
       {"&", {type, type}, type, strict<bitwise<std::bit_and<>>>},
       {"|", {type, type}, type, strict<bitwise<std::bit_or<>>>},
       {"#", {type, type}, type, strict<bitwise<std::bit_xor<>>>},
-      {"<<", {type, int4}, type, nullptr},
-      {">>", {type, int4}, type, nullptr},
+      {"<<", {type, int4}, type, strict<shifted<true>>},
+      {">>", {type, int4}, type, strict<shifted<false>>},
       {"+", {type}, type, strict<identity>},
       {"-", {type}, type, strict<Math::negate>},
       {"abs", {type}, type, strict<Math::absolute>},

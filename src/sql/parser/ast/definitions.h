@@ -180,6 +180,9 @@ enum class ObjectType : uint8_t {
   database,
   type,
   domain,
+  function,
+  procedure,
+  routine,
   column,
   constraint
 };

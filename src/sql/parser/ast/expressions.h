@@ -81,7 +81,7 @@ struct Subscript {
   bool is_slice = false;
 };
 
-// (row).field
+// (row).field, or (row).* if the name is empty.
 struct FieldSelect {
   const Expr* row;
   std::string_view field;
@@ -196,6 +196,8 @@ struct WindowSpec {
 };
 
 struct FunctionCall {
+  bool is_positional() const { return argument_names.empty() && !is_variadic; }
+
   ObjectName name;
   Exprs arguments;
   List<SortItem> order_by;
@@ -203,7 +205,10 @@ struct FunctionCall {
   const WindowSpec* over = nullptr;
   bool star = false;
   bool distinct = false;
-  bool has_sql_syntax = false;  // As EXTRACT(year FROM x) and x AT TIME ZONE y have.
+  bool has_sql_syntax = false;     // As EXTRACT(year FROM x) and x AT TIME ZONE y have.
+  Identifiers argument_names;      // Of the last arguments.
+  bool is_variadic = false;        // The last argument has the word VARIADIC.
+  bool is_in_stored_text = false;  // Then only an id means a user's function (catalog/references.h).
 };
 
 // A function that is called without brackets, such as CURRENT_DATE.

@@ -71,8 +71,9 @@ using Identifiers = List<std::string_view>;
 struct ObjectName {
   std::string_view schema;
   std::string_view name;
-  int position = 0;      // As in SqlError. Only the names of tables and types have one.
+  int position = 0;      // As in SqlError. Only the names of tables, types and called functions have one.
   bool is_only = false;  // ONLY was written before it.
+  const struct Signature* signature = nullptr;  // If DDL names a function with its parameters.
 };
 
 // An entry of the lists that COPY, EXPLAIN, WITH (...), BEGIN and CREATE USER take.

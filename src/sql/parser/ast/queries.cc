@@ -39,6 +39,7 @@ OutputName name_of(const Expr* expr) {
   if (const auto* first = expr->as<FirstOf>()) return from_keyword(first->keyword());
   if (const auto* function = expr->as<KeywordFunction>()) return from_keyword(function->keyword());
   if (const auto* subquery = expr->as<SubqueryExpr>()) return name_of(*subquery);
+  if (expr->is<RowExpr>()) return firm("row");
   if (expr->is<NullIf>()) return firm("nullif");
   return expr->is<ArrayExpr>() ? firm("array") : OutputName{};
 }

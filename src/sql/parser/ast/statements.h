@@ -18,7 +18,9 @@ struct Stmt
             struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt, CreateRoleStmt,
             AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt, GrantRoleStmt, DropRoleStmt,
             GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
-            struct PrepareStmt, struct ExecuteStmt, struct RefusedStmt> {};
+            struct PrepareStmt, struct ExecuteStmt, struct CreateFunctionStmt, struct AlterFunctionStmt,
+            struct DoStmt, struct CallStmt, struct CreateCompositeStmt, struct CreateTriggerStmt,
+            struct AlterTriggerStmt, struct RefusedStmt> {};
 
 // From STDIN or to STDOUT.
 struct CopyStmt {

@@ -1,5 +1,8 @@
+#include <algorithm>
+
 #include "sql/parser/transformer/feature_names.h"
 #include "sql/parser/transformer/transformer.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
 
@@ -106,9 +109,8 @@ Expr Transformer::indirection(const PgQuery__AIndirection& path) {
   reject(path.n_indirection > max_steps, "a longer chain of subscripts or fields");
   Expr result = expression(*path.arg);
   for (const RawNode* step : nodes(path.indirection, path.n_indirection)) {
-    reject(step->node_case == PG_QUERY__NODE__NODE_A_STAR, "expanding a row with .*");
     const Expr* operand = arena_.make(result);
-    if (step->node_case == PG_QUERY__NODE__NODE_STRING) {
+    if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
       result = make<Expr>(ast::FieldSelect{operand, text(string_of(*step))});
     } else if (const PgQuery__AIndices& bounds = *step->a_indices; bounds.is_slice) {
       result = make<Expr>(ast::Subscript{operand, child(bounds.lidx), child(bounds.uidx), true});
@@ -191,16 +193,32 @@ Expr Transformer::case_expression(const PgQuery__CaseExpr& choice) {
 
 Expr Transformer::call(const PgQuery__FuncCall& raw) {
   reject(raw.agg_within_group, "WITHIN GROUP");
-  reject(raw.func_variadic, "VARIADIC");
+  const RawNodes arguments = nodes(raw.args, raw.n_args);
+  const auto is_named = [](const RawNode* node) {
+    return node->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+  };
+  const RawNodes named(std::ranges::find_if(arguments, is_named), arguments.end());
+  if (!std::ranges::all_of(named, is_named))
+    fail(sqlstate::syntax_error, "positional argument cannot follow named argument");
+  const auto value = [&](const RawNode& node) {
+    return expression(is_named(&node) ? *node.named_arg_expr->arg : node);
+  };
+  const auto name_of = [&](const RawNode& node) { return text(node.named_arg_expr->name); };
+  ast::ObjectName name = object_name(nodes(raw.funcname, raw.n_funcname));
+  // The grammar gives a call that it has made up the place of another token.
+  if (name.schema != "pg_catalog" || is_digit(name.name.front())) name.position = raw.location + 1;
   return make<Expr>(
-      ast::FunctionCall{.name = object_name(nodes(raw.funcname, raw.n_funcname)),
-                        .arguments = expressions(nodes(raw.args, raw.n_args)),
+      ast::FunctionCall{.name = name,
+                        .arguments = each(arguments, value),
                         .order_by = sort_items(nodes(raw.agg_order, raw.n_agg_order)),
                         .filter = child(raw.agg_filter),
                         .over = window(raw.over),
                         .star = raw.agg_star != 0,
                         .distinct = raw.agg_distinct != 0,
-                        .has_sql_syntax = raw.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX});
+                        .has_sql_syntax = raw.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX,
+                        .argument_names = each(named, name_of),
+                        .is_variadic = raw.func_variadic != 0,
+                        .is_in_stored_text = is_stored_text_});
 }
 
 ast::List<ast::SortItem> Transformer::sort_items(RawNodes list) {

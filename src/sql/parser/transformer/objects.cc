@@ -40,6 +40,12 @@ ObjectType Transformer::object_type(PgQuery__ObjectType type, std::string_view v
       return ObjectType::type;
     case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
       return ObjectType::domain;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
+      return ObjectType::function;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
+      return ObjectType::procedure;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE:
+      return ObjectType::routine;
     case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
       return ObjectType::column;
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
@@ -225,6 +231,7 @@ ast::CommentStmt Transformer::comment(const PgQuery__CommentStmt& raw) {
 
 // That of a schema or a database comes as one word, and that of a relation as a list.
 ast::ObjectName Transformer::any_name(const RawNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_OBJECT_WITH_ARGS) return function_name(*node.object_with_args);
   if (node.node_case == PG_QUERY__NODE__NODE_STRING) return {.name = text(string_of(node))};
   if (node.node_case == PG_QUERY__NODE__NODE_TYPE_NAME) {
     reject(node.type_name->n_array_bounds > 0, "changing an array type");

@@ -109,8 +109,7 @@ ast::GrantStmt Transformer::grant(const PgQuery__GrantStmt& raw) {
   const RawNodes objects = nodes(raw.objects, raw.n_objects);
   if (raw.targtype != PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_OBJECT) {
     made.schemas = identifiers(objects);
-  } else if (made.target >= ast::GrantStmt::Target::function) {
-    unsupported("a privilege on a function");
+
   } else {
     made.objects = each(objects, [&](const RawNode& node) {
       return node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR ? table_name(*node.range_var) : any_name(node);

@@ -7,8 +7,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <type_traits>
 
+#include "sql/parser/ast/functions.h"
 #include "sql/parser/ast/statements.h"
 #include "sql/parser/transformer/raw_tree.h"
 #include "sql/types/interrupts.h"
@@ -18,8 +20,8 @@ namespace spillway::sql {
 class Transformer {
  public:
   // `view_query` gives the text of the query, if the statement is a CREATE VIEW.
-  Transformer(Arena& arena, absl::FunctionRef<std::string_view()> view_query)
-      : arena_(arena), view_query_(view_query) {}
+  Transformer(Arena& arena, absl::FunctionRef<std::string_view()> view_query, bool is_stored_text)
+      : arena_(arena), view_query_(view_query), is_stored_text_(is_stored_text) {}
 
   // A RefusedStmt if any part of it is refused.
   ast::Stmt statement_or_refusal(const RawNode& node);
@@ -110,6 +112,16 @@ class Transformer {
   ast::GrantStmt grant(const PgQuery__GrantStmt& raw);
   std::string_view role_name(const PgQuery__RoleSpec* role);  // Empty for null.
 
+  // functions.cc. The first two give nothing for a statement of another kind.
+  std::optional<ast::Stmt> function_statement(const RawNode& node);
+  std::optional<ast::AlterTriggerStmt> trigger_change(const RawNode& node);
+  ast::CreateFunctionStmt create_function(const PgQuery__CreateFunctionStmt& raw);
+  ast::CreateTriggerStmt create_trigger(const PgQuery__CreateTrigStmt& raw);
+  ast::ObjectName function_name(const PgQuery__ObjectWithArgs& raw);
+  ast::List<ast::ParameterDef> parameters(RawNodes list);
+  ast::TypeSource type_source(const PgQuery__TypeName& raw);
+  ast::FunctionOptions function_options(RawNodes list);
+
   // statements.cc
   ast::Stmt statement(const RawNode& node);
   ast::CopyStmt copy(const PgQuery__CopyStmt& raw);
@@ -140,6 +152,7 @@ class Transformer {
 
   Arena& arena_;
   absl::FunctionRef<std::string_view()> view_query_;
+  bool is_stored_text_;
   const PgQuery__IntoClause* into_ = nullptr;                  // The one that has been taken care of.
   std::map<std::string_view, ast::WindowSpec> named_windows_;  // Of the innermost SELECT.
 };

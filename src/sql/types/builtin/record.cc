@@ -1,9 +1,13 @@
+#include <vector>
+
 #include "base/check.h"
 #include "sql/types/builtin/common.h"
 #include "sql/types/builtin/registry.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 #include "sql/types/composite.h"
+#include "sql/types/enumeration.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
 namespace {
@@ -18,21 +22,63 @@ void append_field(std::string_view text, std::string& out) {
   out += '"';
 }
 
+[[noreturn]] void fail_malformed_record(std::string_view text) {
+  fail(sqlstate::invalid_text_representation, R"(malformed record literal: "{}")", text);
+}
+
+// Up to the next comma or closing bracket. Nothing at all is NULL.
+std::optional<std::string> read_record_field(TextScanner& scanner) {
+  std::optional<std::string> field;
+  for (bool is_quoted = false;
+       !scanner.done() && (is_quoted || (scanner.peek() != ',' && scanner.peek() != ')'));) {
+    if (!field) field.emplace();
+    if (!scanner.skip('"')) {
+      scanner.skip('\\');
+      *field += scanner.take(1);
+    } else if (is_quoted && scanner.skip('"')) {
+      *field += '"';
+    } else {
+      is_quoted = !is_quoted;
+    }
+  }
+  return field;
+}
+
+Value record_from_text(Type type, std::string_view text, const TimeContext& time, Arena& arena) {
+  reject(!type.has_named_rows() || time.enums == nullptr, "input of an anonymous record");
+  const std::vector<CompositeField> fields = time.enums->row_fields(type);
+  TextScanner scanner(text);
+  scanner.skip_spaces();
+  if (!scanner.skip('(')) fail_malformed_record(text);
+  std::vector<Value> values;
+  for (const CompositeField& field : fields) {
+    if (!values.empty() && !scanner.skip(',')) fail_malformed_record(text);
+    const std::optional<std::string> written = read_record_field(scanner);
+    if (scanner.done()) fail_malformed_record(text);
+    values.push_back(written ? parse_text(field.type, arena.copy(*written), time, arena) : Value::null());
+  }
+  if (!scanner.skip(')')) fail_malformed_record(text);
+  scanner.skip_spaces();
+  if (!scanner.done()) fail_malformed_record(text);
+  return Composite::pack(RowShape(RowShape::encode(fields)), values, arena);
+}
+
 void record_as_text(Value value, const TimeZone& zone, std::string& out) {
-  const Composite composite(value);
+  const Composite composite = Composite::to_recurse_into(value);
   out += '(';
   for (size_t field = 0; field < composite.size(); ++field) {
     if (field > 0) out += ',';
     if (composite[field].is_null()) continue;
     std::string text;
     append_text(composite.type_of(field), composite[field], zone, text);
+    check_value_size(out.size() + text.size());
     append_field(text, out);
   }
   out += ')';
 }
 
 void record_as_binary(Value value, std::string& out) {
-  const Composite composite(value);
+  const Composite composite = Composite::to_recurse_into(value);
   append_big_endian<uint32_t>(out, composite.size());
   for (size_t field = 0; field < composite.size(); ++field) {
     const Type type = composite.type_of(field);
@@ -45,18 +91,19 @@ void record_as_binary(Value value, std::string& out) {
 }
 
 int compare_records(Type /*type*/, Value left_value, Value right_value) {
-  const Composite left(left_value);
+  const Composite left = Composite::to_recurse_into(left_value);
   const Composite right(right_value);
   for (size_t field = 0; field < std::min(left.size(), right.size()); ++field) {
     const Type type = left.type_of(field);
-    if (type != right.type_of(field)) fail(sqlstate::datatype_mismatch, "cannot compare dissimilar records");
+    if (type.unmodified() != right.type_of(field).unmodified())
+      fail(sqlstate::datatype_mismatch, "cannot compare dissimilar records");
     if (const int result = compare(type, left[field], right[field]); result != 0) return result;
   }
   return sign_of_difference(left.size(), right.size());
 }
 
 void append_record_key(Type /*type*/, Value value, std::string& key) {
-  const Composite composite(value);
+  const Composite composite = Composite::to_recurse_into(value);
   for (size_t i = 0; i < composite.size(); ++i) append_part_key(composite.type_of(i), composite[i], key);
   key.push_back(0);
 }
@@ -76,7 +123,7 @@ constexpr TypeDescriptor record_descriptor{
     .declared_size = -1,
     .category = TypeCategory::other,
     .is_preferred = false,
-    .parse_text = refuse_text,
+    .parse_text = record_from_text,
     .append_text = record_as_text,
     .parse_binary = refuse_binary,
     .append_binary = record_as_binary,

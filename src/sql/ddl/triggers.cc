@@ -1,0 +1,140 @@
+// CREATE, ALTER and DROP TRIGGER. They keep the table's writers out, so no write that commits after them has
+// gone by the triggers that were there before.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string>
+
+#include "sql/catalog/references.h"
+#include "sql/ddl/functions.h"
+#include "sql/ddl/lookup.h"
+#include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+namespace {
+
+ObjectId lock_trigger_function(SessionState& session, ast::ObjectName name) {
+  const ast::Signature no_parameters;
+  name.signature = &no_parameters;
+  const std::shared_ptr<const Object> function =
+      lock_named(session, ast::ObjectType::function, name, LockMode::shared);
+  session.rights.require(*function, Privileges::execute);
+  if (function->as<StoredFunction>()->returns_trigger) return function->id;
+  fail(sqlstate::invalid_object_definition, "function {} must return type trigger", name.name);
+}
+
+void set_trigger_condition(Trigger& trigger, const ast::Expr& written, const Table& table,
+                           Execution& execution) {
+  DefinitionPlanner scratch(execution.session());
+  const Expression& bound = *bind_trigger_condition(written, table, scratch.planner);
+  const bool reads_old = reads_column(bound, [&](uint32_t slot) { return slot < table.columns.size(); });
+  const bool reads_new = reads_column(bound, [&](uint32_t slot) { return slot >= table.columns.size(); });
+  const auto forbid = [](bool is_wrong, std::string_view kind, std::string_view values) {
+    if (is_wrong)
+      fail(sqlstate::invalid_object_definition, "{} trigger's WHEN condition cannot reference {} values",
+           kind, values);
+  };
+  forbid(!trigger.is_for_rows() && (reads_old || reads_new), "statement", "column");
+  forbid(trigger.is_for(TriggerEvent::insert) && reads_old, "INSERT", "OLD");
+  forbid(trigger.is_for(TriggerEvent::erase) && reads_new, "DELETE", "NEW");
+  trigger.condition = stored_text(written, bound, table, execution);
+  walk(written, [&](const ast::Expr& node) {
+    const auto* column = node.as<ast::ColumnRef>();
+    if (column != nullptr && !column->table.empty())
+      trigger.condition_columns.push_back(table.number_of_column(target_column(table, column->column)));
+    return true;
+  });
+}
+
+Trigger define_trigger(const ast::CreateTriggerStmt& statement, const Table& table, Execution& execution) {
+  Trigger trigger{.name = std::string(statement.name),
+                  .type = statement.type,
+                  .arguments = {statement.arguments.begin(), statement.arguments.end()},
+                  .is_constraint = statement.is_constraint,
+                  .is_deferrable = statement.is_deferrable,
+                  .is_initially_deferred = statement.is_initially_deferred};
+  reject(trigger.is_for_rows() && trigger.is_for(TriggerEvent::truncate), "TRUNCATE FOR EACH ROW");
+  if (statement.condition != nullptr) set_trigger_condition(trigger, *statement.condition, table, execution);
+  trigger.function = lock_trigger_function(execution.session(), statement.function);
+  for (const std::string_view name : statement.columns) {
+    const int16_t number = table.number_of_column(target_column(table, name));
+    if (std::ranges::count(trigger.columns, number) > 0)
+      fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
+    trigger.columns.push_back(number);
+  }
+  return trigger;
+}
+
+void require_unused_trigger_name(const Table& table, std::string_view name) {
+  if (std::ranges::count(table.triggers, name, &Trigger::name) == 0) return;
+  fail(sqlstate::duplicate_object, R"(trigger "{}" for relation "{}" already exists)", name, table.name);
+}
+
+void store_with_triggers(Table table, SessionState& session) {
+  std::ranges::sort(table.triggers, {}, &Trigger::name);
+  record_dependencies(table);
+  session.catalog.store(std::move(table));
+}
+
+}  // namespace
+
+void create_trigger(const ast::CreateTriggerStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  reject(require_named(session, ast::ObjectType::table, statement.table)->kind() == ObjectKind::view,
+         "a trigger on a view");
+  Table table = *lock_table(session, statement.table, LockMode::sole_writer, Privileges::trigger);
+  Trigger trigger = define_trigger(statement, table, execution);
+  const auto old = std::ranges::find(table.triggers, statement.name, &Trigger::name);
+  if (statement.or_replace && old != table.triggers.end() && !old->is_constraint) {
+    trigger.id = old->id;
+    *old = std::move(trigger);
+  } else {
+    require_unused_trigger_name(table, statement.name);
+    trigger.id = session.catalog.catalog().new_id();
+    table.triggers.push_back(std::move(trigger));
+  }
+  store_with_triggers(std::move(table), session);
+}
+
+void alter_trigger(const ast::AlterTriggerStmt& statement, Execution& execution) {
+  using enum ast::AlterTriggerStmt::Action;
+  SessionState& session = execution.session();
+  const auto holder =
+      lock_named(session, ast::ObjectType::table, statement.table, LockMode::alter, statement.if_exists);
+  if (!holder) return;
+  require_type(*holder, statement.table.name, ast::ObjectType::table);
+  Table table = *holder->as<Table>();
+  const auto named = std::ranges::find(table.triggers, statement.trigger, &Trigger::name);
+  if (named == table.triggers.end() && !statement.trigger.empty()) {
+    const std::string message =
+        fmt::format(R"(trigger "{}" for relation "{}" does not exist)", statement.trigger, table.name);
+    if (statement.action != drop || !statement.if_exists) throw SqlError(sqlstate::undefined_object, message);
+    return session.notice(NoticeLevel::notice, sqlstate::successful_completion, message + ", skipping");
+  }
+  if (statement.action != comment) session.catalog.lock(table.id, LockMode::sole_writer);
+  switch (statement.action) {
+    case drop:
+      require_no_pending_checks(session, table);
+      table.set_comment({named->id}, {});
+      table.triggers.erase(named);
+      break;
+    case rename:
+      require_unused_trigger_name(table, statement.value);
+      named->name = statement.value;
+      break;
+    case comment:
+      set_comment_text(table, {named->id}, statement.value);
+      break;
+    case enable:
+      require_no_pending_checks(session, table);
+      for (Trigger& trigger : table.triggers) {
+        if (statement.trigger.empty() || trigger.name == statement.trigger)
+          trigger.enabled = statement.value.front();
+      }
+  }
+  store_with_triggers(std::move(table), session);
+}
+
+}  // namespace spillway::sql

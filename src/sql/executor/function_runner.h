@@ -1,0 +1,72 @@
+// How a statement calls a stored function. The body's own statements need the planner, so the runner that
+// each session has lies above this layer, in sql/procedural.
+#pragma once
+
+#include <span>
+
+#include "sql/catalog/stored_function.h"
+#include "sql/catalog/table.h"
+#include "sql/executor/client.h"
+#include "sql/expression/context.h"
+
+namespace spillway::sql {
+
+class Execution;
+
+// What a trigger's function is told. Its two arguments are NEW and OLD.
+struct TriggerFiring {
+  const Trigger& trigger;
+  const Table& table;
+  TriggerEvent event;
+};
+
+struct Invocation {
+  const StoredFunction& function;    // That of DO has no id.
+  std::span<const Value> arguments;  // One for each input.
+  Execution* caller = nullptr;       // Null for a deferred trigger.
+  RowSink* set = nullptr;            // Takes each value of a set, as a row of one column.
+  const TriggerFiring* firing = nullptr;
+  // Unless it is zero, all calls with this number have the same result.
+  uint64_t constant_call = 0;
+};
+
+class FunctionRunner {
+ public:
+  virtual ~FunctionRunner() = default;
+
+  // The result lies in the arena.
+  virtual Value call(const Invocation& invocation, Arena& arena) = 0;
+  // How many triggers are running, one inside the other.
+  virtual int trigger_depth() const = 0;
+  // For CREATE FUNCTION: it fails on the mistakes that PostgreSQL finds without running the body.
+  virtual void validate(const StoredFunction& function) = 0;
+};
+
+// A call in an expression, whose arguments are the function's inputs.
+class StoredCall final : public External {
+ public:
+  StoredCall(const StoredFunction& function, int position, bool is_constant);
+
+  // Null if the node is no such call.
+  static const StoredCall* of(const Expression& node);
+
+  const StoredFunction& function() const { return function_; }
+  int position() const { return position_; }  // Of the function's name, or zero if that is an id already.
+
+  Value evaluate(const Expression& call, EvaluationContext& context) const override {
+    return run(call, context, nullptr);
+  }
+  // For a function that returns a set.
+  void expand(const Expression& call, EvaluationContext& context, RowSink& set) const {
+    run(call, context, &set);
+  }
+
+ private:
+  Value run(const Expression& call, EvaluationContext& context, RowSink* set) const;
+
+  const StoredFunction& function_;
+  const int position_;
+  const uint64_t constant_call_;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,97 @@
+#include "sql/executor/table_triggers.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/executor/function_runner.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/session_state.h"
+#include "sql/types/composite.h"
+
+namespace spillway::sql {
+
+TableTriggers::TableTriggers(const Table& table, std::vector<BoundTrigger> triggers)
+    : table_(table), triggers_(std::move(triggers)) {
+  std::vector<CompositeField> fields;
+  for (const Column& column : table.columns) fields.push_back({column.name, column.type});
+  shape_ = RowShape::encode(fields);
+}
+
+void TableTriggers::begin_statement(Execution& execution, TriggerEvent event) const {
+  const auto is_for_statement = [](const BoundTrigger& bound) { return !bound.trigger.is_for_rows(); };
+  if (std::ranges::none_of(triggers_, is_for_statement)) return;
+  TriggerQueue& queue = execution.session().block.triggers();
+  for (const BoundTrigger& bound : triggers_) {
+    if (!is_for_statement(bound) || !applies(bound, execution, event, nullptr, nullptr) ||
+        !queue.is_first_firing(bound.trigger.id, event))
+      continue;
+    if (bound.trigger.is_before()) {
+      Arena arena;
+      fire(bound, event, std::array<Value, 2>(), execution.session(), &execution, arena);
+    } else {
+      queue.add({this, &bound, event});
+    }
+  }
+}
+
+bool TableTriggers::before_row(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
+                               Arena& arena) const {
+  for (const BoundTrigger& bound : triggers_) {
+    if (!bound.trigger.is_for_rows() || !bound.trigger.is_before() ||
+        !applies(bound, execution, event, old_row, new_row))
+      continue;
+    const Value result = fire(bound, event, std::array{pack(new_row, arena), pack(old_row, arena)},
+                              execution.session(), &execution, arena);
+    if (result.is_null()) return false;
+    if (new_row == nullptr) continue;
+    const Composite changed(result);
+    for (size_t i = 0; i < table_.columns.size(); ++i) {
+      if (changed.size() != table_.columns.size() ||
+          changed.type_of(i).unmodified() != table_.columns[i].type.unmodified()) {
+        fail(sqlstate::datatype_mismatch,
+             "returned row structure does not match the structure of the triggering table");
+      }
+      new_row[i] = changed[i];
+    }
+  }
+  return true;
+}
+
+void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Value* old_row,
+                              const Value* new_row) const {
+  Arena arena;
+  for (const BoundTrigger& bound : triggers_) {
+    if (!bound.trigger.is_for_rows() || bound.trigger.is_before() ||
+        !applies(bound, execution, event, old_row, new_row))
+      continue;
+    execution.session().block.triggers().add({this, &bound, event, std::string(pack(new_row, arena).bytes()),
+                                              std::string(pack(old_row, arena).bytes())});
+  }
+}
+
+Value TableTriggers::fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,
+                          SessionState& session, Execution* caller, Arena& arena) const {
+  const TriggerFiring firing{bound.trigger, table_, event};
+  return session.functions().call(
+      {.function = bound.function, .arguments = rows, .caller = caller, .firing = &firing}, arena);
+}
+
+bool TableTriggers::applies(const BoundTrigger& bound, Execution& execution, TriggerEvent event,
+                            const Value* old_row, const Value* new_row) const {
+  if (!bound.trigger.is_for(event) || (event == TriggerEvent::update && !bound.watches_update)) return false;
+  if (bound.condition == nullptr) return true;
+  const size_t width = table_.columns.size();
+  std::vector<Value> both(2 * width);
+  if (old_row != nullptr) std::copy_n(old_row, width, both.data());
+  if (new_row != nullptr) std::copy_n(new_row, width, both.data() + width);
+  Evaluation evaluation(execution);
+  evaluation.context().row = both.data();
+  return evaluation.holds(bound.condition);
+}
+
+Value TableTriggers::pack(const Value* row, Arena& arena) const {
+  return row == nullptr ? Value::null()
+                        : Composite::pack(RowShape(shape_), {row, table_.columns.size()}, arena);
+}
+
+}  // namespace spillway::sql

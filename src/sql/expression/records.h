@@ -1,0 +1,28 @@
+// The nodes that make rows, take them apart and test them (types/composite.h).
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/expression/expression.h"
+#include "sql/types/composite.h"
+
+namespace spillway::sql {
+
+// Each field has the type of its value.
+const Expression* make_row(Type type, std::span<const std::string_view> names, Expressions values,
+                           Arena& arena);
+// These two are for a node that make_row() has made.
+bool is_row_constructor(const Expression& node);
+std::vector<CompositeField> fields_of_constructor(const Expression& node);
+inline Expressions values_of_constructor(const Expression& node) { return node.arguments.subspan(1); }
+
+const Expression* make_field(const Expression* row, size_t position, Type type, Arena& arena);
+
+// A row IS NULL if all its fields are, and IS NOT NULL if none is.
+const Expression* make_row_null_test(const Expression* row, bool negated, Arena& arena);
+
+// The Evaluator of a cast from any record to a named row type.
+Value reshape_row(const Expression& cast, EvaluationContext& context);
+
+}  // namespace spillway::sql

@@ -1,0 +1,118 @@
+#include "sql/planner/stored_calls.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "sql/catalog/schema.h"
+#include "sql/executor/function_runner.h"
+#include "sql/expression/arrays.h"
+#include "sql/expression/tree.h"
+#include "sql/planner/table_rules.h"
+#include "sql/planner/views.h"
+
+namespace spillway::sql {
+namespace {
+
+struct Overload {
+  const StoredFunction* function;
+  ArgumentMatch match;
+};
+
+// Of those that take the same types, the first on the search path hides the others. Within one schema, a
+// plain one hides a variadic one.
+bool is_hidden_among(const Overload& overload, std::span<const Overload> all,
+                     std::span<const Routine> rivals) {
+  const auto hides = [&](const Overload& other) {
+    if (other.match.types != overload.match.types) return false;
+    if (other.function->parent != overload.function->parent) return &other < &overload;
+    return overload.match.is_spread && !other.match.is_spread;
+  };
+  return std::ranges::any_of(all, hides) ||
+         std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0;
+}
+
+}  // namespace
+
+std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& call, Planner& planner) {
+  if (call.is_in_stored_text && !stored_type_id(call.name)) return {};
+  const StoredView* view = planner.view_context().view;
+  if (view == nullptr) {
+    const SearchPath& path = planner.plan().search_path;
+    if (!call.name.schema.empty() && !is_extension_function(call.name.name))
+      path.require_namespace(planner.schema(), call.name.schema);
+    std::vector<const StoredFunction*> found = find_functions(planner.schema(), path, call.name);
+    // A client that writes an id gets no further than with the name.
+    if (!found.empty() && !call.name.schema.empty() && !call.is_in_stored_text)
+      planner.require_usage_of(name_of_namespace(planner.schema(), found.front()->parent));
+    return found;
+  }
+  const auto binding =
+      std::ranges::find(view->types, static_cast<uint32_t>(call.name.position - 1), &TypeBinding::offset);
+  const auto* bound =
+      binding == view->types.end() ? nullptr : planner.schema().find<StoredFunction>(binding->type);
+  return bound == nullptr ? std::vector<const StoredFunction*>() : std::vector{bound};
+}
+
+const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expressions arguments,
+                                             std::span<const Routine> rivals, Planner& planner) {
+  if (arguments.size() > max_function_parameters) return nullptr;
+  std::vector<Overload> overloads;
+  for (const StoredFunction* function : stored_candidates(call, planner)) {
+    if (std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call))
+      overloads.push_back({function, *std::move(match)});
+  }
+  Routines candidates(rivals.begin(), rivals.end());
+  for (const Overload& overload : overloads) {
+    check_for_interrupts(static_cast<int32_t>(overloads.size()));
+    if (is_hidden_among(overload, overloads, rivals)) continue;
+    candidates.push_back({.parameters = overload.match.types,
+                          .stored_function = static_cast<uint32_t>(overload.function->id)});
+  }
+  const std::optional<Routine> chosen =
+      choose_routine(ExpressionKind::function, call.name.name, candidates, arguments);
+  return chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+}
+
+const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
+                                   Expressions arguments, Scope& scope, Planner& planner) {
+  const ArgumentMatch match = ArgumentMatch::of(function, call).value();
+  std::vector<const Expression*> inputs;
+  for (size_t place = 0; const FunctionParameter* parameter : function.arguments()) {
+    std::vector<const Expression*> given;
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      if (match.places[i] == place)
+        given.push_back(planner.binder().coerce(arguments[i], match.types[i], Coercion::implicit));
+    }
+    ++place;
+    if (!parameter->is_input()) continue;
+    const auto [type, domain] = parameter->declared;
+    const bool is_spread = match.is_spread && parameter->mode == ParameterMode::variadic;
+    const Expression* value =
+        is_spread ? make_array(type.element(), given, planner.arena())
+        : given.empty()
+            ? plan_default({.name = parameter->name, .type = type, .default_text = parameter->default_text},
+                           planner)
+            : given.front();
+    inputs.push_back(domain == ObjectId{} ? value : scope.constrain(value, static_cast<uint32_t>(domain)));
+  }
+
+  Plan& plan = planner.plan();
+  plan.calls_functions = true;
+  plan.needs_view |= function.volatility == Volatility::stable;
+  if (ViewUses* uses = planner.view_context().uses)
+    uses->types.push_back({static_cast<uint32_t>(call.name.position - 1), function.id});
+  // PostgreSQL computes such a call when it plans it, and keeps the plans of a function for the session.
+  const bool is_constant =
+      function.volatility == Volatility::immutable && !function.returns_set &&
+      planner.variables() != nullptr &&
+      std::ranges::all_of(inputs, [](const Expression* input) { return input->depends_on.none(); });
+  const External& external = *plan.externals.emplace_back(
+      std::make_unique<StoredCall>(function, call.is_in_stored_text ? 0 : call.name.position, is_constant));
+  Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
+  node.index = static_cast<uint32_t>(function.id);
+  // Even an immutable one needs the session, which the planner's folding of constants lacks.
+  if (function.volatility != Volatility::is_volatile) node.stability = Stability::stable;
+  return make_node(node, inputs, planner.arena());
+}
+
+}  // namespace spillway::sql

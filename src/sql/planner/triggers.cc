@@ -1,0 +1,68 @@
+#include "sql/planner/triggers.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/catalog/partitions.h"
+#include "sql/catalog/references.h"
+#include "sql/catalog/schema.h"
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+namespace {
+
+struct DefinedTrigger {
+  const Trigger* trigger;
+  const Table* table;
+};
+
+// Those that are enabled, in the order in which they fire.
+std::vector<DefinedTrigger> triggers_of(const Schema& schema, const Table& table) {
+  std::vector<DefinedTrigger> found;
+  for (const Trigger& trigger : table.triggers) {
+    if (trigger.fires() && !(trigger.is_for_rows() && table.is_partitioned()))
+      found.push_back({&trigger, &table});
+  }
+  if (!table.is_partition()) return found;
+  const Table& whole = partitioned_table_of(schema, table);
+  for (const Trigger& trigger : whole.triggers) {
+    if (trigger.fires() && trigger.is_for_rows()) found.push_back({&trigger, &whole});
+  }
+  std::ranges::sort(
+      found, {}, [](const DefinedTrigger& each) { return std::tie(each.trigger->name, each.trigger->id); });
+  return found;
+}
+
+}  // namespace
+
+std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span<const TriggerEvent> events,
+                                                   std::span<const uint16_t> updated_columns,
+                                                   Planner& planner) {
+  std::vector<BoundTrigger> bound;
+  for (const auto& [trigger, defined_on] : triggers_of(planner.schema(), table)) {
+    if (std::ranges::none_of(events, [&](TriggerEvent event) { return trigger->is_for(event); })) continue;
+    const auto* function = planner.schema().find<StoredFunction>(trigger->function);
+    if (function == nullptr)
+      fail(sqlstate::data_corrupted, R"(the catalog lacks the function of trigger "{}")", trigger->name);
+    const auto is_watched = [&](uint16_t column) {
+      return std::ranges::count(trigger->columns, defined_on->number_of_column(column)) > 0;
+    };
+    bound.push_back({*trigger, *function, nullptr,
+                     trigger->columns.empty() || std::ranges::any_of(updated_columns, is_watched)});
+    if (!trigger->condition.empty())
+      bound.back().condition =
+          planner.fold(bind_trigger_condition(StoredExpression(trigger->condition).node(), table, planner));
+  }
+  if (bound.empty()) return nullptr;
+  planner.plan().calls_functions = true;
+  return std::make_shared<TableTriggers>(table, std::move(bound));
+}
+
+bool may_change_updated_rows(const Schema& schema, const Table& table) {
+  return std::ranges::any_of(triggers_of(schema, table), [](const DefinedTrigger& each) {
+    return each.trigger->is_before() && each.trigger->is_for_rows() &&
+           each.trigger->is_for(TriggerEvent::update);
+  });
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,65 @@
+// FragmentPlan is a piece of a function's SQL, ready to run. It is immutable, and sessions share it. Its
+// parameters are all the function's variables, so running it copies none of them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/plan.h"
+#include "sql/executor/query.h"
+#include "sql/executor/session_state.h"
+#include "sql/procedural/program.h"
+
+namespace spillway::sql::procedural {
+
+struct FragmentPlan {
+  // It holds only while this record has a row of this shape.
+  struct Assumption {
+    bool operator==(const Assumption&) const = default;
+
+    VariableId record;
+    std::string shape;
+  };
+
+  struct BoundTarget {
+    VariableId variable = 0;
+    std::optional<size_t> field = {};
+    std::optional<FragmentId> subscript = {};
+  };
+
+  // What EXECUTE has computed.
+  struct Dynamic {
+    bool operator==(const Dynamic&) const = default;
+
+    std::string text;
+    std::vector<Type> types;
+  };
+
+  bool fits(std::span<const Value> variables) const;
+
+  std::shared_ptr<Plan> plan;
+  // If it is one expression that reads no table. Then the plan has no command, and is never started.
+  const Expression* expression = nullptr;
+  const Query* query = nullptr;  // The plan's command, if that is one.
+  // Over a row of the command, or the expression's value: one for each target, or else the value or result.
+  std::vector<const Expression*> outputs;
+  std::vector<BoundTarget> targets;
+  std::vector<Assumption> assumptions;
+  std::vector<VariableId> used_variables;
+  Dynamic dynamic;
+  bool is_plain_write =
+      false;  // An INSERT, UPDATE or DELETE as it is written. INTO takes only one row of it.
+  // The function's arguments alone tell its keys, so they are fetched when the function begins.
+  bool is_fetched_on_entry = false;
+  const FragmentPlan* alternative = nullptr;  // For the same fragment, under other assumptions.
+};
+
+// `variables` are the present values, whose records tell their fields. `dynamic` is null but for EXECUTE.
+std::unique_ptr<FragmentPlan> plan_fragment(const StoredFunction& function, const Program& program,
+                                            const Fragment& fragment, std::span<const Value> variables,
+                                            const FragmentPlan::Dynamic* dynamic, SessionState& session);
+
+}  // namespace spillway::sql::procedural

@@ -1,0 +1,287 @@
+#include "sql/procedural/frame.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/executor/key_batch.h"
+#include "sql/executor/operators/tuple_store.h"
+#include "sql/expression/arrays.h"
+
+namespace spillway::sql::procedural {
+namespace {
+
+class ConsumerSink final : public RowSink {
+ public:
+  explicit ConsumerSink(Frame::Consumer consume) : consume_(consume) {}
+  void row(std::span<const Value> values) override { consume_(values); }
+
+ private:
+  Frame::Consumer consume_;
+};
+
+// The array grows as far as needed, with NULLs in between.
+Value with_element(Value array, Value subscript, Value element, Arena& arena) {
+  if (subscript.is_null())
+    fail(sqlstate::null_value_not_allowed, "array subscript in assignment must not be null");
+  std::vector<Value> elements = array.is_null() ? std::vector<Value>() : elements_of(Array(array));
+  const int64_t first = elements.empty() ? 1 : Array(array).lower_bound();
+  const int64_t position = subscript.integer() - first;
+  reject(position < 0 || (elements.empty() && position > 0), "an array that does not begin at 1");
+  check_value_size(position * sizeof(Value));
+  if (position >= std::ssize(elements)) elements.resize(position + 1);
+  elements[position] = element;
+  return Array::pack(elements, arena, static_cast<int32_t>(first));
+}
+
+const View* view_to_share(const StoredFunction& function, const Execution* caller) {
+  return function.volatility != Volatility::is_volatile && caller != nullptr && caller->has_view()
+             ? &caller->view()
+             : nullptr;
+}
+
+}  // namespace
+
+Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session)
+    : session_(session),
+      plans_(std::move(plans)),
+      parsed_(*plans_->parsed()),
+      view_(view_to_share(parsed_.function, invocation.caller)),
+      values_(parsed_.program.variables.size()),
+      expressions_(session) {
+  const Program& program = parsed_.program;
+  CHECK(program.inputs.size() == invocation.arguments.size());  // SF2.
+  for (size_t i = 0; i < program.inputs.size(); ++i) values_[program.inputs[i]] = invocation.arguments[i];
+  values_[program.found] = Value::of_bool(false);
+  expressions_.share_view(view_);
+  expressions_.start(parsed_.blank, values_, std::nullopt);
+  context_ = expressions_.context(arena_);
+  if (plans_->has_keys_on_entry()) fetch_keys_on_entry();
+}
+
+// As for a pipeline: the misses of all statements overlap, and none happens while a row is locked.
+void Frame::fetch_keys_on_entry() {
+  KeyBatch keys(session_.transaction);
+  size_t count = 0;
+  for (size_t id = 0; id < parsed_.program.fragments.size() && count < lookahead; ++id) {
+    const FragmentPlan* planned = plans_->plans_of(static_cast<FragmentId>(id));
+    if (planned == nullptr || !planned->is_fetched_on_entry) continue;
+    planned->plan->add_hints_to(keys, values_);
+    count += planned->plan->hints.size();
+  }
+  keys.fetch();
+  has_fetched_keys_ = count < lookahead;
+}
+
+void Frame::begin_step() {
+  check_for_interrupts();
+  arena_.reset();
+  if (!retained_.empty()) retained_.clear();
+}
+
+Frame::Retained Frame::retain_plans() const {
+  Retained kept = retained_;
+  kept.push_back(plans_);
+  return kept;
+}
+
+void Frame::set(VariableId variable, Value value) {
+  if (value.has_bytes()) {
+    if (bytes_.empty()) bytes_.resize(values_.size());
+    value = value.relocated(bytes_[variable].assign(value.bytes()).data());
+  } else if (value.is_null() && parsed_.program.variables[variable].not_null) {
+    fail(sqlstate::null_value_not_allowed,
+         R"(null value cannot be assigned to variable "{}" declared NOT NULL)",
+         parsed_.program.variables[variable].name);
+  }
+  values_[variable] = value;
+}
+
+std::pair<const FragmentPlan&, Value> Frame::compute(FragmentId fragment) {
+  if (const FragmentPlan& planned = plan(fragment, nullptr); planned.expression != nullptr) [[likely]] {
+    return {planned, value_of_expression(planned)};
+  }
+  const Prepared prepared = prepare(fragment);
+  std::optional<Value> value;
+  run(prepared, [&](std::span<const Value> row) {
+    if (value) fail(sqlstate::cardinality_violation, "query returned more than one row");
+    value = row.front().copy_to(arena_);
+    return true;
+  });
+  return {prepared.planned, value.value_or(Value::null())};
+}
+
+Frame::TypedValue Frame::evaluate(FragmentId fragment) {
+  const auto [planned, value] = compute(fragment);
+  return {planned.outputs.front()->type, output(planned, {&value, 1}, arena_)};
+}
+
+void Frame::assign(FragmentId fragment) {
+  const auto [planned, value] = compute(fragment);
+  const Value converted = output(planned, {&value, 1}, arena_);
+  store(planned, {&converted, 1});
+}
+
+Value Frame::output(const FragmentPlan& planned, std::span<const Value> row, Arena& arena, size_t position) {
+  return value_of(*planned.outputs[position], row.data(), arena);
+}
+
+std::span<const Value> Frame::keep_outputs(const FragmentPlan& planned, std::span<const Value> row) {
+  absl::InlinedVector<Value, 8> outputs;
+  for (size_t i = 0; i < planned.outputs.size(); ++i)
+    outputs.push_back(output(planned, row, arena_, i).copy_to(arena_));
+  return arena_.copy(std::span<const Value>(outputs));
+}
+
+void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
+  // The body of a loop may have given a record other fields than the loop assigns to.
+  const auto is_stale = [&](const FragmentPlan::BoundTarget& target) {
+    return target.field && parsed_.program.variables[target.variable].is_record() && !planned.fits(values_);
+  };
+  if (!planned.assumptions.empty() && std::ranges::any_of(planned.targets, is_stale))
+    fail(sqlstate::datatype_mismatch, "a record has changed its fields during a loop that assigns to them");
+  for (size_t i = 0; i < planned.targets.size(); ++i) {
+    const FragmentPlan::BoundTarget& target = planned.targets[i];
+    target.field || target.subscript ? store_part(target, outputs[i]) : set(target.variable, outputs[i]);
+  }
+}
+
+void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
+  const auto changed = [&](Value old) {
+    return target.subscript ? with_element(old, evaluate(*target.subscript).value, value, arena_) : value;
+  };
+  const Value whole = values_[target.variable];
+  if (!target.field) return set(target.variable, changed(whole));
+  const Variable& variable = parsed_.program.variables[target.variable];
+  const RowShape shape = variable.is_record() ? Composite(whole).shape() : RowShape(variable.shape);
+  absl::InlinedVector<Value, 16> fields(shape.size());
+  for (size_t i = 0; i < fields.size() && !whole.is_null(); ++i)
+    fields[i] = Composite(whole).field_as(i, shape.type_of(i));
+  fields[*target.field] = changed(fields[*target.field]);
+  set(target.variable, Composite::pack(shape, fields, arena_));
+}
+
+Frame::Prepared Frame::prepare(FragmentId fragment, const FragmentPlan::Dynamic* dynamic,
+                               std::span<const Value> arguments) {
+  const FragmentPlan* planned = nullptr;
+  session_.plan_and_lock([&]() -> const Plan& {
+    planned = &plan(fragment, dynamic);
+    return *planned->plan;
+  });
+  const std::string_view writes_as = planned->plan->writes_as;
+  if (!writes_as.empty() && parsed_.function.volatility != Volatility::is_volatile) {
+    fail(sqlstate::feature_not_supported, "{} is not allowed in a non-volatile function", writes_as);
+  }
+  return {*planned, dynamic != nullptr ? arguments : std::span<const Value>(values_)};
+}
+
+std::optional<uint64_t> Frame::run(const Prepared& prepared, Consumer consume) {
+  if (prepared.planned.expression != nullptr) {
+    const Value value = value_of_expression(prepared.planned);
+    consume({&value, 1});
+    return 1;
+  }
+  Execution execution(session_);
+  return run_in(execution, prepared, consume);
+}
+
+uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume) {
+  const FragmentPlan& planned = prepared.planned;
+  const Retained retained = retain_plans();
+  if (planned.query == nullptr) {
+    // A write must be complete before other statements run.
+    std::vector<Value> row(planned.expression != nullptr ? 1 : planned.plan->command->columns()->size());
+    TupleStore rows(expressions_, row.size());
+    run(prepared, [&](std::span<const Value> values) {
+      rows.row(values);
+      return true;
+    });
+    for (TupleStore::Reader reader(rows); !reader.is_at_end();) {
+      reader.read(row.data());
+      if (!consume(row)) break;
+    }
+    return rows.size();
+  }
+  // The query goes on with the values that the variables had when it began.
+  Arena copies;
+  std::vector<Value> parameters(prepared.parameters.begin(), prepared.parameters.end());
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    if (!planned.dynamic.text.empty() || std::ranges::count(planned.used_variables, i) > 0)
+      parameters[i] = parameters[i].copy_to(copies);
+  }
+  const TransactionBlock::Nesting nesting(session_.block, planned.plan.get());
+  return run({planned, parameters}, consume).value_or(0);
+}
+
+std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prepared, Consumer consume) {
+  const auto& [planned, parameters] = prepared;
+  const Plan& plan = *planned.plan;
+  if (plan.hints.size() > 1 && !(has_fetched_keys_ && planned.is_fetched_on_entry)) {
+    KeyBatch keys(session_.transaction);
+    plan.add_hints_to(keys, parameters);
+    keys.fetch();
+  }
+  const absl::Cleanup finish = [&] {
+    has_written_ |= !plan.writes_as.empty() || execution.has_nested_writes();
+    execution.finish();
+  };
+  execution.share_view(view_);
+  execution.borrow_scratch(plan);
+  execution.start(plan, parameters, std::nullopt);
+  std::optional<uint64_t> count = 0;
+  if (planned.query != nullptr) {
+    const std::span<const Value> row = planned.query->row_in(execution);
+    const std::unique_ptr<Rows> rows = planned.query->root().open(execution);
+    for (rows->start(); rows->next();) {
+      ++*count;
+      if (!consume(row)) break;
+    }
+  } else {
+    ConsumerSink sink(consume);
+    count = plan.command->run(execution, sink).rows;
+  }
+  session_.block.finish_statement(execution);
+  return count;
+}
+
+const FragmentPlan& Frame::plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic) {
+  if (plans_->is_current(session_)) [[likely]] {
+    for (const FragmentPlan* known = plans_->plans_of(fragment); known != nullptr;
+         known = known->alternative) {
+      if (dynamic != nullptr ? known->dynamic == *dynamic && known->fits(values_)
+                             : known->assumptions.empty() || known->fits(values_))
+        return *known;
+    }
+  }
+  return plan_anew(fragment, dynamic);
+}
+
+const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic) {
+  if (!plans_->is_current(session_)) {
+    // The call goes on with its body and the types of its variables, so it can share no plans from here on.
+    retained_.push_back(plans_);
+    plans_ = std::make_shared<FunctionPlans>(plans_->parsed(), session_);
+  }
+  std::unique_ptr<FragmentPlan> made =
+      plan_fragment(parsed_.function, parsed_.program, parsed_.program[fragment], values_, dynamic, session_);
+  const FragmentPlan& planned = *made;
+  plans_->try_add(fragment, made);
+  if (made) retained_.emplace_back(std::move(made));
+  return planned;
+}
+
+Value Frame::value_of_expression(const FragmentPlan& planned) {
+  session_.rights.require_all(planned.plan->requirements, planned.plan->approvals);
+  return value_of(*planned.expression, nullptr, arena_);
+}
+
+Value Frame::value_of(const Expression& expression, const Value* row, Arena& arena) {
+  if (expression.kind == ExpressionKind::column) return row[expression.index];
+  if (expression.depends_on.statement || expression.depends_on.is_volatile) expressions_.follow_time_zone();
+  expressions_.cache().clear();
+  context_.row = row;
+  context_.arena = &arena;
+  return expression.evaluate(context_);
+}
+
+}  // namespace spillway::sql::procedural

@@ -1,0 +1,101 @@
+// Frame is one running call: its variables, and the means to run its SQL on them.
+//   FR1. A variable owns the bytes of its value, but for an argument that has not been assigned.
+//   FR2. Other values, and the plans that it gives, hold until the next begin_step().
+//   FR3. Each statement of a volatile function sees all that came before it. Those of any other function see
+//        what its caller sees, and cannot write.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/execution.h"
+#include "sql/executor/function_runner.h"
+#include "sql/procedural/function_plans.h"
+
+namespace spillway::sql::procedural {
+
+class Frame {
+ public:
+  // Takes a row of a statement. False ends a query.
+  using Consumer = absl::FunctionRef<bool(std::span<const Value> row)>;
+
+  struct TypedValue {
+    Type type;
+    Value value;
+  };
+
+  // A statement whose tables are locked, with its parameters.
+  struct Prepared {
+    const FragmentPlan& planned;
+    std::span<const Value> parameters;
+  };
+
+  // Keeps what the present step has planned, for a loop.
+  using Retained = std::vector<std::shared_ptr<const void>>;
+
+  Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session);
+
+  const ParsedFunction& parsed() const { return parsed_; }
+  SessionState& session() const { return session_; }
+  Arena& arena() { return arena_; }
+  bool has_written() const { return has_written_ || expressions_.has_nested_writes(); }
+
+  void begin_step();
+  Retained retain_plans() const;
+
+  Value operator[](VariableId variable) const { return values_[variable]; }
+  void set(VariableId variable, Value value);
+  // Its bytes must outlast the call.
+  void lend(VariableId variable, Value value) { values_[variable] = value; }
+
+  // For a fragment that gives one value. The first leaves it unconverted.
+  std::pair<const FragmentPlan&, Value> compute(FragmentId fragment);
+  TypedValue evaluate(FragmentId fragment);
+  void assign(FragmentId fragment);
+
+  // What the fragment's outputs make of a row. The second copies them into the arena.
+  Value output(const FragmentPlan& planned, std::span<const Value> row, Arena& arena, size_t position = 0);
+  std::span<const Value> keep_outputs(const FragmentPlan& planned, std::span<const Value> row);
+  void store(const FragmentPlan& planned, std::span<const Value> outputs);
+  // For a statement that has given no row.
+  void store_nulls(const FragmentPlan& planned) {
+    store(planned, keep_outputs(planned, std::vector<Value>(planned.plan->command->columns()->size())));
+  }
+
+  // `dynamic` and `arguments` are for EXECUTE.
+  Prepared prepare(FragmentId fragment, const FragmentPlan::Dynamic* dynamic = nullptr,
+                   std::span<const Value> arguments = {});
+  // These give the number of rows that it has passed on or changed, if it is of a kind that has one.
+  std::optional<uint64_t> run(const Prepared& prepared, Consumer consume);
+  // For a consumer that runs further statements.
+  uint64_t run_loop(const Prepared& prepared, Consumer consume);
+
+ private:
+  const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
+  const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
+  void fetch_keys_on_entry();
+  Value value_of_expression(const FragmentPlan& planned);
+  Value value_of(const Expression& expression, const Value* row, Arena& arena);
+  std::optional<uint64_t> run_in(Execution& execution, const Prepared& prepared, Consumer consume);
+  void store_part(const FragmentPlan::BoundTarget& target, Value value);
+
+  SessionState& session_;
+  std::shared_ptr<FunctionPlans> plans_;
+  const ParsedFunction& parsed_;
+  const View* view_;  // FR3.
+  absl::InlinedVector<Value, 16> values_;
+  std::vector<std::string> bytes_;  // FR1. Empty until a variable needs any.
+  Arena arena_;
+  Retained retained_;
+  Execution expressions_;
+  EvaluationContext context_;
+  bool has_fetched_keys_ = false;
+  bool has_written_ = false;
+};
+
+}  // namespace spillway::sql::procedural

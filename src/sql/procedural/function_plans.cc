@@ -1,0 +1,61 @@
+#include "sql/procedural/function_plans.h"
+
+#include "sql/procedural/parser.h"
+
+namespace spillway::sql::procedural {
+
+ParsedFunction::ParsedFunction(const StoredFunction& its_function, const Table* table,
+                               const SessionState& session)
+    : function(its_function),
+      program(Parser::parse(its_function, table, session)),
+      signature(function.id == ObjectId{}
+                    ? function.name
+                    : signature_of(*session.catalog.schema(), session.search_path(), function)) {
+  session.set_context_of(blank);
+}
+
+FunctionPlans::FunctionPlans(std::shared_ptr<const ParsedFunction> parsed, const SessionState& session)
+    : parsed_(std::move(parsed)),
+      version_(session.catalog.version()),
+      search_path_(session.search_path()),
+      newest_(parsed_->program.fragments.size()) {}
+
+void FunctionPlans::try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& plan) {
+  constexpr size_t most_alternatives = 8;
+  constexpr size_t longest_dynamic_bytes = 2 * KiB;
+  CHECK(plan->plan->schema->version() == version_);  // FP1.
+  if (!plan->plan->is_reusable || plan->dynamic.text.size() > longest_dynamic_bytes) return;
+  const std::lock_guard held(mutex_);
+  size_t alternatives = 0;
+  for (const FragmentPlan* other = plans_of(fragment); other != nullptr; other = other->alternative) {
+    // Many sessions may plan it at once.
+    if (++alternatives == most_alternatives ||
+        (other->dynamic == plan->dynamic && other->assumptions == plan->assumptions))
+      return;
+  }
+  plan->alternative = plans_of(fragment);
+  if (plan->is_fetched_on_entry) has_keys_on_entry_ = true;
+  newest_[static_cast<size_t>(fragment)].store(owned_.emplace_back(std::move(plan)).get(),
+                                               std::memory_order_release);
+}
+
+std::shared_ptr<FunctionPlans> FunctionCache::find(Key key, const SearchPath& path) const {
+  const std::lock_guard held(mutex_);
+  const auto found = entries_.find({key, path});
+  return found == entries_.end() ? nullptr : found->second;
+}
+
+void FunctionCache::add(Key key, std::shared_ptr<FunctionPlans> plans) {
+  constexpr size_t most_fragments = 8192;
+  Entries dropped;  // Destroyed after the lock has been released.
+  const std::lock_guard held(mutex_);
+  if (plans->version_ < version_) return;
+  if (std::exchange(version_, plans->version_) < plans->version_ || fragments_ > most_fragments) {
+    dropped.swap(entries_);
+    fragments_ = 0;
+  }
+  fragments_ += plans->newest_.size() + 1;
+  entries_.try_emplace({key, plans->search_path_}, plans);
+}
+
+}  // namespace spillway::sql::procedural

@@ -1,0 +1,129 @@
+#include "sql/procedural/runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <optional>
+#include <vector>
+
+#include "sql/executor/operator.h"
+#include "sql/parser/parser.h"
+#include "sql/procedural/interpreter.h"
+
+namespace spillway::sql::procedural {
+namespace {
+
+constexpr size_t most_recent = 128;
+constexpr size_t longest_constant_bytes = 256;
+
+// The SET clauses of a function. After an error it is the rollback that takes them back.
+class SettingScope {
+ public:
+  SettingScope(const StoredFunction& function, Settings& settings)
+      : settings_(settings), before_(settings.mark()) {
+    for (const auto& [name, value] : function.settings) {
+      old_.push_back({name, settings.find(name) == nullptr ? "" : settings.show(name)});
+      settings.set(name, value, /*local=*/true);
+    }
+    after_ = settings.mark();
+  }
+
+  // What the body has set besides them stays.
+  void end() {
+    if (old_.empty()) return;
+    if (settings_.mark() == after_) return settings_.rollback_to(before_);
+    for (const auto& [name, value] : old_) settings_.set(name, value, /*local=*/true);
+  }
+
+ private:
+  Settings& settings_;
+  Settings::Mark before_;
+  Settings::Mark after_{};
+  std::vector<FunctionSetting> old_;
+};
+
+}  // namespace
+
+Value Runner::call(const Invocation& invocation, Arena& arena) {
+  if (invocation.constant_call == 0) return run(invocation, arena);
+  const auto known = constants_.find(invocation.constant_call);
+  if (known != constants_.end() && known->second.version == version()) {
+    const Value value = known->second.value;
+    return value.has_bytes() ? value.relocated(arena.copy(known->second.bytes).data()) : value;
+  }
+  const Value value = run(invocation, arena);
+  const std::string_view bytes = value.has_bytes() ? value.bytes() : "";
+  if (bytes.size() > longest_constant_bytes) return value;
+  if (constants_.size() >= most_recent) constants_.clear();
+  constants_[invocation.constant_call] = {version(), value, std::string(bytes)};
+  return value;
+}
+
+Value Runner::run(const Invocation& invocation, Arena& arena) {
+  check_stack_depth();
+  const StoredFunction& function = current_version_of(invocation.function);
+  if (function.returns_trigger != (invocation.firing != nullptr))
+    fail(sqlstate::feature_not_supported, "trigger functions can only be called as triggers");
+  const absl::Cleanup leave = [this, outer = trigger_depth_] { trigger_depth_ = outer; };
+  if (function.returns_trigger) ++trigger_depth_;
+  Execution* const caller = invocation.caller;
+  const TransactionBlock::Nesting nesting(session_.block, caller == nullptr ? nullptr : &caller->plan());
+  if (function.id != ObjectId{} && !function.returns_trigger)
+    session_.rights.require(function, Privileges::execute);
+  std::optional<Settings::ActingAs> definer;
+  if (function.is_security_definer) definer.emplace(session_.settings, session_.rights.owner_of(function));
+  SettingScope settings(function, session_.settings);
+  Frame frame(plans_of(function, invocation.firing == nullptr ? nullptr : &invocation.firing->table),
+              invocation, session_);
+  const Value result = Interpreter(frame, invocation, arena).run();
+  if (caller != nullptr && frame.has_written()) caller->note_nested_writes();
+  settings.end();
+  return result;
+}
+
+// An earlier call in the same statement may have taken in a change of the schema.
+const StoredFunction& Runner::current_version_of(const StoredFunction& function) const {
+  if (function.id == ObjectId{}) return function;
+  if (const auto* current = session_.catalog.schema()->find<StoredFunction>(function.id)) return *current;
+  fail(sqlstate::undefined_function, "function {} has been dropped", function.name);
+}
+
+std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function, const Table* table) {
+  const auto parse = [&] {
+    return std::make_shared<FunctionPlans>(std::make_shared<ParsedFunction>(function, table, session_),
+                                           session_);
+  };
+  if (function.id == ObjectId{}) return parse();
+  const FunctionCache::Key key{function.id, table == nullptr ? ObjectId{} : table->id};
+  if (const auto own = recent_.find(key); own != recent_.end() && own->second->is_current(session_))
+    return own->second;
+  std::shared_ptr<FunctionPlans> plans = shared_.find(key, session_.search_path());
+  if (!plans || !plans->is_current(session_)) {
+    plans = parse();
+    if (!session_.catalog.is_private()) shared_.add(key, plans);  // FP3.
+  }
+  // Each would keep another version of the schema.
+  absl::erase_if(recent_, [&](const auto& entry) {
+    return entry.second->parsed()->blank.schema != plans->parsed()->blank.schema;
+  });
+  if (recent_.size() >= most_recent) recent_.clear();
+  return recent_[key] = {std::make_shared<std::shared_ptr<FunctionPlans>>(plans), plans.get()};
+}
+
+void Runner::validate(const StoredFunction& function) try {
+  SettingScope settings(function, session_.settings);
+  const ParsedFunction parsed(function, nullptr, session_);
+  const std::vector<Value> variables(parsed.program.variables.size());
+  for (const Fragment& fragment : parsed.program.fragments) {
+    if (function.language == Language::sql) {
+      plan_fragment(function, parsed.program, fragment, variables, nullptr, session_);
+    } else {
+      const ParseTree checked(fragment.text);
+    }
+  }
+  settings.end();
+} catch (SqlError& error) {
+  error.position = 0;
+  throw;
+}
+
+}  // namespace spillway::sql::procedural

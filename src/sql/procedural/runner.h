@@ -1,0 +1,41 @@
+// Runner calls functions for one session. A function that it has called before is found without a lock, and
+// without touching a count of references that other workers share.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "sql/executor/function_runner.h"
+#include "sql/procedural/function_plans.h"
+#include "sql/types/hash_table.h"
+
+namespace spillway::sql::procedural {
+
+class Runner final : public FunctionRunner {
+ public:
+  Runner(SessionState& session, FunctionCache& shared) : session_(session), shared_(shared) {}
+
+  Value call(const Invocation& invocation, Arena& arena) override;
+  int trigger_depth() const override { return trigger_depth_; }
+  void validate(const StoredFunction& function) override;
+
+ private:
+  struct ConstantResult {
+    uint64_t version;  // Of the session's settings and rights.
+    Value value;
+    std::string bytes;
+  };
+
+  uint64_t version() const { return session_.settings.version() + session_.rights.version(); }
+  Value run(const Invocation& invocation, Arena& arena);
+  const StoredFunction& current_version_of(const StoredFunction& function) const;
+  std::shared_ptr<FunctionPlans> plans_of(const StoredFunction& function, const Table* table);
+
+  SessionState& session_;
+  FunctionCache& shared_;
+  HashMap<FunctionCache::Key, std::shared_ptr<FunctionPlans>> recent_;
+  HashMap<uint64_t, ConstantResult> constants_;
+  int trigger_depth_ = 0;
+};
+
+}  // namespace spillway::sql::procedural
