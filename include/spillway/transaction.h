@@ -220,6 +220,13 @@ class Transaction {
   Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);  // Erasing an absent key is not an error.
+  // These two are for an entry that follows from a row which the transaction has locked, as an index's does.
+  // They read nothing, and the commit need not either. Nobody may write the key that is added without that
+  // row's lock, since it gets none of its own. `value` is what the entry that is erased should hold. If the
+  // tree turns out to differ, they still work as put() and erase() do, but earlier snapshots may see what it
+  // should have held.
+  Status add_derived(TreeId tree, Bytes key, Bytes value);
+  Status erase_derived(TreeId tree, Bytes key, Bytes value);
 
   // ---- Trees. These take the tree's exclusive lock, and are undone like any other write.
 

@@ -6,34 +6,33 @@
 #include "btree/access/leaf_redo.h"
 #include "btree/access/node.h"
 #include "btree/short_batch.h"
-#include "btree/structure/separator.h"
 
 namespace spillway::btree {
 namespace {
 
 constexpr size_t guessed_old_value_bytes = 512;
-// A group holds all its latches for a microsecond or two a leaf, and whoever wants one of them spins.
-constexpr size_t max_leaves = 1024;
-constexpr size_t leaves_between_yields = 32;
-constexpr int most_attempts_of_a_long_plan = 4;
+constexpr size_t leaves_of_a_long_plan = 16;
+constexpr int attempts_before_taking_turns = 2;
+constexpr int most_attempts_of_a_long_plan = 8;
 
 Status too_much_redo() { return error(Code::too_large, "the batch makes more redo than one group may hold"); }
 
-// A lost race changes a page. But pages that contradict each other, as a store may forge them, make every
-// attempt fail while nothing changes.
-class Standstill {
- public:
-  Status note_failure(uint64_t state, RootId root) {
-    constexpr int most_failures = 1000;
-    failures_ = std::exchange(state_, state) == state ? failures_ + 1 : 0;
-    if (failures_ < most_failures) return {};
-    return error(Code::corrupt, "the pages of tree {} contradict each other; run `spillway verify`", root);
+// For the runs that come soon. Each leaf would otherwise cost two waits for memory, under all the latches.
+void preload_coming_leaves(std::span<const BatchPlan::Run> runs, std::span<const page::Page* const> pages,
+                           size_t now) {
+  constexpr size_t runs_in_a_stage = 4;
+  if (const size_t far = now + 2 * runs_in_a_stage; far < runs.size() && pages[far] != nullptr) {
+    pages[far]->preload_slots(runs[far].mutations.front().key);
   }
-
- private:
-  uint64_t state_ = 0;
-  int failures_ = 0;
-};
+  if (const size_t near = now + runs_in_a_stage; near < runs.size() && pages[near] != nullptr) {
+    const page::Page& leaf = *pages[near];
+    const Bytes key = runs[near].mutations.front().key;
+    if (!leaf.fences().contains(key)) return;
+    const auto [first, end] = leaf.candidates_for(key);
+    if (first < leaf.size()) preload_shared(leaf.key((first + end) / 2).data());
+    preload_shared(leaf.gap().end());
+  }
+}
 
 }  // namespace
 
@@ -46,27 +45,35 @@ Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator
   }
   // An attempt is lost only to somebody who has changed a leaf, so one of those who race always gets through.
   Standstill standstill;
-  for (int attempts = 1;; ++attempts) {
-    RETURN_IF_ERROR(plan(batch));
+  LongBatchQueue::Place place(workshop_.long_batches);
+  RETURN_IF_ERROR(plan_.make(batch));
+  for (int losses = 0;;) {
+    const bool is_long = plan_.runs().size() >= leaves_of_a_long_plan;
+    if (is_long && place.await_turn(deadline_)) RETURN_IF_ERROR(plan_.revise());
     ASSIGN_OR_RETURN(const std::optional<Lsn> end, try_to_commit(validator));
     if (end) return *end;
     if (std::exchange(lacks_frame_, false)) {
       RETURN_IF_ERROR(workshop_.pool.await_frame(deadline_));
-      --attempts;
-      continue;
+    } else {
+      workshop_.lost_plans.add();
+      if (++losses >= most_attempts_of_a_long_plan && is_long) {
+        return error(Code::too_large, "the batch's {} pages keep changing while it is planned",
+                     plan_.runs().size());
+      }
+      if (losses >= attempts_before_taking_turns && is_long) place.call_for_turns();
+      uint64_t versions = 0;
+      for (const Run& run : plan_.runs()) versions += raw(run.as_of);
+      RETURN_IF_ERROR(standstill.note_failure(versions, batch.front().root));
+      RETURN_IF_ERROR(before_retry(deadline_));
     }
-    if (attempts >= most_attempts_of_a_long_plan && runs_.size() >= leaves_between_yields / 2) {
-      return error(Code::too_large, "the batch's {} pages keep changing while it is planned", runs_.size());
-    }
-    uint64_t versions = 0;
-    for (const Run& run : runs_) versions += raw(run.version);
-    RETURN_IF_ERROR(standstill.note_failure(versions, batch.front().root));
-    RETURN_IF_ERROR(before_retry(deadline_));
+    RETURN_IF_ERROR(plan_.revise());
   }
 }
 
 Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
   size_t new_bytes = 0;
+  size_t unknown_values = 0;
+  size_t guessed_bytes = guessed_old_value_bytes;
   const Mutation* previous = nullptr;
   for (const Mutation& mutation : batch) {
     const size_t cell_bytes = mutation.key.size() + mutation.value.value_or("").size();
@@ -75,13 +82,18 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
     if (previous != nullptr && previous->root == mutation.root && previous->key >= mutation.key) {
       return error(Code::corrupt, "a batch has the keys of tree {} out of order", mutation.root);
     }
-    new_bytes += page::GroupBuilder::edit_overhead_bytes + cell_bytes;
+    const std::optional<Bytes> old_value = mutation.prior != nullptr ? mutation.prior->value : std::nullopt;
+    new_bytes += old_value ? page::GroupBuilder::most_bytes_of_update(mutation.key, *old_value,
+                                                                      mutation.value.value_or(""))
+                           : page::GroupBuilder::edit_overhead_bytes + cell_bytes;
+    guessed_bytes = std::max(guessed_bytes, cell_bytes);
+    unknown_values += mutation.prior == nullptr ? 1 : 0;
     if (mutation.reuses_key) new_bytes += page::GroupBuilder::edit_overhead_bytes + mutation.key.size();
     previous = &mutation;
   }
   // Refusing a hopeless batch here saves splitting leaves for it.
   if (is_too_much_redo(new_bytes)) return too_much_redo();
-  edit_bytes_ = new_bytes + std::min(batch.size() * guessed_old_value_bytes, 64 * KiB);
+  edit_bytes_ = new_bytes + std::min(unknown_values * guessed_bytes, 64 * KiB);
   return {};
 }
 
@@ -89,101 +101,82 @@ bool BatchWriter::is_too_much_redo(size_t bytes) const {
   return bytes > workshop_.tail.max_reservation_bytes() || workshop_.tail.bulk_pace().is_too_large(bytes);
 }
 
-Status BatchWriter::plan(std::span<const Mutation> batch) {
-  runs_.clear();
-  while (!batch.empty()) {
-    const RootId root = batch.front().root;
-    const auto end =
-        std::ranges::find_if(batch, [root](const Mutation& mutation) { return mutation.root != root; });
-    RETURN_IF_ERROR(plan_tree({batch.begin(), end}, std::to_address(batch.end())));
-    batch = {end, batch.end()};
-  }
-  return {};
-}
-
-Status BatchWriter::plan_tree(std::span<const Mutation> pending, const Mutation* end_of_batch) {
-  Standstill standstill;
-  for (size_t steps = 1; !pending.empty(); ++steps) {
-    if (steps % leaves_between_yields == 0) RETURN_IF_ERROR(before_retry(deadline_));
-    ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf({pending.data(), end_of_batch}));
-
-    // A slice that has grown, or a merge, makes the last run's leaf this one's too.
-    while (!runs_.empty() && runs_.back().leaf == leaf->id() &&
-           is_in_charge(*leaf, runs_.back().mutations.front().root, 0, runs_.back().mutations.front().key)) {
-      pending = {runs_.back().mutations.begin(), pending.end()};
-      runs_.pop_back();
+Status BatchWriter::add_leaves(PageGroup& group) {
+  group.expect_pages(plan_.runs().size());
+  absl::InlinedVector<const Run*, 8> to_pin;
+  for (const Run& run : plan_.runs()) {
+    if (run.needs_leaf()) {
+      to_pin.push_back(&run);
+    } else {
+      group.add_unpinned(run.leaf);
     }
-    if (!has_room_for(*leaf, pending)) {
-      RETURN_IF_ERROR(standstill.note_failure(raw(leaf->lsn()), pending.front().root));
-      leaf.release();
-      RETURN_IF_ERROR(splitter_.make_room(pending, deadline_));
-      continue;
-    }
-    if (runs_.size() == std::min(max_leaves, workshop_.pool.reservable_frames())) {
-      return error(Code::too_large, "the batch changes more than {} pages", runs_.size());
-    }
-    const page::KeySpan fences = leaf->fences();
-    const auto end = std::ranges::find_if_not(
-        pending.subspan(1), [&](const Mutation& mutation) { return fences.is_below_upper(mutation.key); });
-    runs_.push_back({leaf->id(), leaf->lsn(), {pending.begin(), end}});
-    pending = {end, pending.end()};
   }
-  return {};
-}
-
-// The leaves of a large or slow transaction have left the cache by the time that it commits.
-Result<pool::SharedPage> BatchWriter::find_leaf(std::span<const Mutation> rest) {
-  const Mutation& first = rest.front();
-  Destination destination{
-      .root = first.root, .key = first.key, .need = need_of(rest.first(1)), .hint = first.leaf_hint};
-  if (pool::SharedPage leaf = workshop_.navigator.follow_hint(destination)) [[likely]] {
-    return leaf;
-  }
-  workshop_.prefetcher.fetch_batch(rest);
-  destination.hint = no_hint;
-  return workshop_.navigator.find(destination, deadline_);
+  if (to_pin.empty()) return {};
+  RETURN_IF_ERROR(group.reserve_frames(to_pin.size()));
+  return pin_leaves({to_pin.data(), to_pin.size()}, group);
 }
 
 // A plan that took more than one window of fetches may have lost its first leaves again.
-Status BatchWriter::pin_leaves(PageGroup& group) {
+Status BatchWriter::pin_leaves(std::span<const Run* const> runs, PageGroup& group) {
   const size_t window = workshop_.prefetcher.window();
-  size_t prefetched = runs_.size() > window ? 0 : runs_.size();
+  size_t prefetched = runs.size() > window ? 0 : runs.size();
   // As the pinned leaves fill the pool's room for new pages, those that have come early would be the first to
   // go.
-  std::vector<pool::KeptPage> kept(prefetched == 0 ? std::min(window, runs_.size()) : 0);
+  std::vector<pool::KeptPage> kept(prefetched == 0 ? std::min(window, runs.size()) : 0);
   bool has_missed = false;
-  for (size_t pinned = 0; pinned < runs_.size(); ++pinned) {
+  for (size_t pinned = 0; pinned < runs.size(); ++pinned) {
     // Usually all are still there, and then nothing need be kept.
     if (!has_missed && prefetched == pinned) {
-      has_missed = workshop_.pool.prefetch(runs_[pinned].leaf, need_of(runs_[pinned].mutations));
+      has_missed = workshop_.pool.prefetch(runs[pinned]->leaf, need_of(runs[pinned]->mutations));
       prefetched += has_missed ? 0 : 1;
     }
-    for (; has_missed && prefetched < std::min(pinned + window, runs_.size()); ++prefetched) {
-      kept[prefetched % window] = workshop_.pool.keep(runs_[prefetched].leaf);
-      workshop_.pool.prefetch(runs_[prefetched].leaf, need_of(runs_[prefetched].mutations));
+    for (; has_missed && prefetched < std::min(pinned + window, runs.size()); ++prefetched) {
+      kept[prefetched % window] = workshop_.pool.keep(runs[prefetched]->leaf);
+      workshop_.pool.prefetch(runs[prefetched]->leaf, need_of(runs[prefetched]->mutations));
     }
-    RETURN_IF_ERROR(group.pin(runs_[pinned].leaf, need_of(runs_[pinned].mutations)));
+    RETURN_IF_ERROR(group.pin(runs[pinned]->leaf, need_of(runs[pinned]->mutations)));
   }
   return {};
+}
+
+std::optional<LeafChange> BatchWriter::write_redo(const Run& run, const page::Page* page, PageGroup& group) {
+  const auto holds = [page](const Mutation& mutation) { return page->fences().contains(mutation.key); };
+  if (run.needs_leaf() || (page != nullptr && (!page->is_slice() || (holds(run.mutations.front()) &&
+                                                                     holds(run.mutations.back()))))) {
+    return write_leaf_redo(*page, run.mutations, group.redo());
+  }
+  const std::optional<pool::LeafState> state = workshop_.pool.state_of_latched(run.leaf, run.sighting());
+  if (!state || run.leeway_bytes > state->leeway_bytes) return std::nullopt;
+  group.write_blindly(run.leaf, run.leeway_bytes.value());
+  return write_blind_redo(run.leaf, state->version, page, run.mutations, group.redo());
 }
 
 // Returns nothing if it has lost a race.
 Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator) {
+  const std::span<const Run> runs = plan_.runs();
   const size_t most_redo_bytes = workshop_.tail.max_reservation_bytes();
   PageGroup group = workshop_.new_group(deadline_);
-  RETURN_IF_ERROR(group.reserve_frames(runs_.size()));
-  RETURN_IF_ERROR(pin_leaves(group));
-  const size_t header_bytes = sizeof(page::GroupHeader) + runs_.size() * sizeof(page::RecordHeader);
+  RETURN_IF_ERROR(add_leaves(group));
+  const size_t header_bytes = sizeof(page::GroupHeader) + runs.size() * sizeof(page::RecordHeader);
   RETURN_IF_ERROR(group.reserve_log(std::min(header_bytes + edit_bytes_, most_redo_bytes)));
 
   group.latch();
-  if (group.page_count() < runs_.size()) return std::optional<Lsn>();  // Two runs now share a leaf.
-  for (Run& run : runs_) {
-    const std::optional<LeafChange> change = write_leaf_redo(group[run.leaf], run.mutations, group.redo());
+  if (group.page_count() < runs.size()) return std::optional<Lsn>();  // Two runs now share a leaf.
+  absl::InlinedVector<const Run*, 8> shrinking;
+  absl::InlinedVector<const page::Page*, 8> pages;
+  pages.reserve(runs.size());
+  for (const Run& run : runs) {
+    pages.push_back(group.resident(run.leaf));
+    if (pages.back() != nullptr && !pages.back()->is_leaf()) return std::optional<Lsn>();
+  }
+  for (const Run& run : runs) {
+    const size_t index = &run - runs.data();
+    preload_coming_leaves(runs, {pages.data(), pages.size()}, index);
+    const std::optional<LeafChange> change = write_redo(run, pages[index], group);
     if (!change) return std::optional<Lsn>();
-    lacks_frame_ = !group.make_room(run.leaf, change->growth_bytes);
+    lacks_frame_ = change->growth_bytes > 0 && !group.make_room(run.leaf, change->growth_bytes);
     if (lacks_frame_) return std::optional<Lsn>();
-    run.shrinks = change->shrinks;
+    if (change->shrinks) shrinking.push_back(&run);
     if (is_too_much_redo(group.redo().size())) return too_much_redo();
   }
   if (!group.is_within_reservation()) {
@@ -191,9 +184,7 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
     return std::optional<Lsn>();
   }
   ASSIGN_OR_RETURN(const Lsn end, validator != nullptr ? group.commit_if(*validator) : group.commit());
-  for (const Run& run : runs_) {
-    if (run.shrinks) merger_.suggest_if_sparse(group[run.leaf], run.mutations.front());
-  }
+  for (const Run* run : shrinking) merger_.suggest_if_sparse(group[run->leaf], run->mutations.front());
   return std::optional(end);
 }
 

@@ -150,7 +150,7 @@ Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline dead
 }
 
 Status Forest::make_room(std::span<const Mutation> mutations, io::Deadline deadline) {
-  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).plan(mutations);
+  return BatchPlan(parts_->workshop, parts_->splitter, deadline).make(mutations);
 }
 
 Workshop& Forest::workshop() { return parts_->workshop; }
@@ -216,6 +216,9 @@ uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.use
 void Forest::report(MetricsVisitor& visitor) const {
   visitor.counter("node_splits_total", "B+tree nodes that were split", parts_->splitter.splits());
   visitor.counter("node_merges_total", "B+tree nodes that were merged", parts_->merger.merges());
+  visitor.counter("replanned_commits_total",
+                  "Times that a commit found its leaves changed, and planned again",
+                  parts_->workshop.lost_plans.value());
   visitor.counter("short_batches_total", "Commits that went straight to their leaves and into the log",
                   parts_->workshop.short_batches.value());
   visitor.counter("node_misfits_total", "Searches that failed because a B+tree node does not fit its parent",

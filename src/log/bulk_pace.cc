@@ -19,6 +19,8 @@ constexpr io::Duration longest_wait = 2s;
 // before a load does not.
 constexpr io::Duration time_between_notes = 100ms;
 constexpr io::Duration memory_of_short_commits = 1s;
+constexpr uint64_t short_commits_of_a_large_one = 4;
+constexpr uint64_t most_commits_carried_over = 32;
 // Longer than the checkpoint takes from one step to the next.
 constexpr io::Duration memory_of_room = 60s;
 constexpr uint64_t reserved_room_divisor = 4;
@@ -27,8 +29,10 @@ constexpr uint64_t reserved_room_divisor = 4;
 
 void BulkPace::after_commit(size_t bytes, Lsn end, io::Instant begun_at, io::Deadline deadline) {
   if (bytes >= least_bytes_of_a_bulk_commit) [[unlikely]] {
+    note_large_commit();
     return after_bulk_group(bytes, end, deadline);
   }
+  short_commits_.add();
   io::Instant noted_at = short_commit_at_.load(std::memory_order_relaxed);
   if (noted_at < begun_at - time_between_notes &&
       short_commit_at_.compare_exchange_strong(noted_at, begun_at)) {
@@ -36,8 +40,16 @@ void BulkPace::after_commit(size_t bytes, Lsn end, io::Instant begun_at, io::Dea
   }
 }
 
+void BulkPace::note_large_commit() {
+  const uint64_t all = short_commits_.value();
+  excused_short_commits_ =
+      std::clamp(excused_short_commits_ + short_commits_of_a_large_one,
+                 all - std::min(all, most_commits_carried_over), all + most_commits_carried_over);
+}
+
 bool BulkPace::is_beside_short_commits() const {
-  return short_commit_before_.load() > io::now() - memory_of_short_commits;
+  return short_commit_before_.load() > io::now() - memory_of_short_commits &&
+         short_commits_.value() > excused_short_commits_;
 }
 
 void BulkPace::after_bulk_group(size_t bytes, Lsn end, io::Deadline deadline) {

@@ -10,6 +10,8 @@
 //   BW4. Beside short commits, bulk work leaves them the last quarter of the room that storage has lately
 //        offered. Admission slows everybody alike, so it must not come to that for bulk work's sake.
 //   BW5. Beside short commits, no group is larger than `largest_group_bytes`. A larger commit comes in parts.
+//   BW6. A few short commits for each large one do not count. A load has some of its own, for its small
+//   tables and its sequences.
 #pragma once
 
 #include <atomic>
@@ -41,6 +43,7 @@ class BulkPace {
   // It falls when a keeper comes back.
   void set_slowest(Lsn synced) { slowest_.store(synced, std::memory_order_relaxed); }
 
+  bool is_beside_short_commits() const;
   // BW5. Ask it before the group is appended.
   bool is_too_large(size_t group_bytes) const {
     return group_bytes > largest_group_bytes && is_beside_short_commits();
@@ -50,6 +53,7 @@ class BulkPace {
   // A commit counts as bulk work if it is large. If the log has stopped, they give up after a moment, and
   // leave it to the next reservation to say so.
   void after_commit(size_t bytes, Lsn end, io::Instant begun_at, io::Deadline deadline);
+  void note_large_commit();  // after_commit() does that too.
   void after_bulk_group(size_t bytes, Lsn end, io::Deadline deadline);
 
   void report(MetricsVisitor& visitor) const;
@@ -60,7 +64,6 @@ class BulkPace {
     size_t bytes;
   };
 
-  bool is_beside_short_commits() const;
   Lsn note_undurable(Group group);
   bool must_hold_back(Lsn end);
   bool is_short_of_room();
@@ -72,6 +75,9 @@ class BulkPace {
   // The last two moments at which a short commit was noted. Most only read them.
   alignas(cache_line_bytes) std::atomic<io::Instant> short_commit_at_ = io::Instant::min();
   std::atomic<io::Instant> short_commit_before_ = io::Instant::min();
+
+  Counter short_commits_;
+  alignas(cache_line_bytes) std::atomic<uint64_t> excused_short_commits_ = 0;  // BW6.
 
   alignas(cache_line_bytes) std::atomic<Lsn> slowest_ = max_lsn;
   std::atomic<uint64_t> waiting_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "page/apply.h"
 
+#include <algorithm>
+
 #include "page/page_editor.h"
 
 namespace spillway::page {
@@ -27,6 +29,12 @@ bool apply_patch(const Edit& edit, Page& page) {
          PageEditor(page).splice(index, edit.offset, edit.before.size(), edit.after);
 }
 
+bool ensure_absent(Bytes key, Page& page) {
+  const auto [index, found] = page.search(key);
+  if (found) PageEditor(page).erase(index);
+  return page.fences().contains(key);
+}
+
 bool apply_edit(const Edit& edit, Page& page) {
   switch (edit.kind) {
     case EditKind::insert:
@@ -35,8 +43,19 @@ bool apply_edit(const Edit& edit, Page& page) {
       return apply_erase(edit, page);
     case EditKind::patch:
       return apply_patch(edit, page);
+    case EditKind::ensure_present:
+      return apply_insert(edit, page) || (ensure_absent(edit.key, page) && apply_insert(edit, page));
+    case EditKind::ensure_absent:
+      return ensure_absent(edit.key, page);
   }
   UNREACHABLE();
+}
+
+// A4.
+bool pass_over_edit(const Edit& edit, Page& slice) {
+  const size_t added =
+      shape_of(edit.kind).key_existed ? edit.after.size() : Page::footprint({edit.key, edit.after});
+  return PageEditor(slice).grow_outside(added - std::min(added, edit.before.size()));
 }
 
 bool apply_payload(const Record& record, Page& page) {
@@ -47,7 +66,8 @@ bool apply_payload(const Record& record, Page& page) {
       return in.ok() && PageEditor(page).load_content(record.page, in.rest());
     case RecordKind::change:
       while (const std::optional<Edit> edit = read_edit(in)) {
-        if (!apply_edit(*edit, page)) return false;
+        const bool is_outside = page.is_slice() && !page.fences().contains(edit->key);
+        if (!(is_outside ? pass_over_edit(*edit, page) : apply_edit(*edit, page))) return false;
       }
       return in.ok();
     case RecordKind::truncate:

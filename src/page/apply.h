@@ -12,6 +12,8 @@ namespace spillway::page {
 //       is an error, and leaves the page as it was.
 //   A2. A record that is malformed, or does not match the page's entries, is an error too, and
 //       leaves the page blank: half of a record is never visible.
+//   A4. A slice passes over the edits outside its fences. It counts the room that they take, and not the room
+//       that they may free.
 Status apply(const Record& record, Page& page);
 
 // For those who must get past a durable record whether it applies or not. The page takes the record's

@@ -44,6 +44,15 @@ size_t common_suffix_size(Bytes a, Bytes b) {
   return size;
 }
 
+// Takes the common end off both, and returns where they begin to differ.
+size_t cut_to_difference(Bytes& a, Bytes& b) {
+  const size_t offset = common_prefix_size(a, b);
+  const size_t suffix_size = common_suffix_size(a.substr(offset), b.substr(offset));
+  a.remove_suffix(suffix_size);
+  b.remove_suffix(suffix_size);
+  return offset;
+}
+
 }  // namespace
 
 void GroupBuilder::clear() {
@@ -84,11 +93,21 @@ void GroupBuilder::erase(Bytes key, Bytes old_value) {
   append_fields(bytes_, EditKind::erase, key, old_value);
 }
 
+void GroupBuilder::ensure_present(Bytes key, Bytes value) {
+  append_fields(bytes_, EditKind::ensure_present, key, value);
+}
+
+void GroupBuilder::ensure_absent(Bytes key, Bytes presumed_value) {
+  append_fields(bytes_, EditKind::ensure_absent, key, presumed_value);
+}
+
+size_t GroupBuilder::most_bytes_of_update(Bytes key, Bytes old_value, Bytes new_value) {
+  const size_t offset = cut_to_difference(old_value, new_value);
+  return edit_overhead_bytes + key.size() + old_value.size() + new_value.size() - 2 * offset;
+}
+
 void GroupBuilder::update(Bytes key, Bytes old_value, Bytes new_value) {
-  size_t offset = common_prefix_size(old_value, new_value);
-  const size_t suffix_size = common_suffix_size(old_value.substr(offset), new_value.substr(offset));
-  old_value.remove_suffix(suffix_size);
-  new_value.remove_suffix(suffix_size);
+  size_t offset = cut_to_difference(old_value, new_value);
 
   // A row may have a long text between its balance and its time of change.
   const size_t gap_worth_a_patch = edit_overhead_bytes + key.size() + 16;

@@ -27,9 +27,12 @@ class GroupBuilder {
   void begin_change(const Page& page) { begin_change(page.id(), page.lsn(), page.root()); }
   void insert(Bytes key, Bytes value);
   void erase(Bytes key, Bytes old_value);
+  void ensure_present(Bytes key, Bytes value);
+  void ensure_absent(Bytes key, Bytes presumed_value);
   // Logs only the bytes between the first and the last difference. If the size stays, it also leaves
   // out long stretches in between, by writing several patches, which commute.
   void update(Bytes key, Bytes old_value, Bytes new_value);
+  static size_t most_bytes_of_update(Bytes key, Bytes old_value, Bytes new_value);
   // Before the update() of that key. See Edit::marks_reuse().
   void mark_reuse(Bytes key) { patch(key, 0, {}, {}); }
 

@@ -3,8 +3,9 @@
 //   G1. Outside this layer, a page changes only through apply(), so it is a function of its redo.
 //   G2. Whether a change fits depends on the entries and fences alone, never on how they are laid
 //       out, so every role that applies the same redo agrees.
-//   G3. A slice is a leaf cut down to narrower fences. It has the leaf's id, version and free space,
-//       so a change inside its fences applies to it exactly when it applies to the whole leaf.
+//   G3. A slice is a leaf cut down to narrower fences. It has the leaf's id, version and, at most, its free
+//   space,
+//       so a change inside its fences applies to it only if it applies to the whole leaf.
 //   G4. After verify() or read_image() succeeds, no accessor reads outside the page.
 //   G5. A page that lacks a record of its log, since that did not apply, is quarantined until it is
 //       formatted anew. The mark travels with every copy, and expect() refuses such a page.

@@ -111,6 +111,12 @@ bool PageEditor::mark_as_slice(size_t absent_bytes) {
   return true;
 }
 
+bool PageEditor::grow_outside(size_t bytes) {
+  if (bytes > page_.free_bytes()) return false;
+  header_.absent_bytes += bytes;
+  return true;
+}
+
 bool PageEditor::insert(size_t index, const Entry& entry) {
   const size_t cell_bytes = entry.key.size() + entry.value.size();
   const size_t footprint = Page::footprint(entry);

@@ -16,6 +16,8 @@ class PageEditor {
   // Replaces everything with the content that write_shape() and write_entry() encoded.
   [[nodiscard]] bool load_content(PageId id, Bytes content);
   [[nodiscard]] bool mark_as_slice(size_t absent_bytes);
+  // The rest of the leaf, which this slice lacks, has grown.
+  [[nodiscard]] bool grow_outside(size_t bytes);
 
   [[nodiscard]] bool insert(size_t index, const Entry& entry);
   void erase(size_t index);

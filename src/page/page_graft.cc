@@ -24,7 +24,7 @@ bool replace_entries(Page& leaf, const Page& slice) {
 
 Status Page::graft(const Page& slice) {
   const bool has_entries = lsn() == slice.lsn() || replace_entries(*this, slice);
-  if (has_entries && id() == slice.id() && free_bytes() == slice.free_bytes()) return {};
+  if (has_entries && id() == slice.id() && free_bytes() >= slice.free_bytes()) return {};
   make_blank(id());
   return error(Code::corrupt, "a slice of page {} at {} is not part of that page", slice.id(), slice.lsn());
 }

@@ -215,7 +215,28 @@ TEST_F(PageTest, ASliceTakesTheSameRedoAndHasTheSameRoomAsItsLeaf) {
 
   redo.begin_change(page);
   redo.insert("keydd", "outside");
-  EXPECT_CODE(apply(story.next_record(), slice), Code::corrupt);
+  const Record outside = story.next_record();
+  ASSERT_OK(apply(outside, page));
+  ASSERT_OK(apply(outside, slice));
+  EXPECT_EQ(slice.free_bytes(), page.free_bytes());
+  EXPECT_EQ(contents(slice), (Model{{"keyc", "short"}, {"keycc", "new"}}));
+
+  // Three of these four presume wrongly.
+  Model expected = contents(page);
+  redo.begin_change(page);
+  redo.ensure_absent("keyb", "something else");
+  redo.ensure_present("keyc", "again");
+  redo.ensure_absent("keydc", "never there");
+  redo.ensure_present("keyde", "new");
+  const Record presumed = story.next_record();
+  ASSERT_OK(apply(presumed, page));
+  ASSERT_OK(apply(presumed, slice));
+  ASSERT_EQ(expected.erase("keyb"), 1);
+  expected["keyc"] = "again";
+  expected["keyde"] = "new";
+  EXPECT_EQ(contents(page), expected);
+  EXPECT_EQ(contents(slice), (Model{{"keyc", "again"}, {"keycc", "new"}}));
+  EXPECT_LE(slice.free_bytes(), page.free_bytes());
 }
 
 TEST_F(PageTest, ADamagedOrShortImageIsRefused) {

@@ -16,7 +16,15 @@ enum class RecordKind : uint8_t {
   free,        // Nothing. The page is unused, and every tier may forget it.
 };
 
-enum class EditKind : uint8_t { insert = 1, erase, patch };
+enum class EditKind : uint8_t {
+  insert = 1,
+  erase,
+  patch,
+  // An insert and an erase whose writer has not seen the leaf. They apply whatever it holds for the key, so
+  // an index with a stray entry, or a missing one, does not lose the whole page to quarantine.
+  ensure_present,
+  ensure_absent,
+};
 
 // RK1. With `if (kind != change) continue;`, a snapshot would skip a new kind of change in silence, and
 // so see rows from its future.
@@ -88,8 +96,10 @@ struct EditShape {
 inline EditShape shape_of(EditKind kind) {
   switch (kind) {
     case EditKind::insert:
+    case EditKind::ensure_present:
       return {.key_existed = false, .key_remains = true};
     case EditKind::erase:
+    case EditKind::ensure_absent:
       return {.key_existed = true, .key_remains = false};
     case EditKind::patch:
       return {.key_existed = true, .key_remains = true};

@@ -4,6 +4,7 @@
 
 #include "pool/eviction/probation_sizer.h"
 #include "pool/local/pool_state.h"
+#include "pool/misses/blind_writes.h"
 #include "pool/misses/loader.h"
 #include "pool/misses/receiver.h"
 #include "pool/refill/refill.h"
@@ -40,8 +41,9 @@ struct BufferPool::Parts {
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start()),
         forwarder(environment, directory, tail, remote, counters),
-        evictor(directory, frames, digests, tail, forwarder, remote, counters),
+        evictor(directory, frames, digests, leeways, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
+        blind_writes(directory, leeways, digests, tail),
         screen(directory, digests, tail, options.holds_trees),
         loader(environment, shared, screen),
         receiver(environment, shared, screen, loader),
@@ -75,8 +77,10 @@ struct BufferPool::Parts {
   FrameBudget keeping_budget;
   Versions versions;
   Forwarder forwarder;
+  Leeways leeways;  // Not inherited: a standby changes absent pages without it.
   Evictor evictor;
   const Loader::Parts shared;
+  BlindWrites blind_writes;
   Screen screen;
   Loader loader;
   Receiver receiver;
@@ -131,6 +135,27 @@ std::optional<Lsn> BufferPool::version_of(PageId id) {
   if (entry.residence.is_absent() || entry.residence.is_freed()) return entry.residence.version();
   if (entry.residence.is_unknown() || page->kind() == page::Kind::blank) return std::nullopt;
   return page->lsn();
+}
+
+std::optional<LeafState> BufferPool::state_of(PageId leaf, const Sighting& sighting) {
+  const SharedPage latched(parts_->directory[leaf]);
+  return state_of_latched(leaf, sighting);
+}
+
+void BufferPool::preload_state_of(PageId leaf) {
+  preload_object(parts_->directory[leaf]);
+  parts_->leeways.preload(leaf);
+}
+
+ExclusivePage BufferPool::latch_wherever_it_is(PageId id) { return ExclusivePage(parts_->directory[id]); }
+
+std::optional<LeafState> BufferPool::state_of_latched(PageId leaf, const Sighting& sighting) {
+  return parts_->blind_writes.state_of(leaf, sighting);
+}
+
+void BufferPool::note_blind_write(const page::Record& record, size_t leeway_bytes) {
+  parts_->blind_writes.note(record, leeway_bytes);
+  parts_->counters.blind_writes.add();
 }
 
 Result<PinnedPage> BufferPool::create(PageId id, io::Deadline deadline) {
@@ -258,6 +283,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
         counters.raced_reads);
   count("repeated_reads_total", "Misses of pages that left before their transaction committed",
         counters.repeated_reads);
+  count("blind_writes_total", "Changes to leaves that were logged without fetching them",
+        counters.blind_writes);
   count("evictions_total", "Pages that left the local cache", counters.evictions);
   count("parked_pages_total", "Whole pages sent to memory nodes", counters.parked_pages);
   count("unforwarded_redo_bytes_total", "Redo that left the log's tail before memory nodes got it",

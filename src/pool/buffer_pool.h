@@ -28,7 +28,8 @@ class TailView;
 }
 namespace spillway::page {
 class PageSource;
-}
+struct Record;
+}  // namespace spillway::page
 
 namespace spillway::pool {
 
@@ -90,6 +91,16 @@ class BufferPool {
 
   // The LSN of the page's last record, wherever the page is. Nothing if that has yet to be learned.
   std::optional<Lsn> version_of(PageId id);
+
+  // ---- Blind writes (misses/blind_writes.h). None of these suspends.
+  // Nothing if the leaf takes none, or may have been split or merged since it was sighted.
+  std::optional<LeafState> state_of(PageId leaf, const Sighting& sighting);
+  void preload_state_of(PageId leaf);
+  // The page need not be resident. The next two calls need this latch.
+  ExclusivePage latch_wherever_it_is(PageId id);
+  std::optional<LeafState> state_of_latched(PageId leaf, const Sighting& sighting);
+  // The record is in the log, and has used up so much of its leaf's leeway.
+  void note_blind_write(const page::Record& record, size_t leeway_bytes);
 
   // For a page that is about to be formatted. Nothing is fetched, so until the format is applied
   // the page is blank, or whatever was resident. Dropping it unformatted changes nothing.

@@ -73,14 +73,28 @@ TEST_F(BesidePayments, StagedCommitsAreNotTakenForThem) {
   });
 }
 
-TEST_F(BesidePayments, NoCommitLatchesThousandsOfLeaves) {
-  tell({.frames = 4096}, [&] {
+TEST_F(BesidePayments, NoCommitLatchesManyThousandsOfLeaves) {
+  tell({.frames = 8192}, [&] {
     Rows sparse;
-    for (uint64_t first = 0; first < 6000; first += 1000) commit_rows(numbered_rows(first, 1000, 3500));
-    for (uint64_t number = 0; number < 6000; number += 4) sparse[key_of(number) + "+"] = "short";
+    for (uint64_t first = 0; first < 17'000; first += 1000) commit_rows(numbered_rows(first, 1000, 3500));
+    for (uint64_t number = 0; number < 17'000; number += 4) sparse[key_of(number) + "+"] = "short";
     const double folded_before = database().metric("overlays_folded_total");
+    meanwhile([&] { pay_until_done(); });
     commit_rows(sparse);
     EXPECT_EQ(database().metric("overlays_folded_total"), folded_before + 1);
+    is_done_ = true;
+    join_others();
+  });
+}
+
+TEST_F(BesidePayments, TheFewShortCommitsOfALoadAreNotTakenForThem) {
+  tell([&] {
+    for (uint64_t load = 0; load < 5; ++load) {
+      commit_rows(numbered_rows(load * 2000, 2000, 1000));
+      commit_rows({{"progress", key_of(load)}});
+      ASSERT_OK(io::sleep_for(150ms));
+    }
+    EXPECT_EQ(database().metric("write_set_spills_total"), 0);
   });
 }
 

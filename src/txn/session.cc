@@ -73,6 +73,8 @@ Status Session::commit(absl::FunctionRef<void(Lsn)> on_placed) {
   if (placed.ok()) on_placed(*placed);
   committer_.forget_dropped_trees();
   rollback();
+  if (placed.ok() && *placed != no_lsn && committer_.was_staged())
+    engine.tail().bulk_pace().note_large_commit();
   committer_.await_folds();
   // The group of a staged commit is tiny. Taken for a payment, it would make the next load give way to it
   // (BW5), and so be staged too.
@@ -103,6 +105,7 @@ Result<Lsn> Session::place() {
 void Session::rollback() {
   if (!context_.is_open()) return;
   context_.close();
+  large_place_.reset();
   reader_.end_transaction();
   writer_.forget_rows();
   savepoints_.clear();
@@ -226,6 +229,9 @@ Status Session::lock_tree_after_folds(TreeId tree, LockMode mode, std::span<cons
 }
 
 Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {
+  if (context_.writes().memory_bytes() >= LargeWriteSets::least_bytes) [[unlikely]] {
+    RETURN_IF_ERROR(grow_large());
+  }
   // A spill between a locked read and its write would need layers for that one lock.
   if (context_.writes().should_spill() && !writer_.has_in_hand(tree, key)) RETURN_IF_ERROR(spill());
   // A long value can spill only at the next write, which may never come.
@@ -236,7 +242,18 @@ Status Session::make_room(TreeId tree, Bytes key, size_t value_bytes) {
   return error(Code::overloaded, "there is no memory left for a value of {} bytes", value_bytes);
 }
 
+Status Session::grow_large() {
+  if (!large_place_) {
+    large_place_.emplace(context_.engine().large_write_sets());
+    RETURN_IF_ERROR(large_place_->await_turn(
+        context_.interrupt(), [this] { return context_.locks().is_waited_for(context_.locker()); }));
+  }
+  large_place_->note_size(context_.writes().memory_bytes());
+  return {};
+}
+
 Status Session::spill() {
+  if (large_place_) large_place_->leave();
   writer_.note_unwritten_lock();
   std::vector<Step> marks;
   reader_.list_steps_of_views(marks);

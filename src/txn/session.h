@@ -61,6 +61,7 @@ class Session {
   Status await_folds(std::span<const TreeId> trees);
   Status lock_tree_after_folds(TreeId tree, LockMode mode, std::span<const TreeId> dropped);
   Status lock_all(std::span<const ExternalLock> locks, LockWait wait);
+  Status grow_large();
   Status spill();
   Result<Lsn> place();
   Result<std::vector<Mark>::iterator> find(Savepoint savepoint);
@@ -71,6 +72,7 @@ class Session {
   Committer committer_;
   std::vector<Mark> savepoints_;
   uint32_t savepoints_made_ = 0;
+  std::optional<LargeWriteSets::Place> large_place_;
 };
 
 }  // namespace spillway::txn

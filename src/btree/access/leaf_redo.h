@@ -20,4 +20,12 @@ struct LeafChange {
 std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<const Mutation> run,
                                           page::GroupBuilder& redo);
 
+// By how many bytes these grow or shrink their entries. Nothing unless all can be written blindly.
+std::optional<size_t> leeway_needed_by(std::span<const Mutation> run);
+
+// For a leaf of that version, which has the leeway. If a slice of it is resident, that has the last word on
+// the keys within its fences, and the result speaks of those alone.
+std::optional<LeafChange> write_blind_redo(PageId leaf, Lsn version, const page::Page* slice,
+                                           std::span<const Mutation> run, page::GroupBuilder& redo);
+
 }  // namespace spillway::btree

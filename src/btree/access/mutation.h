@@ -24,6 +24,16 @@ struct TreeName {
   }
 };
 
+// What a key holds before a mutation. Nobody else may change the key until that is applied. Then the leaf
+// need not be fetched (pool/misses/blind_writes.h).
+struct Prior {
+  std::optional<Bytes> value;
+  // The version of the hinted leaf in which it was read. Without one it is only presumed, from other rows.
+  Lsn read_in = no_lsn;
+
+  bool is_presumed() const { return read_in == no_lsn; }
+};
+
 // Sets a key or, without a value, erases it. Setting a key to the value that it has still counts as
 // a change; erasing an absent key does not.
 struct Mutation {
@@ -33,6 +43,7 @@ struct Mutation {
   PageId leaf_hint = no_hint;  // From a Lookup in the same tree. A stale hint costs only time.
   bool reuses_key = false;     // If the key is there, history counts this among its erasures.
   bool keeps_leaf = false;  // It causes no merge. A batch gives this for all of a tree's mutations, or none.
+  const Prior* prior = nullptr;
 };
 
 }  // namespace spillway::btree

@@ -9,7 +9,7 @@
 namespace spillway::btree {
 namespace {
 
-constexpr auto id_of = [](const auto& member) { return member.pin.id(); };
+constexpr auto id_of = [](const auto& member) { return member.id; };
 
 }  // namespace
 
@@ -20,19 +20,19 @@ Status PageGroup::reserve_frames(size_t frames) {
 
 Status PageGroup::pin(PageId id, const pool::Need& need) {
   ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.pin(id, need, deadline_));
-  members_.push_back({.pin = std::move(pinned)});
+  members_.push_back({.id = id, .pin = std::move(pinned)});
   return {};
 }
 
 Status PageGroup::create(PageId id) {
   ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.create(id, deadline_));
-  members_.push_back({.pin = std::move(pinned)});
+  members_.push_back({.id = id, .pin = std::move(pinned)});
   return {};
 }
 
 Status PageGroup::pin_busy(PageId id) {
   ASSIGN_OR_RETURN(pool::PinnedPage pinned, pool_.pin(id, pool::Need::whole(), deadline_));
-  busy_members_.push_back({.pin = std::move(pinned)});
+  busy_members_.push_back({.id = id, .pin = std::move(pinned)});
   return {};
 }
 
@@ -47,7 +47,7 @@ void PageGroup::latch(Members& members) {
   std::ranges::sort(members, {}, id_of);
   members.erase(std::ranges::unique(members, {}, id_of).begin(), members.end());
   for (Member& member : members) {
-    if (!member.page) member.page = member.pin.exclusive();
+    if (!member.page) member.page = pool_.latch_wherever_it_is(member.id);
   }
 }
 
@@ -62,9 +62,14 @@ Status PageGroup::prepare_to_format(PageId id) {
   return {};
 }
 
-page::Page* PageGroup::find(Members& members, PageId id) {
+PageGroup::Member* PageGroup::member_of(Members& members, PageId id) {
   const auto member = std::ranges::lower_bound(members, id, {}, id_of);
-  return member != members.end() && member->pin.id() == id && member->page ? &*member->page : nullptr;
+  return member != members.end() && member->id == id && member->page ? &*member : nullptr;
+}
+
+page::Page* PageGroup::find(Members& members, PageId id) {
+  const Member* const member = member_of(members, id);
+  return member != nullptr && member->page.is_resident() ? &*member->page : nullptr;
 }
 
 const page::Page& PageGroup::operator[](PageId id) {
@@ -94,15 +99,17 @@ size_t PageGroup::change_members(Bytes group, Lsn start, Members& members) {
   size_t others = 0;
   page::RecordReader reader(group, start);
   while (const std::optional<page::Record> record = reader.next()) {
-    page::Page* const page = find(members, record->page);
-    if (page != nullptr) {
+    const Member* const member = member_of(members, record->page);
+    if (member != nullptr && member->blind_bytes) {
+      pool_.note_blind_write(*record, *member->blind_bytes);
+    } else if (member != nullptr) {
       // Only create() promises the whole frame that a format needs.
       CHECK(!page::replaces_page(record->kind) || page::frees_page(record->kind) ||
-            !pool::Frame::of(*page).is_small());
-      CHECK_OK(page::apply(*record, *page));
+            !pool::Frame::of(*member->page).is_small());
+      CHECK_OK(page::apply(*record, *member->page));
     }
     if (!page::frees_page(record->kind)) {
-      others += page == nullptr ? 1 : 0;
+      others += member == nullptr ? 1 : 0;
     } else if (&members == &members_) {
       freed_.emplace_back(record->page, record->lsn);
     }

@@ -37,6 +37,9 @@ class PageGroup {
   // Naming a page twice does no harm.
   Status pin(PageId id, const pool::Need& need = pool::Need::whole());
   Status create(PageId id);
+  // For a leaf that can be written blindly if it is not there. It needs no frame.
+  void add_unpinned(PageId id) { members_.push_back({.id = id}); }
+  void expect_pages(size_t count) { members_.reserve(count); }
   // For a page that many groups need, and that is no node. It is latched only by latch_busy_pages(),
   // and let go of as soon as it has changed.
   Status pin_busy(PageId id);
@@ -48,6 +51,10 @@ class PageGroup {
   void latch_busy_pages();
   size_t page_count() const { return members_.size(); }
   const page::Page& operator[](PageId id);
+  // Null if it is not resident.
+  const page::Page* resident(PageId id) { return find(members_, id); }
+  // The page's record will be a blind write, which uses up so much leeway.
+  void write_blindly(PageId id, size_t leeway_bytes) { member_of(members_, id)->blind_bytes = leeway_bytes; }
   // As BufferPool::make_room(), for a latched page that may be a slice.
   [[nodiscard]] bool make_room(PageId id, size_t growth);
   page::GroupBuilder& redo() { return redo_; }
@@ -59,13 +66,16 @@ class PageGroup {
 
  private:
   struct Member {
+    PageId id{};
     pool::PinnedPage pin;
     pool::ExclusivePage page;
+    std::optional<uint32_t> blind_bytes;
   };
 
   using Members = absl::InlinedVector<Member, 6>;
 
-  static void latch(Members& members);
+  void latch(Members& members);
+  static Member* member_of(Members& members, PageId id);
   static page::Page* find(Members& members, PageId id);
   // Applies the records that are for `members`, and returns how many others there are, frees apart.
   size_t change_members(Bytes group, Lsn start, Members& members);

@@ -5,6 +5,7 @@
 #include "btree/access/page_group.h"
 #include "btree/access/prefetcher.h"
 #include "btree/structure/allocator.h"
+#include "btree/structure/long_batch_queue.h"
 #include "io/tasks/sync.h"
 
 namespace spillway::btree {
@@ -21,6 +22,8 @@ struct Workshop {
   Prefetcher prefetcher;
   Allocator allocator;
   Counter short_batches;
+  Counter lost_plans;
+  LongBatchQueue long_batches;
   io::Mutex destruction;  // Held while a tree is destroyed, and by whoever needs all trees to stay.
 };
 

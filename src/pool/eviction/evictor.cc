@@ -10,7 +10,10 @@ namespace spillway::pool {
 using memory::Holder;
 
 Frame* Evictor::try_take_frame(size_t most_refusals) {
-  const auto preload_home = [this](PageId id) { remote_.preload_home_of(id); };
+  const auto preload_home = [this](PageId id) {
+    remote_.preload_home_of(id);
+    leeways_.preload(id);
+  };
   const auto evict_slice = [this](Entry& entry, Frame& slice) { return try_evict_latched(entry, slice, 0); };
   return frames_.take(
       [this](Frame& frame) { return try_evict(frame); },
@@ -103,6 +106,11 @@ bool Evictor::try_evict_latched(Entry& entry, Frame& frame, uint16_t own_pins) {
     digests_.remember(frame.page, /*has_changed=*/frame.page.lsn() != frame.base_version);
     park(id, entry);
     residence.set_absent(frame.page.lsn());
+  }
+  if (digests_.needs_digest(frame.page)) {
+    leeways_.forget(id);
+  } else {
+    leeways_.set(id, leeway_in(frame.page));
   }
   frames_.vacate(frame);
   counters_.evictions.add();

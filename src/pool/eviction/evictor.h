@@ -14,16 +14,18 @@
 #include "pool/local/digests.h"
 #include "pool/local/directory.h"
 #include "pool/local/frames.h"
+#include "pool/local/leeways.h"
 
 namespace spillway::pool {
 
 class Evictor {
  public:
-  Evictor(Directory& directory, Frames& frames, Digests& digests, const log::TailView& tail,
+  Evictor(Directory& directory, Frames& frames, Digests& digests, Leeways& leeways, const log::TailView& tail,
           const Forwarder& forwarder, memory::RemoteTier& remote, Counters& counters)
       : directory_(directory),
         frames_(frames),
         digests_(digests),
+        leeways_(leeways),
         tail_(tail),
         forwarder_(forwarder),
         remote_(remote),
@@ -42,17 +44,21 @@ class Evictor {
   // Moves it to a larger frame, which is taken.
   void move_slice(Entry& entry, Frame& larger);
 
+  // Every record before this has been sent to the holder of its page.
+  Lsn forwarded() const { return forwarder_.position(); }
+
  private:
   Result<Frame*> poll_for_frame(io::Deadline deadline);
   bool try_evict(Frame& frame);
   bool try_evict_latched(Entry& entry, Frame& frame, uint16_t own_pins);
   // Gives the page's home a current copy, if it lacks one.
   void park(PageId id, Entry& entry);
-  bool may_leave(const page::Page& page) const { return page.lsn() < forwarder_.position(); }
+  bool may_leave(const page::Page& page) const { return page.lsn() < forwarded(); }
 
   Directory& directory_;
   Frames& frames_;
   Digests& digests_;
+  Leeways& leeways_;
   const log::TailView& tail_;
   const Forwarder& forwarder_;
   memory::RemoteTier& remote_;

@@ -11,6 +11,7 @@ struct Counters {
   Counter slice_reads;
   Counter storage_reads;
   Counter raced_reads;
+  Counter blind_writes;
   Counter repeated_reads;
   Counter evictions;
   Counter parked_pages;

@@ -149,7 +149,8 @@ void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
     ++unread_count_;
   }
   frame.laps_unread.store(0, std::memory_order_relaxed);
-  frame.arrival = purpose == Purpose::demand ? count_arrival() : arrivals_.load(std::memory_order_relaxed);
+  frame.arrival = purpose == Purpose::demand || frame.is_small() ? count_arrival()
+                                                                 : arrivals_.load(std::memory_order_relaxed);
   frame.owner.store(id, std::memory_order_relaxed);
   frame.heat.store(is_inner ? Frame::max_heat : 0, std::memory_order_relaxed);
   frame.standing.store(standing, std::memory_order_release);

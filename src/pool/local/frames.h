@@ -128,7 +128,7 @@ class Frames {
   alignas(cache_line_bytes) std::atomic<size_t> hand_ = 0;
   alignas(cache_line_bytes) std::atomic<size_t> protected_count_ = 0;
   alignas(cache_line_bytes) std::atomic<size_t> unread_count_ = 0;
-  alignas(cache_line_bytes) std::atomic<uint64_t> arrivals_ = 0;  // Not those of scans. Counted in steps.
+  alignas(cache_line_bytes) std::atomic<uint64_t> arrivals_ = 0;  // But for scans' whole pages. In steps.
   std::array<Stretch, 64> stretches_;
   alignas(cache_line_bytes) std::atomic<Frame*> spare_ = nullptr;
 };

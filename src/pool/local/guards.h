@@ -51,6 +51,7 @@ class ExclusivePage {
   ExclusivePage(Entry& entry, std::adopt_lock_t /*latched*/) : entry_(&entry) {}
 
   explicit operator bool() const { return entry_ != nullptr; }
+  bool is_resident() const { return entry_->residence.is_resident(); }
   page::Page& operator*() const { return *entry_->residence.page(); }
   page::Page* operator->() const { return entry_->residence.page(); }
   void release() { entry_.reset(); }

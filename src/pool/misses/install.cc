@@ -1,8 +1,10 @@
 #include "pool/misses/install.h"
 
+#include "pool/misses/recent_redo.h"
+
 namespace spillway::pool {
 
-Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
+Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn asked, const log::TailView& tail) {
   const Residence& residence = entry.residence;
   if (!residence.is_being_fetched() || satisfies(entry, Need::whole())) return Verdict::not_wanted;
   const bool widens = residence.is_resident() && residence.page()->is_slice();
@@ -10,8 +12,14 @@ Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable) {
 
   // Beyond what we know to be durable, a successor may have used the same LSNs for other changes.
   const auto [oldest, newest] = acceptable_versions(entry);
-  if (copy.id() != id || copy.lsn() < oldest || copy.lsn() > newest || copy.lsn() >= durable) {
-    return Verdict::wrong;
+  if (copy.id() != id || copy.lsn() > newest || copy.lsn() >= tail.durable()) return Verdict::wrong;
+  if (copy.lsn() < oldest) [[unlikely]] {  // I5.
+    if (copy.lsn() < asked || !copy.is_leaf() ||
+        version_before_edits(tail, oldest, copy.lsn() + 1) != copy.lsn()) {
+      return Verdict::wrong;
+    }
+    const Verdict on_failure = copy.is_slice() ? Verdict::outgrown : Verdict::wrong;
+    if (!roll_forward(tail, copy, oldest)) return on_failure;
   }
 
   return !widens || copy.graft(*residence.page()).ok() ? Verdict::installed : Verdict::wrong;
@@ -25,8 +33,8 @@ VersionRange acceptable_versions(const Entry& entry) {
   return {base, page.is_slice() ? page.lsn() : base};
 }
 
-Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durable) {
-  if (const Verdict verdict = judge(id, entry, copy.page, durable); verdict != Verdict::installed) {
+Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn asked, const log::TailView& tail) {
+  if (const Verdict verdict = judge(id, entry, copy.page, asked, tail); verdict != Verdict::installed) {
     frames.give_back(copy);
     return verdict;
   }

@@ -3,11 +3,14 @@
 //   I1. For a page that is absent, a copy or a slice of one must have exactly the entry's version.
 //   I2. A resident slice is widened with a whole copy of any durable version from the one that it
 //       was cut from up to its own. Only the keys outside the slice are taken from that copy, and
-//       for those all these versions are exactly the latest: a slice takes no change to them.
+//       for those all these versions are exactly the latest: a blind write to them counts as a new cut.
 //   I3. What is resident never shrinks, so a pin that was satisfied stays satisfied.
 //   I4. A page in a whole frame never gets a small one, so what create() has pinned can be formatted.
+//   I5. A leaf's copy that is as new as was asked for, and lacks only blind writes, is first rolled forward
+//   (BL2).
 #pragma once
 
+#include "log/tail_view.h"
 #include "pool/local/directory.h"
 #include "pool/local/frames.h"
 #include "pool/misses/need.h"
@@ -32,12 +35,17 @@ struct VersionRange {
 // Of a copy that would complete the page.
 VersionRange acceptable_versions(const Entry& entry);
 
-enum class Verdict : uint8_t { installed, not_wanted, wrong };
+enum class Verdict : uint8_t {
+  installed,
+  not_wanted,
+  outgrown,  // A slice that could not be rolled forward. The whole page will tell whether it was wrong.
+  wrong,
+};
 
 // What install() would say. It may graft the resident slice onto `copy`.
-Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn durable);
+Verdict judge(PageId id, const Entry& entry, page::Page& copy, Lsn asked, const log::TailView& tail);
 
 // `copy` has passed its checksum. Its frame is the pool's again afterwards, whatever the verdict.
-Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn durable);
+Verdict install(PageId id, Entry& entry, Frame& copy, Frames& frames, Lsn asked, const log::TailView& tail);
 
 }  // namespace spillway::pool

@@ -6,6 +6,7 @@
 #include "base/preload.h"
 #include "io/tasks/priority.h"
 #include "page/apply.h"
+#include "pool/misses/recent_redo.h"
 
 namespace spillway::pool {
 namespace {
@@ -224,7 +225,7 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
     counters_.repeated_reads.add();
   }
   if (directory_.withheld().contains(id, max_lsn)) return ask_storage(id, entry);
-  const Lsn version = acceptable_versions(entry).oldest;
+  const Lsn version = last_version_before(evictor_.forwarded(), acceptable_versions(entry).oldest);
   const RootId sighted_in = Screen::tree_proven_by(sighting, version);
   memory::KeysBody keys;
   if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id) &&
@@ -243,6 +244,11 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
   }
   if (is_sent) counters_.raced_reads.add();
   ask_storage(id, entry);
+}
+
+// BL2.
+Lsn Loader::last_version_before(Lsn position, Lsn needed) const {
+  return version_before_edits(tail_, needed, position).value_or(needed);
 }
 
 FetchTag Loader::tag_for_this_worker(RootId sighted_in, Arrivals* arrivals) {
@@ -320,7 +326,9 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   // Not into a frame, for a small pool has fewer of those than there are readers.
   const auto copy = std::make_unique_for_overwrite<page::Page>();
   // Storage may have forgotten a slice's oldest version, and may not have its newest yet.
-  const Lsn first_choice = versions.newest < tail_.durable() ? versions.newest : versions.oldest;
+  const Lsn durable = tail_.durable();
+  const Lsn first_choice =
+      versions.newest < durable ? versions.newest : last_version_before(durable, versions.oldest);
   Status read = storage_.read(id, first_choice, *copy, priority, deadline);
   if (read.is(Code::conflict) && first_choice != versions.newest) {
     RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
@@ -340,26 +348,28 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   RETURN_IF_ERROR(taken.status());
   Frame* const frame = *taken;
   frame->page = *copy;
-  if (install_and_wake(id, *frame, Origin::storage) != Verdict::wrong) return {};
+  if (install_and_wake(id, first_choice, *frame, Origin::storage) != Verdict::wrong) return {};
   return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
 }
 
-Verdict Loader::install_and_wake(PageId id, Frame& copy, Origin origin) {
+Verdict Loader::install_and_wake(PageId id, Lsn asked, Frame& copy, Origin origin) {
   copy.origin.store(origin, std::memory_order_relaxed);
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
-  const Verdict verdict = install(id, entry, copy, frames_, tail_.durable());
+  const Verdict verdict = install(id, entry, copy, frames_, asked, tail_);
+  if (verdict == Verdict::outgrown && !entry.residence.is_storage_asked())
+    begin_fetch(entry, {id, Need::whole()});
   const bool is_over = verdict == Verdict::installed || satisfies(entry, Need::whole());
   if (is_over && entry.residence.is_being_fetched()) end_fetch(id, entry, {});
   return verdict;
 }
 
 // The node stays the holder of a copy that may be right, since the next miss may find the means to prove it.
-Verdict Loader::pass_over(PageId id, page::Page& copy, Credit credit) {
+Verdict Loader::pass_over(PageId id, Lsn asked, page::Page& copy, Credit credit) {
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
-  const Verdict verdict = judge(id, entry, copy, tail_.durable());
-  if (verdict != Verdict::installed) return verdict;
+  const Verdict verdict = judge(id, entry, copy, asked, tail_);
+  if (verdict == Verdict::not_wanted || verdict == Verdict::wrong) return verdict;
   if (credit == Credit::refuted) return Verdict::wrong;
   counters_.unproven_copies.add();
   if (!entry.residence.is_storage_asked()) ask_storage(id, entry);

@@ -58,8 +58,8 @@ class Loader {
   ArrivalTable& arrivals_on(size_t worker) { return arrival_tables_[worker]; }
   bool ask_storage(PageId id);
   void end_fetch_for_want_of_a_frame(PageId id);
-  Verdict pass_over(PageId id, page::Page& copy, Credit credit);
-  Verdict install_and_wake(PageId id, Frame& copy, Origin origin);
+  Verdict pass_over(PageId id, Lsn asked, page::Page& copy, Credit credit);
+  Verdict install_and_wake(PageId id, Lsn asked, Frame& copy, Origin origin);
 
  private:
   // False if there is no frame.
@@ -72,6 +72,7 @@ class Loader {
   void admit_empty(PageId id, Entry& entry, Frame& frame);
   void give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins);
   void begin_fetch(Entry& entry, const PageFetch& fetch);
+  Lsn last_version_before(Lsn position, Lsn needed) const;
   void hasten_fetch(Entry& entry, const PageFetch& fetch);
   void ask_storage(PageId id, Entry& entry);
   void end_fetch(PageId id, Entry& entry, const Status& outcome);

@@ -22,4 +22,11 @@ struct PageFetch {
   bool is_missing = false;       // The result: pin() would have to wait.
 };
 
+// What the pool knows of a leaf, wherever that is.
+struct LeafState {
+  Lsn version = no_lsn;
+  size_t leeway_bytes = 0;   // See pool/local/leeways.h.
+  bool is_resident = false;  // At least a slice of it is.
+};
+
 }  // namespace spillway::pool

@@ -130,7 +130,8 @@ void Receiver::take_copy(const FetchAnswer& answer) {
 std::optional<Verdict> Receiver::open_and_screen(const FetchAnswer& answer, page::Page& copy) {
   if (!memory::read_copy(answer.fetch, answer.copy, copy)) return Verdict::wrong;
   const Credit credit = screen_.credit_of(copy, answer.fetch);
-  if (credit != Credit::believed) return loader_.pass_over(answer.fetch.page, copy, credit);
+  if (credit != Credit::believed)
+    return loader_.pass_over(answer.fetch.page, answer.fetch.version, copy, credit);
   return std::nullopt;
 }
 
@@ -138,7 +139,8 @@ std::optional<Verdict> Receiver::take_whole_page(const FetchAnswer& answer) {
   Frame* const frame = parts_.evictor.try_take_frame();
   if (frame == nullptr) return std::nullopt;
   const std::optional<Verdict> refusal = open_and_screen(answer, frame->page);
-  if (!refusal) return loader_.install_and_wake(answer.fetch.page, *frame, Origin::memory_node);
+  if (!refusal)
+    return loader_.install_and_wake(answer.fetch.page, answer.fetch.version, *frame, Origin::memory_node);
   parts_.frames.give_back(*frame);
   return refusal;
 }
@@ -154,7 +156,7 @@ std::optional<Verdict> Receiver::take_slice(const FetchAnswer& answer) {
   if (frame == nullptr) return std::nullopt;
   frame->page.assign(copy, frame->extent());
   parts_.counters.slice_reads.add();
-  return loader_.install_and_wake(answer.fetch.page, *frame, Origin::memory_node);
+  return loader_.install_and_wake(answer.fetch.page, answer.fetch.version, *frame, Origin::memory_node);
 }
 
 void Receiver::disown(PageId id, Holder holder) {

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <ranges>
 
-#include "page/apply.h"
+#include "pool/misses/recent_redo.h"
 #include "pool/refill/inventory.h"
 
 namespace spillway::pool {
@@ -156,33 +156,14 @@ Status Warmer::load(PageId id) {
 
   lock.lock();
   if (entry.residence.is_absent() && pool_.screen.is_safe(frame->page) &&
-      roll_forward(frame->page, entry.residence.version()) && pool_.screen.is_safe(frame->page)) {
+      roll_forward(parts_.tail, frame->page, entry.residence.version()) &&
+      pool_.screen.is_safe(frame->page)) {
     CHECK(frame->page.id() == id && frame->page.lsn() == entry.residence.version());  // R2.
     admit_whole(entry, *frame, parts_.frames, /*is_hot=*/true);
   } else {
     parts_.frames.give_back(*frame);
   }
   return {};
-}
-
-// Each record names the one before it. False if they do not lead back to this copy within the tail.
-bool Warmer::roll_forward(page::Page& page, Lsn version) const {
-  std::vector<std::pair<Lsn, std::string>> records;
-  Lsn lsn = version;
-  while (lsn > page.lsn()) {
-    std::string bytes(sizeof(page::RecordHeader), '\0');
-    if (!parts_.tail.read(lsn, bytes)) return false;
-    const auto header = spillway::load<page::RecordHeader>(bytes.data());
-    bytes.resize(sizeof header + header.payload_size);
-    if (header.previous >= lsn || !parts_.tail.read(lsn, bytes)) return false;
-    records.emplace_back(std::exchange(lsn, header.previous), std::move(bytes));
-  }
-  for (const auto& [at, bytes] : records | std::views::reverse) {
-    Decoder in(bytes);
-    const std::optional<page::Record> record = page::read_record(in, at);
-    if (!record || !page::apply(*record, page).ok()) return false;
-  }
-  return page.lsn() == version;
 }
 
 }  // namespace spillway::pool

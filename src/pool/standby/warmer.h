@@ -38,7 +38,6 @@ class Warmer {
   Status load_all(const std::vector<PageId>& ids);
   void load_leaves();
   Status load(PageId id);
-  bool roll_forward(page::Page& page, Lsn version) const;
 
   const Internals pool_;
   const Loader::Parts& parts_;

@@ -12,7 +12,7 @@
 namespace spillway::sql {
 
 // How many lookups are started before the first is waited for.
-inline constexpr size_t lookahead = 64;
+inline constexpr size_t lookahead = 128;
 
 class KeyBatch {
  public:

@@ -124,7 +124,10 @@ class InsertPlanner {
     for (std::vector<Assignment>& row : parts_.rows) {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
       if (planner_.plan().hints.size() == lookahead) continue;
-      for (const Index& index : table_.indexes) parts_.is_hinted &= planner_.hint(place_in(index, row));
+      for (const Index& index : table_.indexes) {
+        if (index.is_unique())
+          parts_.is_hinted &= planner_.hint(place_in(index, row));  // Others are not read.
+      }
       for (const Reference* reference : parts_.writer.references().to_parents)
         planner_.hint(parent_of(*reference, row));
     }

@@ -231,6 +231,18 @@ Status Transaction::erase(TreeId tree, Bytes key) {
   return answer(*session_, session_->writer().erase(tree, key));
 }
 
+Status Transaction::add_derived(TreeId tree, Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
+  return answer(*session_, session_->writer().add_derived(tree, key, value));
+}
+
+Status Transaction::erase_derived(TreeId tree, Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key));
+  return answer(*session_, session_->writer().erase_derived(tree, key, value));
+}
+
 Result<TreeId> Transaction::create_tree() {
   const auto refusal = MemoryRefusal::forbidden();
   return session_->writer().create_tree();

@@ -3,43 +3,16 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <memory_resource>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
-#include "btree/access/mutation.h"
 #include "txn/common/stored_format.h"
+#include "txn/context/draft_rows.h"
 #include "txn/trees/key_filter.h"
 #include "txn/trees/tree.h"
 
 namespace spillway::txn {
-
-// Counts the steps of a transaction. A view or a savepoint is the number of the last step before it.
-enum class Step : uint64_t {};
-
-inline constexpr Step latest_step{UINT64_MAX};
-
-// The stored value follows it in memory.
-struct Version {
-  const Version* older;
-  Step step;
-  size_t size;
-
-  Bytes stored_value() const { return {reinterpret_cast<const char*>(this + 1), size}; }
-};
-
-struct DraftRow {
-  const Version* newest = nullptr;  // Null if all were rolled back.
-  PageId leaf_hint = btree::no_hint;
-
-  const Version* as_of(Step step) const {
-    const Version* version = newest;
-    while (version != nullptr && version->step > step) version = version->older;
-    return version;
-  }
-};
 
 // No live view or savepoint lies between the steps that a layer holds, so each sees all or none.
 struct Layer {
@@ -57,14 +30,10 @@ struct Draft {
     reuses,  // Notes of keys that were written where the transaction had erased a row. A spill would hide
              // that.
   };
-  using Rows = std::pmr::map<Bytes, DraftRow>;
-
-  // Loads come in the order of their keys, and so need not search `rows`.
-  bool ends_before(Bytes stored_key) const { return rows.empty() || rows.rbegin()->first < stored_key; }
 
   bool has_in_memory(Bytes stored_key) const {
-    const auto row = rows.find(stored_key);
-    return row != rows.end() && row->second.newest != nullptr;
+    const DraftRow* const row = rows.find(stored_key);
+    return row != nullptr && row->newest != nullptr;
   }
 
   // Whether its keys stand for row locks. Whoever replaces a tree holds all of it.
@@ -76,7 +45,7 @@ struct Draft {
   Tree* tree;
   Kind kind;
   Step first_step;
-  Rows rows;
+  DraftRows rows;
   std::vector<Layer> layers;  // Oldest first.
   KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
   RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.

@@ -43,7 +43,7 @@ class LeafHints {
   void preload() const { preload_buffer(hints_, cache_line_bytes); }
 
  private:
-  static constexpr size_t capacity = 128;  // A statement looks ahead in its table, and in its indexes.
+  static constexpr size_t capacity = 256;  // A statement looks ahead in its table, and in its indexes.
 
   struct Hint {
     RowName row;

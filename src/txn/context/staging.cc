@@ -37,13 +37,14 @@ class Stager {
     if (draft_.rows.empty()) return {};
     const bool is_filtered = draft_.holds_row_locks();
     if (is_filtered) {
-      draft_.spilled_keys.reserve(draft_.rows.size(), draft_.rows.begin()->first,
-                                  draft_.rows.rbegin()->first);
+      draft_.spilled_keys.reserve(draft_.rows.size(), draft_.rows.all().front().key(),
+                                  draft_.rows.all().back().key());
     }
     for (const auto& [last_step, first_step] : stretches_in_memory()) {
       ASSIGN_OR_RETURN(Layer* const layer, layer_for(first_step));
       BulkWriter writer(store_, layer->root, Erasures::keep, interrupt_);
-      for (const auto& [key, row] : draft_.rows) {
+      for (const DraftRow& row : draft_.rows.all()) {
+        const Bytes key = row.key();
         io::preemption_point().ignore();
         const Version* version = row.as_of(last_step);
         if (version == nullptr || version->step < first_step) continue;
@@ -66,7 +67,7 @@ class Stager {
   // The end of each stretch that has writes, and the first of these.
   std::map<Step, Step> stretches_in_memory() const {
     std::map<Step, Step> stretches;
-    for (const auto& [key, row] : draft_.rows) {
+    for (const DraftRow& row : draft_.rows.all()) {
       io::preemption_point().ignore();
       for (const Version* version = row.newest; version != nullptr; version = version->older) {
         Step& first = stretches.try_emplace(end_of_stretch(version->step), version->step).first->second;

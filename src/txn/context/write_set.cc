@@ -11,6 +11,7 @@ namespace spillway::txn {
 namespace {
 
 constexpr int32_t steps_to_free_a_block = 2000;
+constexpr uint64_t steps_of_a_short_transaction = 4;
 
 }  // namespace
 
@@ -29,7 +30,7 @@ char* WriteSet::allocate(size_t bytes) {
 }
 
 Draft WriteSet::new_draft(Tree& tree, Draft::Kind kind) {
-  return {.tree = &tree, .kind = kind, .first_step = next_step(), .rows = Draft::Rows(&map_nodes_)};
+  return {.tree = &tree, .kind = kind, .first_step = next_step(), .rows = DraftRows(&map_nodes_)};
 }
 
 Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
@@ -37,12 +38,13 @@ Draft& WriteSet::begin_draft(Tree& tree, Draft::Kind kind) {
   return workspace().drafts().emplace_back(new_draft(tree, kind));
 }
 
-void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
+void WriteSet::write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint,
+                     const btree::Prior* prior) {
   Draft* draft = current_draft(tree);
   if (draft == nullptr) draft = &begin_draft(tree, Draft::Kind::changes);
   CHECK(draft->kind != Draft::Kind::drop);
   draft->has_erased |= tag == Tag::erased;
-  add_version(*draft, stored_key, payload, tag, leaf_hint);
+  add_version(*draft, stored_key, payload, tag, leaf_hint, prior);
 }
 
 void WriteSet::note_reused_key(Tree& tree, Bytes stored_key) {
@@ -53,7 +55,7 @@ void WriteSet::note_reused_key(Tree& tree, Bytes stored_key) {
 void WriteSet::note(Tree& tree, Draft::Kind kind, Bytes stored_key) {
   Draft* notes = notes_of(tree, kind);
   if (notes == nullptr) notes = &notes_.emplace_back(new_draft(tree, kind));
-  add_version(*notes, stored_key, {}, Tag::whole, btree::no_hint);
+  add_version(*notes, stored_key, {}, Tag::whole, btree::no_hint, nullptr);
 }
 
 Draft* WriteSet::notes_of(const Tree& tree, Draft::Kind kind) {
@@ -72,16 +74,29 @@ std::vector<const Draft*> WriteSet::spilled_drafts_with_locks() const {
   return found;
 }
 
-void WriteSet::add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint) {
-  Draft::Rows& rows = draft.rows;
-  auto place = draft.ends_before(stored_key) ? rows.end() : rows.lower_bound(stored_key);
-  if (place == rows.end() || place->first != stored_key) {
-    char* const key = allocate(stored_key.size());
-    place =
-        rows.emplace_hint(place, Bytes(key, copy_bytes(key, stored_key)), DraftRow{.leaf_hint = leaf_hint});
-  }
+// The leaves of a payment are still there when it commits. A transaction that will spill has no use for
+// priors.
+bool WriteSet::wants_old_values() const {
+  return !empty() && raw(step_) - raw(drafts().front().first_step) >= steps_of_a_short_transaction &&
+         memory_bytes() <= limit_bytes_ / 2;
+}
 
-  DraftRow& row = place->second;
+const btree::Prior* WriteSet::keep(const btree::Prior& prior) {
+  static constexpr btree::Prior presumed_absent;
+  if (prior.is_presumed() && !prior.value) return &presumed_absent;
+  char* const place = allocate(sizeof prior + prior.value.value_or("").size());
+  auto* const kept = new (place) btree::Prior{.read_in = prior.read_in};
+  if (prior.value) kept->value = Bytes(place + sizeof prior, copy_bytes(place + sizeof prior, *prior.value));
+  return kept;
+}
+
+void WriteSet::add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint,
+                           const btree::Prior* prior) {
+  DraftRow& row = draft.rows.find_or_add(stored_key);
+  if (row.newest == nullptr) {
+    row.leaf_hint = leaf_hint;
+    row.prior = prior != nullptr && draft.layers.empty() ? keep(*prior) : nullptr;
+  }
   const size_t size = payload.size() + sizeof tag;
   char* const version = allocate(sizeof(Version) + size);
   row.newest = new (version) Version{.older = row.newest, .step = next_step(), .size = size};

@@ -45,7 +45,10 @@ class WriteSet {
   }
   Draft& begin_draft(Tree& tree, Draft::Kind kind);
 
-  void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint);
+  // The hint and the prior, which is copied, count only for the first write of a key.
+  void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint,
+             const btree::Prior* prior = nullptr);
+  bool wants_old_values() const;  // As priors.
   void note_reused_key(Tree& tree, Bytes stored_key);
   void note_lock(Tree& tree, Bytes stored_key) { note(tree, Draft::Kind::locks, stored_key); }
   // Null if there are none.
@@ -93,7 +96,9 @@ class WriteSet {
   Draft* current_draft(const Tree& tree) { return const_cast<Draft*>(draft_of(tree)); }
   Draft new_draft(Tree& tree, Draft::Kind kind);
   void note(Tree& tree, Draft::Kind kind, Bytes stored_key);
-  void add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint);
+  void add_version(Draft& draft, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint,
+                   const btree::Prior* prior);
+  const btree::Prior* keep(const btree::Prior& prior);
   bool drop_layers_after(Draft& draft, Step step);
   void forget_rows(Draft& draft);
   void free_memory();

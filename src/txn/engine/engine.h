@@ -10,6 +10,7 @@
 #include "log/tail.h"
 #include "pool/buffer_pool.h"
 #include "txn/common/limits.h"
+#include "txn/engine/large_write_sets.h"
 #include "txn/history/cache_file.h"
 #include "txn/history/snapshots.h"
 #include "txn/history/spilled_history.h"
@@ -49,6 +50,7 @@ class Engine {
   log::Tail& tail() { return tail_; }
   pool::BufferPool& pool() { return pool_; }
   MemoryBudget& memory() { return memory_; }
+  LargeWriteSets& large_write_sets() { return large_write_sets_; }
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   RecentErasures& recent_erasures() { return recent_erasures_; }
@@ -84,6 +86,7 @@ class Engine {
   std::atomic<Lsn> last_drop_ = no_lsn;
   Counters counters_;
   MemoryBudget memory_;
+  LargeWriteSets large_write_sets_{memory_};
   LockManager locks_;
   Snapshots snapshots_;
   RecentErasures recent_erasures_;

@@ -56,24 +56,24 @@ Status Merger::refill(const Stack& stack, size_t wanted, io::Deadline deadline, 
 }
 
 void Merger::copy_from_memory(const Stack& stack, size_t wanted) {
-  const Draft::Rows& rows = stack.draft()->rows;
+  const auto rows = stack.draft()->rows.between(lower_, upper_);
   const bool ascends = order_ == btree::Order::ascending;
-  auto first = rows.lower_bound(lower_);
-  auto end = rows.lower_bound(upper_);
+  auto first = rows.begin();
+  auto end = rows.end();
   copies_.reset();
   copied_.clear();
   while (first != end && copied_.size() < wanted && copies_.used_bytes() < max_bytes_copied) {
-    const auto& [key, row] = ascends ? *first++ : *--end;
+    const DraftRow& row = ascends ? *first++ : *--end;
     if (const Version* version = row.as_of(stack.step())) {
-      copied_.push_back({copies_.copy(key), copies_.copy(version->stored_value())});
+      copied_.push_back({copies_.copy(row.key()), copies_.copy(version->stored_value())});
     }
   }
   sources_.front() = {.pending = copied_, .has_more = first != end};
   if (first == end) return;
   if (ascends) {
-    lower_ = first->first;
+    lower_ = (*first).key();
   } else {
-    upper_ = end->first;
+    upper_ = (*end).key();
   }
 }
 

@@ -213,8 +213,8 @@ Result<bool> Reader::was_written_since(const ReadView& view, TreeId tree_id, Byt
   if (draft == nullptr || key.size() > max_key_bytes) return false;
   if (draft->kind != Draft::Kind::changes && draft->first_step > view.step_) return true;
   const Bytes stored_key = make_row_key(key, stored_key_);
-  const auto row = draft->ends_before(stored_key) ? draft->rows.end() : draft->rows.find(stored_key);
-  if (row != draft->rows.end() && row->second.newest != nullptr) return row->second.newest->step > view.step_;
+  const DraftRow* const row = draft->rows.find(stored_key);
+  if (row != nullptr && row->newest != nullptr) return row->newest->step > view.step_;
   std::string value;
   for (const Layer& layer : draft->layers) {
     if (layer.first_step <= view.step_ || !draft->may_have_spilled(stored_key)) continue;

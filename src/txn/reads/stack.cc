@@ -22,9 +22,9 @@ void Stack::add_committed(const Layout& layout, Lsn position) {
 
 Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
                           PageId leaf_hint, PastRows* past) const {
-  if (draft_ != nullptr && !draft_->ends_before(stored_key)) {
-    const auto row = draft_->rows.find(stored_key);
-    if (const Version* version = row == draft_->rows.end() ? nullptr : row->second.as_of(step_)) {
+  if (draft_ != nullptr) {
+    const DraftRow* const row = draft_->rows.find(stored_key);
+    if (const Version* version = row == nullptr ? nullptr : row->as_of(step_)) {
       stored_value.assign(version->stored_value());
       return Found{.exists = tag_of(stored_value) != Tag::erased, .is_own = true};
     }

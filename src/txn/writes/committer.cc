@@ -34,6 +34,9 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
 Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   Status planned;
   row_bytes_ = 0;
+  size_t rows = 0;
+  for (const Draft& draft : context_.writes().drafts()) rows += draft.rows.size();
+  mutations_.reserve(rows);
   for (Draft& draft : context_.writes().drafts()) {
     if (!draft.superseded && planned.ok()) planned = plan(draft);
   }
@@ -124,14 +127,19 @@ Result<bool> Committer::is_empty(const Tree& tree) {
 void Committer::add_rows(const Draft& draft, RootId root) {
   BackPressure::Commit commit{.is_staged = !draft.layers.empty()};
   const Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
-  for (const auto& [key, row] : draft.rows) {
+  for (const DraftRow& row : draft.rows.all()) {
+    const Bytes key = row.key();
     if (mutations_.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
     ++commit.rows;
     commit.bytes += key.size() + value.size();
-    mutations_.push_back({root, key, tag_of(value) == Tag::erased ? std::nullopt : std::optional(value),
-                          row.leaf_hint, reuses != nullptr && reuses->has_in_memory(key)});
+    mutations_.push_back({.root = root,
+                          .key = key,
+                          .value = tag_of(value) == Tag::erased ? std::nullopt : std::optional(value),
+                          .leaf_hint = row.leaf_hint,
+                          .reuses_key = reuses != nullptr && reuses->has_in_memory(key),
+                          .prior = row.prior});
   }
   row_bytes_ += commit.bytes;
   if (draft.tree->back_pressure().concerns(commit)) [[unlikely]] {
@@ -145,7 +153,8 @@ void Committer::note_erasures(Lsn position) {
     draft.tree->note_erasure(position);
     Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
     if (!draft.layers.empty()) draft.tree->note_large_erasure(position);
-    for (const auto& [key, row] : draft.rows) {
+    for (const DraftRow& row : draft.rows.all()) {
+      const Bytes key = row.key();
       if (row.newest == nullptr) continue;
       if (tag_of(row.newest->stored_value()) == Tag::erased ||
           (reuses != nullptr && reuses->has_in_memory(key))) {

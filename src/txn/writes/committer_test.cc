@@ -19,8 +19,8 @@ class OutrunCommit : public Story {
     database().recover();  // With an empty cache.
     Client slow = client();
     EXPECT_EQ(slow.start(Isolation::serializable).value("read"), "old");
+    EXPECT_OK(slow.put(first_tree, cold_key, "new"));  // A first write keeps no prior, and so is never blind.
     EXPECT_OK(slow.put_all(numbered_rows(5000, 200, 10)));
-    EXPECT_OK(slow.put(first_tree, cold_key, "new"));
     evict_the_cold_leaf();
     return slow;
   }

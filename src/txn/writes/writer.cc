@@ -45,10 +45,15 @@ Status Writer::enter(Bytes key, Bytes value) {
   return {};
 }
 
-Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
+Status Writer::choose_tree_and_key(TreeId tree, Bytes key, LockWait wait) {
   row_.is_locked = false;
   ASSIGN_OR_RETURN(row_.tree, context_.use_tree(tree, TreeMode::write, wait));
   make_row_key(key, row_.stored_key);
+  return {};
+}
+
+Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
+  RETURN_IF_ERROR(choose_tree_and_key(tree, key, wait));
   row_.name = context_.locks().name_of(tree, key);
   row_.found = {.leaf = context_.leaf_hints().take(row_.name)};
   row_.former_overlay = no_root;
@@ -67,6 +72,9 @@ Status Writer::read_row(const Stack& stack, std::string& stored_value) {
   ASSIGN_OR_RETURN(row_.found,
                    stack.find(row_.stored_key, stored_value, context_.deadline(), row_.found.leaf));
   row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
+  row_.stored_value.clear();
+  if (row_.found.exists && !row_.found.is_own && context_.writes().wants_old_values())
+    row_.stored_value = stored_value;
   return {};
 }
 
@@ -141,9 +149,9 @@ Writer::KeptLeaves Writer::keep_leaves() {
   size_t rows = 0;
   for (const Draft& draft : context_.writes().drafts()) {
     if (draft.kind != Draft::Kind::changes) continue;
-    for (const auto& [key, row] : draft.rows) {
+    for (const DraftRow& row : draft.rows.all()) {
       if (++rows == max_kept_leaves) return kept;
-      keep(*draft.tree, key, row.leaf_hint);
+      keep(*draft.tree, row.key(), row.leaf_hint);
     }
   }
   return kept;
@@ -151,11 +159,9 @@ Writer::KeptLeaves Writer::keep_leaves() {
 
 Status Writer::split_crowded_leaf() {
   const Tree& tree = *std::exchange(crowded_tree_, nullptr);
-  const Draft::Rows& rows = context_.writes().draft_of(tree)->rows;
-  const auto row = rows.find(crowded_key_);
-  if (row == rows.end()) return {};  // It has been spilled.
-  const btree::Mutation mutation{tree.base(), crowded_key_, row->second.newest->stored_value(),
-                                 row->second.leaf_hint};
+  const DraftRow* const row = context_.writes().draft_of(tree)->rows.find(crowded_key_);
+  if (row == nullptr) return {};  // It has been spilled.
+  const btree::Mutation mutation{tree.base(), crowded_key_, row->newest->stored_value(), row->leaf_hint};
   return context_.forest().make_room({&mutation, 1}, context_.deadline());
 }
 
@@ -286,12 +292,66 @@ Status Writer::erase(TreeId tree, Bytes key) {
   RETURN_IF_ERROR(lock_for_write(tree, key, Tag::erased));
   if (row_.found.exists) {
     note_write();
-    context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, row_.found.leaf);
+    write_row_entry({}, Tag::erased);
     erase_chunks(0);
     row_.lacks_entry = false;
   }
   row_.is_locked = false;
   return {};
+}
+
+// Otherwise the key may be in an overlay (U2), or the write may be a conflict.
+bool Writer::may_presume() const {
+  const Tree& tree = *row_.tree;
+  return latest_stack().needs_committed() && tree.is_settled() &&
+         (!uses_one_snapshot() || tree.sole_root_at(reader_.transaction_snapshot()));
+}
+
+Status Writer::add_derived(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
+  if (may_presume() && fits_in_row(key, value)) {
+    RETURN_IF_ERROR(context_.gate().pass_early());
+    const btree::Prior absent;
+    context_.writes().write(*row_.tree, row_.stored_key, value, Tag::whole, btree::no_hint, &absent);
+  } else {
+    RETURN_IF_ERROR(put(tree, key, value));
+  }
+  locks.keep();
+  return {};
+}
+
+// It takes the lock, for which those wait who want to insert the key.
+Status Writer::erase_derived(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
+  if (may_presume() && fits_in_row(key, value)) {
+    row_.name = context_.locks().name_of(tree, key);
+    row_.found = {};
+    RETURN_IF_ERROR(lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait));
+    RETURN_IF_ERROR(context_.gate().pass_early());
+    note_write();
+    const btree::Prior present{.value = scratch_.assign(value).append(1, raw(Tag::whole))};
+    context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, btree::no_hint, &present);
+    row_.lacks_entry = false;
+  } else {
+    RETURN_IF_ERROR(erase(tree, key));
+  }
+  locks.keep();
+  return {};
+}
+
+void Writer::write_row_entry(Bytes payload, Tag tag) {
+  const Found& found = row_.found;
+  btree::Prior prior{.read_in = found.depends_on};
+  if (found.exists) prior.value = row_.stored_value;
+  const bool is_known =
+      !found.is_own && found.depends_on != no_lsn && found.exists != row_.stored_value.empty();
+  context_.writes().write(*row_.tree, row_.stored_key, payload, tag, found.leaf, is_known ? &prior : nullptr);
 }
 
 void Writer::note_write() {
@@ -304,7 +364,7 @@ void Writer::write_value(Bytes value) {
   if (row_.found.is_own && !row_.found.exists) writes.note_reused_key(*row_.tree, row_.stored_key);
   size_t chunk_count = 0;
   if (fits_in_row(key_of_row(row_.stored_key), value)) [[likely]] {
-    writes.write(*row_.tree, row_.stored_key, value, Tag::whole, row_.found.leaf);
+    write_row_entry(value, Tag::whole);
     const size_t bytes = page::Page::footprint(row_.stored_key.size(), value.size() + sizeof(Tag));
     if (!row_.found.exists && bytes > row_.found.leaf_free_bytes) [[unlikely]] {
       crowded_tree_ = row_.tree;
@@ -315,7 +375,7 @@ void Writer::write_value(Bytes value) {
   } else {
     const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),
                                .revision = row_.chunks.revision + 1};
-    writes.write(*row_.tree, row_.stored_key, bytes_of(chunked), Tag::chunked, row_.found.leaf);
+    write_row_entry(bytes_of(chunked), Tag::chunked);
     ChunkKeys chunks(key_of_row(row_.stored_key));
     for (size_t offset = 0; offset < value.size(); offset += chunks.chunk_bytes()) {
       writes.write(*row_.tree, chunks.key(chunk_count++), value.substr(offset, chunks.chunk_bytes()),

@@ -44,6 +44,8 @@ class Writer {
   Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);
+  Status add_derived(TreeId tree, Bytes key, Bytes value);
+  Status erase_derived(TreeId tree, Bytes key, Bytes value);
   Status lock_key(TreeId tree, Bytes key, LockWait wait);
 
   Result<RootId> create_private_tree();
@@ -74,6 +76,7 @@ class Writer {
     std::string stored_key;
     RowName name{};
     Found found;
+    std::string stored_value;  // That was found, if the write set wants it.
     ChunkedValue chunks;
     RootId former_overlay = no_root;  // That it was moved out of, when it was locked.
     Lsn first_read_version = no_lsn;  // Of its leaf, before it was locked (U8).
@@ -87,6 +90,7 @@ class Writer {
 
   Status enter(Bytes key, Bytes value);
   Status enter_tree_change();
+  Status choose_tree_and_key(TreeId tree, Bytes key, LockWait wait);
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
   Result<bool> get_locked(TreeId tree, Bytes key, std::string& value, Wanted wanted, LockWait wait);
   Status lock_for_write(TreeId tree, Bytes key, Tag tag);
@@ -102,7 +106,9 @@ class Writer {
   void note_read(const Stack& stack);
   Status refuse_changed_row();
 
+  bool may_presume() const;
   void note_write();
+  void write_row_entry(Bytes payload, Tag tag);
   void write_value(Bytes value);
   void erase_chunks(size_t first);
 

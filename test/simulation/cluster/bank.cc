@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::array tallied_metrics = {
     "started_warm",       "write_set_spills_total", "overlays_folded_total", "spilled_lock_waits_total",
     "deadlocks_total",    "commits_refused_total",  "node_splits_total",     "node_merges_total",
-    "history_file_bytes", "bulk_waits_total",       "short_batches_total"};
+    "history_file_bytes", "bulk_waits_total",       "short_batches_total",   "blind_writes_total"};
 
 Status transact(Teller& teller, const Status& outcome) {
   teller.end(outcome);

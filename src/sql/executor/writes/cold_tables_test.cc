@@ -65,9 +65,11 @@ TEST(ColdTables, MissesOverlapAlsoBelowInnerNodesThatComeFromStorage) {
   });
 }
 
-TEST(ColdTables, ACommitFetchesTogetherTheLeavesThatItHasLost) {
+TEST(ColdTables, ACommitFetchesTogetherTheLostLeavesThatItMustSplit) {
   with_cold_tables([](ColdTables& cold) {
-    cold.sql.must("BEGIN; UPDATE t SET amount = 1 WHERE id % 100 = 0");
+    cold.sql.must(
+        "BEGIN; INSERT INTO t SELECT n, rpad(n::text, 950, 'r'), rpad(n::text, 950, 'o') "
+        "FROM generate_series(1, 20000, 100) AS n");
     EXPECT_GT(cold.overlap("COMMIT"), 3);
   });
 }

@@ -15,19 +15,23 @@ constexpr size_t max_waiting_bytes = 128 * KiB;
 }  // namespace
 
 void EntryQueue::submit(const Entry& entry) {
-  if (!is_cold_ && expected_ == Expected::several) {
+  is_cold_ |= ++submitted_ > lookahead;
+  if (!is_cold_ && entry.can_conflict && expected_ == Expected::several) {
     is_cold_ = execution_.transaction().prefetch(entry.index->tree, entry.key);
   }
   if (!is_cold_) return write(entry);
   waiting_.push_back({copy(entry), position_});
-  if (waiting_.size() == lookahead || copies_.reserved_bytes() > max_waiting_bytes) flush();
+  lookups_ += entry.can_conflict ? 1 : 0;
+  if (lookups_ == lookahead || copies_.reserved_bytes() > max_waiting_bytes) flush();
 }
 
 void EntryQueue::flush() {
   if (waiting_.empty()) return;
   KeyBatch keys(execution_.transaction());
-  for (const Waiting& each : waiting_) keys.add(each.entry.index->tree, each.entry.key);
-  is_cold_ = waiting_.size() > 1 && keys.fetch();
+  for (const Waiting& each : waiting_) {
+    if (each.entry.can_conflict) keys.add(each.entry.index->tree, each.entry.key);
+  }
+  is_cold_ = std::exchange(lookups_, 0) > 1 && keys.fetch();
 
   const uint64_t current = position_;
   for (const Waiting& each : waiting_) {
@@ -41,8 +45,9 @@ void EntryQueue::flush() {
 
 // Of the row, only the index's columns stay readable. They are what an error shows.
 EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
-  Entry kept{entry.table, entry.index, copies_.copy(entry.key), copies_.copy(entry.value)};
-  if (entry.row == nullptr) return kept;
+  Entry kept{entry.table, entry.index,       copies_.copy(entry.key), copies_.copy(entry.value),
+             entry.row,   entry.can_conflict};
+  if (!entry.can_conflict) return kept;
   const std::span<Value> row = copies_.copy(std::span(entry.row, entry.table->columns.size()));
   const auto keep = [&](uint16_t column) { row[column] = row[column].copy_to(copies_); };
   if (entry.index->is_simple()) {
@@ -56,9 +61,9 @@ EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
 
 void EntryQueue::write(const Entry& entry) {
   Transaction& transaction = execution_.transaction();
-  const auto& [table, index, key, value, row] = entry;
-  if (row == nullptr) return or_fail(transaction.erase(index->tree, key));
-  if (!index->is_unique()) return or_fail(transaction.put(index->tree, key, value));
+  const auto& [table, index, key, value, row, can_conflict] = entry;
+  if (row == nullptr) return or_fail(transaction.erase_derived(index->tree, key, value));
+  if (!can_conflict) return or_fail(transaction.add_derived(index->tree, key, value));
   // Whoever has changed the other columns of the row in our way holds no lock on its entry, and may yet
   // delete it. Each further round needs another row to have taken the key during the wait.
   std::string row_key;

@@ -1,6 +1,7 @@
 // EntryQueue writes the entries that one statement adds to, or removes from, a table's indexes. The
 // entry of the primary key is the row itself. Once an entry's leaf is not in the cache, it and those that
 // follow wait here while the statement goes on. Their leaves are then found and fetched together.
+// So are those of a long statement, whose misses of the processor's cache overlap in the same way.
 //   N1. Entries are written in the order in which they came, so the same ones collide as without it.
 //   N2. The statement must flush() before it ends, and before it reads the latest state of a tree in
 //       which an entry may be waiting. Its view shows none of them anyway.
@@ -27,10 +28,11 @@ class EntryQueue {
   void set_table(const Table& table) { table_ = &table; }
 
   // In a unique index, a key that is taken fails this call or a later one. The error shows `row`.
-  void add(const Index& index, Bytes key, Bytes value, const Value* row) {
-    submit({table_, &index, key, value, row});
+  // The row's own entry must have come before those of its other indexes.
+  void add(const Index& index, Bytes key, Bytes value, const Value* row, bool can_conflict) {
+    submit({table_, &index, key, value, row, can_conflict});
   }
-  void remove(const Index& index, Bytes key) { submit({table_, &index, key}); }
+  void remove(const Index& index, Bytes key, Bytes value) { submit({table_, &index, key, value}); }
   void flush();
 
   // For errors: the caller's number for the row that it is at. After a failure, that of the culprit.
@@ -44,6 +46,7 @@ class EntryQueue {
     Bytes key;
     Bytes value = {};
     const Value* row = nullptr;  // Null for a removal.
+    bool can_conflict = false;   // Only then is its leaf read.
   };
   struct Waiting {
     Entry entry;
@@ -58,8 +61,10 @@ class EntryQueue {
   const Table* table_;
   const Expected expected_;
   bool is_cold_ = false;  // The last look found a leaf missing. It is so whenever entries wait.
+  uint64_t submitted_ = 0;
   uint64_t position_ = 0;
   std::vector<Waiting> waiting_;
+  size_t lookups_ = 0;  // Of those, how many can conflict.
   Arena copies_;
 };
 

@@ -116,8 +116,8 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
     const auto [new_key, value] = entry_in(index, new_row, buffers);
     if (!moves && new_key == buffers.old_index_key) continue;
     changes_key |= index.is_unique() && index.is_simple();
-    if (!buffers.old_index_key.empty()) entries.remove(index, buffers.old_index_key);
-    if (!new_key.empty()) entries.add(index, new_key, value, new_row);
+    if (!buffers.old_index_key.empty()) entries.remove(index, buffers.old_index_key, index_value(index, key));
+    if (!new_key.empty()) entries.add(index, new_key, value, new_row, can_conflict(index, new_row));
   }
   // FOR KEY SHARE keeps every key that a foreign key could refer to, whether or not one does.
   if (changes_key && *table_.has_shared_rows)
@@ -134,7 +134,7 @@ void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) co
   or_fail(entries.execution().transaction().erase(table_.tree, key));
   for (const Index& index : secondary_indexes_) {
     format_of(index).encode(old_row, key, index_key);
-    if (!index_key.empty()) entries.remove(index, index_key);
+    if (!index_key.empty()) entries.remove(index, index_key, index_value(index, key));
   }
   if (!references_.from_children.empty()) references_.note_erase(entries, old_row);
   finish_row(entries, TriggerEvent::erase, old_row, nullptr);
@@ -180,6 +180,10 @@ bool TableWriter::keeps_entry(const Index& index, const Value* old_row, const Va
   });
 }
 
+bool TableWriter::can_conflict(const Index& index, const Value* row) const {
+  return index.is_primary() || (index.is_unique() && format_of(index).can_conflict(row));
+}
+
 bool TableWriter::try_add_entry(Execution& execution, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, execution.buffers());
   const InsertOutcome outcome = or_fail(execution.transaction().insert(index.tree, key, value));
@@ -191,7 +195,7 @@ bool TableWriter::try_add_entry(Execution& execution, const Index& index, const 
 
 void TableWriter::add_entry(EntryQueue& entries, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, entries.execution().buffers());
-  if (!key.empty()) entries.add(index, key, value, row);
+  if (!key.empty()) entries.add(index, key, value, row, can_conflict(index, row));
 }
 
 void TableWriter::add_row_without_key(Execution& execution) const {

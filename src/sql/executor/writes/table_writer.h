@@ -92,6 +92,7 @@ class TableWriter {
   bool update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
+  bool can_conflict(const Index& index, const Value* row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
   void add_row_without_key(Execution& execution) const;

@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
 
+#include "base/memory_account.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
@@ -247,7 +248,15 @@ Text decode(Call call, Text text, Text format) {
   return call.arena().copy(bytes);
 }
 
-std::string md5(Text bytes) { return encode(digest(bytes, EVP_md5()), "hex"); }
+std::string md5(Text bytes) {
+  // With EVP_md5(), each call would look the algorithm up, under a lock that all workers share.
+  static const EVP_MD* const algorithm = [] {
+    const ChargedTo nobody(nullptr);
+    const EVP_MD* const fetched = EVP_MD_fetch(nullptr, "MD5", nullptr);
+    return fetched != nullptr ? fetched : EVP_md5();
+  }();
+  return encode(digest(bytes, algorithm), "hex");
+}
 std::string sha256(Text bytes) { return digest(bytes, EVP_sha256()); }
 
 }  // namespace

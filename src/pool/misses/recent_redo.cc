@@ -1,0 +1,50 @@
+#include "pool/misses/recent_redo.h"
+
+#include <ranges>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/memory_account.h"
+#include "page/apply.h"
+
+namespace spillway::pool {
+namespace {
+
+std::optional<page::RecordHeader> record_header_at(const log::TailView& tail, Lsn lsn) {
+  page::RecordHeader header{};
+  if (!tail.read(lsn, {reinterpret_cast<char*>(&header), sizeof header}) || header.previous >= lsn)
+    return std::nullopt;
+  return header;
+}
+
+}  // namespace
+
+std::optional<Lsn> version_before_edits(const log::TailView& tail, Lsn version, Lsn position) {
+  while (version >= position) {
+    const std::optional<page::RecordHeader> header = record_header_at(tail, version);
+    if (!header || !page::holds_edits(header->kind)) return std::nullopt;
+    version = header->previous;
+  }
+  return version;
+}
+
+bool roll_forward(const log::TailView& tail, page::Page& copy, Lsn version) {
+  const ChargedTo nobody(nullptr);
+  std::vector<std::pair<Lsn, std::string>> records;
+  for (Lsn lsn = version; lsn > copy.lsn();) {
+    const std::optional<page::RecordHeader> header = record_header_at(tail, lsn);
+    if (!header) return false;
+    std::string bytes(sizeof *header + header->payload_size, '\0');
+    if (!tail.read(lsn, bytes)) return false;
+    records.emplace_back(std::exchange(lsn, header->previous), std::move(bytes));
+  }
+  for (const auto& [at, bytes] : records | std::views::reverse) {
+    Decoder in(bytes);
+    const std::optional<page::Record> record = page::read_record(in, at);
+    if (!record || !page::apply(*record, copy).ok()) return false;
+  }
+  return copy.lsn() == version;
+}
+
+}  // namespace spillway::pool
