@@ -55,6 +55,8 @@ def move(dialogue):
 def open_day(dialogue):
     """Its postings so far are taken out of the default partition. One that comes meanwhile must fail the statement."""
     [[day]] = dialogue.ask("BEGIN", "UPDATE calendar SET next = next + 1 RETURNING next - 1")
+    if dialogue.random.random() < 0.5:
+        dialogue.ask("LOCK posting")
     bound, table = f"FOR VALUES FROM ({day}) TO ({day} + 1)", dialogue.random.choice([f"posting_{day}", "early"])
     dialogue.ask(f"CREATE TABLE {table} (token bigint NOT NULL, day int NOT NULL, mirror bigint)")
     dialogue.ask(f"WITH gone AS (DELETE FROM posting WHERE day = {day} RETURNING *) INSERT INTO {table} TABLE gone")

@@ -105,6 +105,22 @@ TEST(Partitions, ANewOneSeesTheRowThatIsBeingWrittenToTheDefault) {
   }
 }
 
+TEST(Partitions, ARowThatIsInTheWayIsReportedEvenIfTheLogIsSlow) {
+  with_engine([](TestEngine& engine) {
+    TestSession admin(engine);
+    TestSession client(engine);
+    admin.must(make_days);
+    admin.must("CREATE TABLE rest PARTITION OF payment DEFAULT; INSERT INTO rest VALUES (1, 25, 1)");
+    engine.database().storage().pause();
+    client.start_blocked("INSERT INTO rest VALUES (1, 26, 1)");
+    admin.start_blocked(add_day);
+    CHECK_OK(io::sleep_for(std::chrono::seconds(1)));
+    engine.database().storage().resume();
+    EXPECT_EQ(admin.finish(), "23514");
+    EXPECT_EQ(client.finish(), "INSERT 0 1");
+  });
+}
+
 TEST(Partitions, ACheckSparesTheScanOnlyIfItProvesTheBounds) {
   for (const std::string_view check :
        {"(id >= 20 AND id <= 30)", "(id >= 20 AND id < 30) NOT VALID", "(id IN (25, NULL))",

@@ -3,17 +3,30 @@
 #include <mutex>
 
 #include "io/tasks/preemption.h"
+#include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
 
 namespace spillway::sql {
 
 HelperTasks::HelperTasks(Execution& execution, OnFailure on_failure)
-    : transaction_(execution.transaction()),
+    : session_(execution.session()),
+      transaction_(execution.transaction()),
       workers_(execution.workspace().workers()),
       account_(MemoryContext::current().account),
       home_worker_(io::worker_index()),
       on_failure_(on_failure),
       started_(workers_) {}
+
+// The error may yet have to wait for the log. Our own cancellation would end that wait, and take its place
+// (HT1).
+HelperTasks::~HelperTasks() {
+  started_.cancel();
+  started_.join();
+  if (!has_failed_ || on_failure_ != OnFailure::cancel_statement) return;
+  session_.pause_timer();
+  session_.start_timer();
+  if (session_.activity.has_cancel_request()) transaction_.cancel();
+}
 
 void HelperTasks::start(std::function<void()> work, std::function<void()> on_failure) {
   started_.spawn(

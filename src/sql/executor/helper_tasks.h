@@ -19,6 +19,7 @@ class HelperTasks {
   enum class OnFailure : uint8_t { cancel_statement, stop_helpers };
 
   explicit HelperTasks(Execution& execution, OnFailure on_failure = OnFailure::cancel_statement);
+  ~HelperTasks();
 
   size_t worker_count() const { return workers_.worker_count(); }
 
@@ -36,6 +37,7 @@ class HelperTasks {
  private:
   bool run(absl::FunctionRef<void()> work);
 
+  SessionState& session_;
   Transaction& transaction_;
   io::WorkerSet& workers_;
   MemoryAccount* const account_;
