@@ -89,6 +89,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The memory nodes miss more than 5% of what {{ $labels.instance }} asks of them."}
 
+      - alert: SpillwayHotSetOutgrowsMemory
+        expr: predict_linear(spillway_hot_set_bytes[1d], 86400) > spillway_remote_memory_bytes
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Within a day, the hot set of {{ $labels.instance }} will not fit into remote memory."}
+
+      - alert: SpillwayDiskFillsUp
+        expr: predict_linear(spillway_disk_free_bytes[2d], 3 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "At its present growth, the disk of {{ $labels.instance }} will be full within three days."}
+
       - alert: SpillwayDiskDamage
         expr: >
           spillway_store_damaged_pages > 0

@@ -43,3 +43,24 @@ tests:
         exp_alerts:
           - exp_labels: {job: spillway, severity: page}
             exp_annotations: {summary: "The primary of spillway has no majority of the storage nodes."}
+
+  - name: growth is reported before the room has run out, and a steady size is not
+    interval: 1m
+    input_series:
+      - {series: 'spillway_hot_set_bytes{instance="a"}', values: 1000+1x120}
+      - {series: 'spillway_hot_set_bytes{instance="b"}', values: 1900+0x120}
+      - {series: 'spillway_remote_memory_bytes{instance="a"}', values: 2000+0x120}
+      - {series: 'spillway_remote_memory_bytes{instance="b"}', values: 2000+0x120}
+      - {series: 'spillway_disk_free_bytes{instance="c"}', values: 4000-1x120}
+      - {series: 'spillway_disk_free_bytes{instance="d"}', values: 9000-1x120}
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: SpillwayHotSetOutgrowsMemory
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "Within a day, the hot set of a will not fit into remote memory."}
+      - eval_time: 2h
+        alertname: SpillwayDiskFillsUp
+        exp_alerts:
+          - exp_labels: {instance: c, severity: ticket}
+            exp_annotations: {summary: "At its present growth, the disk of c will be full within three days."}

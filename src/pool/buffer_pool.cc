@@ -1,6 +1,7 @@
 #include "pool/buffer_pool.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "pool/eviction/probation_sizer.h"
 #include "pool/local/pool_state.h"
@@ -267,6 +268,22 @@ PoolStatistics BufferPool::statistics() const {
           .is_balanced = parts_->refill.is_balanced()};
 }
 
+namespace {
+
+// Of all nodes together, and of the largest.
+std::pair<uint64_t, uint64_t> capacity_in_use(const std::vector<memory::MemberStatus>& nodes) {
+  uint64_t all_bytes = 0;
+  uint64_t largest_bytes = 0;
+  for (const memory::MemberStatus& node : nodes) {
+    if (node.health != memory::Health::down && !node.is_left_out && !node.member.draining)
+      all_bytes += node.member.capacity_bytes;
+    largest_bytes = std::max(largest_bytes, node.member.capacity_bytes);
+  }
+  return {all_bytes, largest_bytes};
+}
+
+}  // namespace
+
 void BufferPool::report(MetricsVisitor& visitor) const {
   const Counters& counters = parts_->counters;
   const auto count = [&](std::string_view name, std::string_view help, const Counter& counter) {
@@ -308,6 +325,14 @@ void BufferPool::report(MetricsVisitor& visitor) const {
        parts_->frames.protected_count() * page::page_bytes);
   show("page_directory_bytes", "Memory for the page directory", parts_->directory.memory_bytes());
   show("queued_storage_reads", "Misses that wait their turn at storage", parts_->loader.queued_demands());
+  const auto [remote_bytes, node_bytes] = capacity_in_use(parts_->remote.members());
+  show("remote_memory_bytes", "The capacity of the memory nodes that are in use", remote_bytes);
+  show("hot_set_bytes", "The remote memory that would serve 99% of repeated misses",
+       counters.reuse.hot_pages() * page::page_bytes);
+  show("reads_saved_by_a_memory_node_percent",
+       "Of the reads from storage, those that one more memory node would save",
+       std::llround(
+           100 * counters.reuse.share_saved(remote_bytes / page::page_bytes, node_bytes / page::page_bytes)));
   visitor.histogram("miss_wait_seconds", "Waits for a page that was not in the local cache",
                     counters.miss_waits);
   visitor.histogram("storage_read_seconds", "Reads of a page from storage", counters.storage_read_times);

@@ -6,8 +6,10 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 from harness import ROOT, Background, eventually
+from harness.writers import load_cold_table
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 
@@ -129,3 +131,18 @@ def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, 
     assert "1 of 7 nodes not well" in page
     cluster.up()
     eventually(lambda: ">Healthy<" in render(cluster, tmp_path))
+
+
+@pytest.mark.slow
+def test_status_is_degraded_while_misses_saturate_storage_and_tells_the_hot_set(start_cluster):
+    cluster = start_cluster(remote_memory="32MiB", slow_storage=True, slow_storage_rate=1000)
+    load_cold_table(cluster, 80_000)
+    script = cluster.directory / "read.sql"
+    script.write_text("\\set id random(0, 79999)\nSELECT length(filler) FROM cold WHERE id = :id")
+    with subprocess.Popen(["pgbench", "-n", "-c64", "-T600", f"-f{script}", cluster.dsn], stdout=subprocess.DEVNULL) as readers:
+        try:
+            eventually(lambda: re.match(r"(?s)Degraded.*misses saturate storage.*one more memory node", cluster.run("status").stdout))
+            eventually(lambda: 0.7 < cluster.status()["outlook"]["hot_bytes"] / cluster.counters()["data_bytes"] < 1.2)
+        finally:
+            readers.kill()
+    eventually(lambda: cluster.status()["health"] == "healthy")

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "cli/local/process.h"
+#include "cluster/monitor/outlook.h"
 
 namespace spillway::cli {
 namespace {
@@ -149,7 +150,10 @@ std::string format_table(const Survey& survey, bool in_colour) {
             tells ? format_seconds(node.status.uptime_s) : "", tells ? format_holding(node) : "");
   }
   if (survey.primary() == nullptr) return table;
-  return table + format_counters(survey.primary()->status) + format_versions(survey);
+  const cluster::Outlook outlook(survey);
+  return table + format_counters(survey.primary()->status) +
+         fmt::format("Hot set  {}\nGrowth   {}\n", outlook.describe_hot_set(), outlook.describe_growth()) +
+         format_versions(survey);
 }
 
 Status print_status(Target& target) {

@@ -90,6 +90,18 @@ struct StoreLink {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards,
                                                 lag_bytes, answers, is_reached, is_overdue, unsound_shards)
 
+// What the primary knows for the outlook (outlook.h).
+struct Capacity {
+  uint64_t hot_bytes = 0;
+  uint64_t remote_bytes = 0;
+  uint64_t percent_saved_by_a_node = 0;  // Of the reads from storage.
+  int64_t growth_bytes_a_day = 0;
+  uint64_t growth_span_s = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Capacity, hot_bytes, remote_bytes, percent_saved_by_a_node,
+                                                growth_bytes_a_day, growth_span_s)
+
 struct NodeStatus {
   std::string name;
   ClusterId cluster{};
@@ -99,7 +111,8 @@ struct NodeStatus {
   int pid = 0;
   uint64_t uptime_s = 0;
   uint64_t resident_bytes = 0;
-  uint64_t held_bytes = 0;  // Of pages, on a memory or storage node.
+  uint64_t held_bytes = 0;       // Of pages, on a memory or storage node.
+  int64_t free_disk_bytes = -1;  // Of a storage node, once it has measured that.
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
   size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
@@ -113,6 +126,7 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   sql::LockFindings locks;
+  Capacity capacity;
   uint64_t outlined_pages = 0;
   uint64_t verified_pages = 0;
   std::vector<LogLink> log_links;
@@ -124,6 +138,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 uptime_s, resident_bytes, held_bytes, epoch, counters,
                                                 commit_p99_ms, outlined_pages, verified_pages, memory_links,
                                                 log_links, store_links, removed_nodes, roster_size, orders,
-                                                locks, forgotten_nodes, is_warm)
+                                                locks, forgotten_nodes, free_disk_bytes, capacity, is_warm)
 
 }  // namespace spillway::cluster

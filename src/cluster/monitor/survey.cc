@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/http/http.h"
+#include "cluster/monitor/outlook.h"
 #include "io/channel/channel.h"
 
 namespace spillway::cluster {
@@ -359,6 +360,7 @@ Json describe(const Survey& survey) {
           {"orders", primary.orders},
           {"nodes", nodes},
           {"counters", primary.counters},
+          {"outlook", survey.primary() != nullptr ? Outlook(survey).to_json() : Json()},
           {"epoch", primary.epoch},
           {"commit_p99_ms", primary.commit_p99_ms}};
 }

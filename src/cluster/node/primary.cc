@@ -32,6 +32,13 @@ bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits) {
   return throttled > 0 && (10 * throttled >= commits.count() || commits.percentile(0.99) > 10ms);
 }
 
+bool is_storage_saturated(const Histogram::Totals& miss_waits, const Histogram::Totals& storage_reads) {
+  // On average, 16 transactions wait and 8 reads are under way. Storage that has room answers within 3 ms, so
+  // the rest of a wait is spent in a queue.
+  return miss_waits.sum >= 16s && storage_reads.sum >= 8s &&
+         miss_waits.sum >= 6ms * static_cast<int64_t>(storage_reads.count());
+}
+
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
                                                WitnessOptions witnesses, txn::Follower* follower,
@@ -124,6 +131,9 @@ NodeStatus Primary::status() const {
                     .locks = engine_->monitor().findings()};
 
   status.memory_links = links_to(database_->memory_nodes());
+  status.capacity = {readings.level("hot_set_bytes"), readings.level("remote_memory_bytes"),
+                     readings.level("reads_saved_by_a_memory_node_percent"), growth_.bytes_a_day(),
+                     growth_.span_s()};
   status.outlined_pages = readings.level("outlined_pages_total");
   status.verified_pages = readings.level("verified_pages_total");
   const log::Membership keepers = database_->storage_membership();
@@ -164,6 +174,8 @@ std::string Primary::trouble(Readings& readings) const {
     return "has kept statements waiting: the keepers' answers came too late; look at its link to them";
   // Stores that have much log to apply slow commits too, however much room the log has.
   if (io::now() < throttling_until_) return "slows commits: storage is not keeping up with the log";
+  if (2 * recent_saturation_.count() > recent_saturation_.size())
+    return "keeps transactions waiting: misses saturate storage; compare the hot set with remote memory";
   return settings_.trouble();
 }
 
@@ -171,8 +183,10 @@ void Primary::sample_commits() {
   Readings earlier(*database_);
   while (io::sleep_for(1s).ok()) {
     Readings latest(*database_);
-    const Histogram::Totals recent =
-        latest.durations("commit_seconds").since(earlier.durations("commit_seconds"));
+    const auto lately = [&](const std::string& name) {
+      return latest.durations(name).since(earlier.durations(name));
+    };
+    const Histogram::Totals recent = lately("commit_seconds");
     recent_commit_p99_ = recent.count() == 0 ? io::Duration{} : recent.percentile(0.99);
     const auto has_risen = [&](const std::string& counter) {
       return latest.level(counter) > earlier.level(counter);
@@ -182,6 +196,9 @@ void Primary::sample_commits() {
     const uint64_t throttled =
         latest.level("commits_throttled_total") - earlier.level("commits_throttled_total");
     if (is_throttling_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
+    recent_saturation_ <<= 1;
+    recent_saturation_[0] = is_storage_saturated(lately("miss_wait_seconds"), lately("storage_read_seconds"));
+    growth_.note(io::now(), latest.level("data_bytes"));
     std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
     recent_log_ends_.back() = latest.level("log_end_bytes");
     std::shift_left(recent_rounds_without_lease_.begin(), recent_rounds_without_lease_.end(), 1);

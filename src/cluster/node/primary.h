@@ -3,12 +3,14 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <functional>
 #include <memory>
 #include <string>
 
 #include "base/readings.h"
 #include "cluster/monitor/node_status.h"
+#include "cluster/monitor/outlook.h"
 #include "cluster/node/briefer.h"
 #include "cluster/node/control.h"
 #include "cluster/orders/order_book.h"
@@ -24,6 +26,10 @@ namespace spillway::cluster {
 // The log paces a bulk change now and then even while storage keeps up. That is trouble only if it touches
 // many of the commits of some period, or shows in their latency.
 bool is_throttling_felt(uint64_t throttled, const Histogram::Totals& commits);
+
+// For the misses of one second, and the reads from storage among them. A scan or a refill may keep storage
+// busy too, but then few transactions wait.
+bool is_storage_saturated(const Histogram::Totals& miss_waits, const Histogram::Totals& storage_reads);
 
 class Primary {
  public:
@@ -67,6 +73,8 @@ class Primary {
   io::Instant refusing_until_;
   io::Instant throttling_until_;
   io::Instant damaged_until_;
+  std::bitset<8> recent_saturation_;  // A bit for each second.
+  GrowthMeter growth_;
   io::TaskGroup tasks_;
 };
 

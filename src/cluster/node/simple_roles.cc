@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+
 #include "base/readings.h"
 #include "cluster/registry/registry.h"
 #include "cluster/witnesses/witness.h"
@@ -11,6 +13,7 @@ namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration time_between_searches = std::chrono::seconds(2);
+constexpr io::Duration time_between_measurements = std::chrono::seconds(10);
 
 class MemoryRole final : public Role {
  public:
@@ -57,20 +60,28 @@ storage::TrustRecord record_trust(io::Environment& environment, const NodeSettin
 
 class StorageRole final : public Role {
  public:
-  StorageRole(io::Environment& environment, const NodeSettings& settings, std::unique_ptr<storage::Node> node)
+  StorageRole(io::Environment& environment, const NodeSettings& settings, const std::string& directory,
+              std::unique_ptr<storage::Node> node)
       : node_(std::move(node)),
         keeps_log_(settings.self.keeps_log),
         registry_(environment, settings.etcd, settings.cluster),
         tasks_(environment) {
     if (!settings.etcd.empty() && !settings.self.keeps_log) tasks_.spawn([this] { search_for_keepers(); });
+    tasks_.spawn([this, &environment, directory] { measure_disk(environment.disk(), directory); });
   }
 
   NodeStatus status() const override {
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
             .trouble = trouble_of(*node_),
-            .held_bytes = Readings(*node_).level("store_file_bytes")};
+            .held_bytes = Readings(*node_).level("store_file_bytes"),
+            .free_disk_bytes = free_disk_bytes_};
   }
-  void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
+  void report(MetricsVisitor& visitor) const override {
+    node_->report(visitor);
+    if (free_disk_bytes_ >= 0)
+      visitor.gauge("disk_free_bytes", "The room on this storage node's file system",
+                    static_cast<double>(free_disk_bytes_));
+  }
   io::ChannelServer& server() const override { return node_->server(); }
   NodeId id() const override { return node_->id(); }
   bool is_in_use() const override {
@@ -83,6 +94,14 @@ class StorageRole final : public Role {
   }
 
  private:
+  // Apart from status(), which must answer although the disk hangs.
+  void measure_disk(io::Disk& disk, const std::string& directory) {
+    do {
+      const Result<uint64_t> bytes = disk.free_bytes(directory);
+      free_disk_bytes_ = bytes.ok() ? static_cast<int64_t>(*bytes) : -1;
+    } while (io::sleep_for(time_between_measurements).ok());
+  }
+
   // Every keeper in the settings may have been replaced while this node was down, or before it lost its disk.
   void search_for_keepers() {
     while (io::sleep_for(time_between_searches).ok()) {
@@ -93,6 +112,7 @@ class StorageRole final : public Role {
   const std::unique_ptr<storage::Node> node_;
   const bool keeps_log_;
   Registry registry_;
+  std::atomic<int64_t> free_disk_bytes_ = -1;
   io::TaskGroup tasks_;
 };
 
@@ -148,7 +168,7 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, named));
   if (options.keepers.empty())
     Witness::serve(environment, options.directory, node->server(), io::Service::witness_in_storage);
-  return std::make_unique<StorageRole>(environment, settings, std::move(node));
+  return std::make_unique<StorageRole>(environment, settings, options.directory, std::move(node));
 }
 
 }  // namespace spillway::cluster

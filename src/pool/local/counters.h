@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "pool/local/reuse_sampler.h"
 
 namespace spillway::pool {
 
@@ -22,6 +23,7 @@ struct Counters {
   Counter refilled_pages;
   Histogram miss_waits;
   Histogram storage_read_times;
+  ReuseSampler reuse;
 };
 
 }  // namespace spillway::pool

@@ -219,7 +219,10 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
   const auto& [id, need, sighting, arrivals, is_missing] = fetch;
   const Purpose purpose = purpose_of(need);
   entry.residence.begin_fetch(purpose);
-  if (purpose == Purpose::demand && !need.is_repeated) entry.residence.warm();
+  if (purpose == Purpose::demand && !need.is_repeated) {
+    entry.residence.warm();
+    counters_.reuse.note_miss(id);
+  }
   if (need.is_repeated) {
     frames_.forget_departure(id);
     counters_.repeated_reads.add();

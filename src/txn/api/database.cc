@@ -159,6 +159,7 @@ Statistics Database::statistics() const {
 }
 
 void Database::report(MetricsVisitor& visitor) const {
+  visitor.gauge("data_bytes", "The pages that are in use", static_cast<double>(statistics().data_bytes));
   parts_->backend->report(visitor);
   parts_->pool->report(visitor);
   parts_->engine->report(visitor);

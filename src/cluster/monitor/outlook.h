@@ -1,0 +1,45 @@
+// When remote memory and the disks will be full, if the data goes on growing as it has
+// (journal/capacity-outlook.md).
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/json.h"
+#include "cluster/monitor/survey.h"
+#include "io/environment.h"
+
+namespace spillway::cluster {
+
+// It looks back a whole day, so a ledger that drops as much each night as it has added counts as steady.
+class GrowthMeter {
+ public:
+  void note(io::Instant now, uint64_t data_bytes);
+  // Zero for the first minute.
+  uint64_t span_s() const;
+  int64_t bytes_a_day() const;
+
+ private:
+  std::deque<std::pair<io::Instant, uint64_t>> samples_;
+};
+
+struct Outlook {
+  // The survey has a primary.
+  explicit Outlook(const Survey& survey);
+
+  // Sentences without their full stops.
+  std::string describe_hot_set() const;
+  std::string describe_growth() const;
+  Json to_json() const;
+
+  Capacity capacity;
+  // Nothing unless the data grows. Zero if it is too large already.
+  std::optional<uint64_t> memory_full_in_s;
+  std::optional<uint64_t> disk_full_in_s;
+  std::string first_full_node;
+};
+
+}  // namespace spillway::cluster
