@@ -113,6 +113,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How are JSON, enums and domains held?](types-for-schemas.md) | As text; as a rank with its label; as checks on a column |
 | [How does a statement find its partition?](partitions.md) | It is planned once for the table, under one lock, and routed when it runs |
 | [How do functions and triggers run?](functions-and-triggers.md) | On the one executor, with variables as parameters and plans that all sessions share |
+| [How does an operator see that memory will not suffice?](capacity-outlook.md) | By sampled reuse distances, and a day of growth |
 | [How does a child keep its parent?](foreign-keys.md) | By a shared hold beside the engine's lock, and a read of the latest row |
 | [Why does SQL have a syntax tree of its own?](syntax-tree.md) | So that one place knows libpg_query, and refuses what we lack |
 | [What does it take to add a type?](type-descriptors.md) | One descriptor, of which no part can be left out |

@@ -8,8 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import ROOT, Background, eventually
-from harness.writers import load_cold_table
+from harness import ROOT, Background, eventually, load_cold_table
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 
@@ -138,7 +137,7 @@ def test_status_is_degraded_while_misses_saturate_storage_and_tells_the_hot_set(
     cluster = start_cluster(remote_memory="32MiB", slow_storage=True, slow_storage_rate=1000)
     load_cold_table(cluster, 80_000)
     script = cluster.directory / "read.sql"
-    script.write_text("\\set id random(0, 79999)\nSELECT length(filler) FROM cold WHERE id = :id")
+    script.write_text("\\set id random(0, 79999)\nSELECT length(filler) FROM cold WHERE id = :id;")
     with subprocess.Popen(["pgbench", "-n", "-c64", "-T600", f"-f{script}", cluster.dsn], stdout=subprocess.DEVNULL) as readers:
         try:
             eventually(lambda: re.match(r"(?s)Degraded.*misses saturate storage.*one more memory node", cluster.run("status").stdout))

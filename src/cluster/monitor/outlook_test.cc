@@ -28,9 +28,9 @@ TEST(Outlook, TheDiskThatFillsFirstNeedNotHaveTheLeastRoom) {
                        store("small", 10 * GiB, 20 * GiB),
                        store("large", 50 * GiB, 40 * GiB),
                        store("unmeasured", 50 * GiB, -1)}};
-  EXPECT_EQ(
-      Outlook(survey).describe_growth(),
-      "10.0 GiB a day, by the last 2 h; remote memory is full in 3 days; the disk of large is full in 8 days");
+  EXPECT_EQ(Outlook(survey).describe_growth(),
+            "10.0 GiB a day, by the last 2 h; remote memory is full in 3 days; the disk of large is full in "
+            "8 days");
 }
 
 }  // namespace

@@ -2,12 +2,15 @@
 
 #include "base/memory_account.h"
 #include "base/units.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t max_bytes = 16 * MiB;
 constexpr size_t max_scattered_plans = 16;
+constexpr io::Duration time_between_checks = std::chrono::milliseconds(10);
 
 // The plans of a client that holds much memory lie between its other blocks. When it has gone, each keeps
 // whole pages of the heap, which count against everybody's share for as long as the plan is cached.
@@ -17,6 +20,40 @@ bool is_scattered() {
 }
 
 }  // namespace
+
+PlanCache::Planning::Planning(PlanCache& cache, SchemaVersion version, const SearchPath& path,
+                              std::string_view key)
+    : cache_(cache), key_(version, path, key) {
+  const std::lock_guard held(cache.mutex_);
+  const auto [entry, is_new] = cache.under_way_.try_emplace(key_, outcome_);
+  outcome_ = entry->second;
+  is_first_ = is_new;
+}
+
+PlanCache::Planning::~Planning() {
+  if (!is_first_) return;
+  {
+    const std::lock_guard held(cache_.mutex_);
+    cache_.under_way_.erase(key_);
+  }
+  outcome_->is_known.set();
+}
+
+std::shared_ptr<const Plan> PlanCache::Planning::await_other() {
+  if (is_first_) return nullptr;
+  // Planning waits for nothing, so this ends as soon as our own planning would.
+  while (!outcome_->is_known.is_set()) {
+    const Status waited = outcome_->is_known.wait(io::after(time_between_checks));
+    if (!waited.is(Code::timed_out)) or_fail(waited);
+    check_for_interrupts();
+  }
+  return outcome_->plan;
+}
+
+void PlanCache::Planning::share(const std::shared_ptr<const Plan>& plan) {
+  if (is_first_) outcome_->plan = plan;
+  cache_.add(std::get<std::string>(key_), plan);
+}
 
 std::shared_ptr<const Plan> PlanCache::find(const SearchPath& path, std::string_view key) const {
   const std::lock_guard held(mutex_);

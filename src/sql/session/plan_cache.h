@@ -2,6 +2,9 @@
 // plan in the processors' caches. Any thread may call it.
 //   C1. It holds plans for one version of the schema, the newest that it has been given.
 //   C2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
+//   C3. Sessions that miss the same statement at once make one plan between them. After DDL all of them do,
+//   and
+//       a plan for hundreds of partitions is too large and too slow for each to make its own.
 #pragma once
 
 #include <map>
@@ -9,8 +12,10 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "base/units.h"
+#include "io/tasks/sync.h"
 #include "sql/executor/plan.h"
 #include "sql/types/hash_table.h"
 
@@ -21,15 +26,44 @@ class PlanCache {
   // A longer statement is seldom repeated.
   static constexpr size_t max_text_bytes = 8 * KiB;
 
+  // C3, for as long as it lives.
+  class Planning {
+   public:
+    Planning(PlanCache& cache, SchemaVersion version, const SearchPath& path, std::string_view key);
+    Planning(const Planning&) = delete;
+    Planning& operator=(const Planning&) = delete;
+    ~Planning();
+
+    // The plan of a session that came earlier. Null if there is none, or if it has none to share.
+    std::shared_ptr<const Plan> await_other();
+    void share(const std::shared_ptr<const Plan>& plan);
+
+   private:
+    friend class PlanCache;
+    using Key = std::tuple<SchemaVersion, SearchPath, std::string>;
+
+    struct Outcome {
+      io::Event is_known;
+      std::shared_ptr<const Plan> plan;
+    };
+
+    PlanCache& cache_;
+    const Key key_;
+    std::shared_ptr<Outcome> outcome_ = std::make_shared<Outcome>();
+    bool is_first_ = false;
+  };
+
   std::shared_ptr<const Plan> find(const SearchPath& path, std::string_view key) const;
-  void add(std::string_view key, std::shared_ptr<const Plan> plan);
 
  private:
   // Sessions in other databases or namespaces often send the same text, and must not replace each other's
   // plans.
   using Plans = std::map<SearchPath, HashMap<std::string, std::shared_ptr<const Plan>>>;
 
+  void add(std::string_view key, std::shared_ptr<const Plan> plan);
+
   mutable std::mutex mutex_;
+  std::map<Planning::Key, std::shared_ptr<Planning::Outcome>> under_way_;
   SchemaVersion version_{};
   Plans plans_;
   size_t bytes_ = 0;

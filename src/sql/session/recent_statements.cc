@@ -127,6 +127,12 @@ const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key) {
 
 const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
                                                         ParameterTypes parameters) {
+  std::optional<PlanCache::Planning> planning;
+  if (key.size() <= PlanCache::max_text_bytes && !session_.catalog.is_private()) {
+    planning.emplace(shared_, session_.catalog.version(), session_.search_path(), key);
+    if (const std::shared_ptr<const Plan> plan = planning->await_other())
+      return newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
+  }
   const size_t bytes_before = bytes_of_connection();
   const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ast::Stmt> parsed = tree->statements();
@@ -140,8 +146,8 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   plan->bytes = plan_bytes(bytes_before);
   newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
-  if (session_.catalog.is_private()) return remember(key, newest_);
-  shared_.add(key, std::move(plan));
+  if (!planning) return remember(key, newest_);
+  planning->share(plan);
   return newest_;
 }
 
