@@ -64,6 +64,15 @@ std::vector<uint16_t> partition_columns(const Table& table) {
   return positions;
 }
 
+void require_distinct_triggers(const Table& partition, const Table& table) {
+  for (const Trigger& trigger : table.triggers) {
+    if (!trigger.is_for_rows() || std::ranges::count(partition.triggers, trigger.name, &Trigger::name) == 0)
+      continue;
+    fail(sqlstate::duplicate_object, R"(trigger "{}" for relation "{}" already exists)", trigger.name,
+         partition.name);
+  }
+}
+
 bool has_sound_partitioning(const Table& table) {
   const auto& [strategy, columns] = table.partition_key;
   if (!table.is_partitioned())

@@ -39,6 +39,10 @@ auto* inherited_copy(Parts& parts, ObjectId original) {
   return found == parts.end() ? nullptr : &*found;
 }
 
+// A partition has its table's triggers for rows without any copy. Fails with 42710 if one of its own has the
+// name of such a one, since both would fire.
+void require_distinct_triggers(const Table& partition, const Table& table);
+
 // For a record that is read or written.
 bool has_sound_partitioning(const Table& table);
 

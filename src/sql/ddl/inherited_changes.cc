@@ -144,6 +144,7 @@ void InheritedChanges::alter_partitions(std::string_view command, LockMode final
       if (!std::ranges::equal(whole->columns, old->columns, allows)) fail_for_only();
       continue;
     }
+    execution_.session().rights.require_owner(*old);
     require_no_pending_checks(execution_.session(), *old);
     TableDraft partition(execution_, old);
     partition.drop_copies_missing_in(*whole, cascades_);

@@ -68,6 +68,7 @@ void attach_table(const Table& table, const ast::PartitionClause& clause, Execut
   require_no_other_columns(table, *old);
   require_free_bound(bound, old->name, table, execution.schema());
   require_columns_of(table, *old);
+  require_distinct_triggers(*old, table);
 
   TableDraft draft(execution, old);
   draft.attach_to(table, bound);

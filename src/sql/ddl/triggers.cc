@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/references.h"
 #include "sql/ddl/functions.h"
 #include "sql/ddl/lookup.h"
@@ -73,6 +74,9 @@ void require_unused_trigger_name(const Table& table, std::string_view name) {
 }
 
 void store_with_triggers(Table table, SessionState& session) {
+  const Schema& schema = *session.catalog.schema();
+  if (table.is_partition()) require_distinct_triggers(table, partitioned_table_of(schema, table));
+  for (const Table* partition : partitions_of(schema, table)) require_distinct_triggers(*partition, table);
   std::ranges::sort(table.triggers, {}, &Trigger::name);
   record_dependencies(table);
   session.catalog.store(std::move(table));

@@ -36,6 +36,8 @@ bool RowChange::apply(EntryQueue& entries, Evaluation& evaluation, const TableWr
   Value* const frame = execution.frame();
   if (!writer.admits(execution, TriggerEvent::update, frame + old_row, frame + new_row, evaluation.arena()))
     return false;
+  if (writer.is_partitioned())
+    return writer.update_partitioned(entries, key, frame + old_row, frame + new_row, evaluation.arena());
   return writer.update(entries, key, frame + old_row, frame + new_row);
 }
 

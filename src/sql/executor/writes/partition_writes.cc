@@ -51,8 +51,8 @@ bool TableWriter::partition_admits(Execution& execution, TriggerEvent event, con
   return true;
 }
 
-bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row,
-                                     const Value* new_row) const {
+bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, Value* new_row,
+                                     Arena& arena) const {
   const TableWriter& source = partition_holding(entries, old_row);
   if (partition_map_->find(new_row) == place_of(source)) return source.update(entries, key, old_row, new_row);
 
@@ -61,12 +61,10 @@ bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value
   if (!*left.has_moved_rows) *left.has_moved_rows = true;
   if (*left.has_shared_rows || !source.references_.from_children.empty())
     entries.execution().session().block.row_shares().acquire(left, key, RowLockMode::update);
-  Arena arena;
   if (!source.admits(entries.execution(), TriggerEvent::erase, old_row, nullptr, arena)) return false;
   source.erase(entries, key, old_row);
-  std::vector<Value> moved(new_row, new_row + table_.columns.size());
-  if (!admits(entries.execution(), TriggerEvent::insert, nullptr, moved.data(), arena)) return false;
-  insert(entries, moved.data());
+  if (!admits(entries.execution(), TriggerEvent::insert, nullptr, new_row, arena)) return false;
+  insert(entries, new_row);
   entries.flush();  // The row that is locked next may be the one in its way.
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
@@ -88,7 +89,7 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
 }
 
 bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
-  if (is_partitioned_) return update_partitioned(entries, key, old_row, new_row);
+  CHECK(!is_partitioned_);
   Execution& execution = entries.execution();
   check_constraints(execution, new_row);
   if (execution.has_nested_writes()) require_unchanged(execution, key, old_row);

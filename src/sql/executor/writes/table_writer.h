@@ -83,13 +83,15 @@ class TableWriter {
   TreeId tree_of(const Value* row) const;
   // Where a new row goes. try_insert() must be called on that. Fails with 23514 if there is none.
   const TableWriter& partition_for(EntryQueue& entries, const Value* row) const;
+  // In place of update(). The triggers of the partition that the row moves to may change it, as in admits().
+  bool update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, Value* new_row,
+                          Arena& arena) const;
 
  private:
   const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
   void check_bounds(Execution& execution, const Value* row) const;
   bool partition_admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                         Arena& arena) const;
-  bool update_partitioned(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
   bool can_conflict(const Index& index, const Value* row) const;
