@@ -8,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/mistakes.h"
 #include "cli/config_file.h"
+#include "cli/node/wrong_setting.h"
 #include "cluster/node/version.h"
 
 namespace {
@@ -69,6 +70,10 @@ int main(int argc, char** argv) {
                     exit_bad_usage);
   }
   if (app.get_subcommands().empty()) return complain("which command?\n\n" + app.help(), exit_bad_usage);
-  const Status status = commands.run_chosen();
-  return status.ok() ? 0 : complain(status.message(), exit_failed);
+  try {
+    const Status status = commands.run_chosen();
+    return status.ok() ? 0 : complain(status.message(), exit_failed);
+  } catch (const cli::WrongSetting& setting) {
+    return complain(setting.reason.message(), exit_bad_usage);
+  }
 }

@@ -1,5 +1,6 @@
 #include "io/tls.h"
 
+#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <vector>
 
 #include "base/check.h"
 #include "base/latch.h"
@@ -182,6 +184,8 @@ class TlsSocket final : public Socket {
     return send_records(deadline);
   }
 
+  X509* own_certificate() const { return SSL_get_certificate(session_.get()); }
+
   void shutdown() override { plain_->shutdown(); }
   void stop_reading() override { plain_->stop_reading(); }
   bool has_peer_closed() const override { return plain_->has_peer_closed(); }
@@ -254,12 +258,9 @@ Session make_session(SSL_CTX* context) {
   return session;
 }
 
-}  // namespace
-
-Result<TlsContext> TlsContext::load(const TlsFiles& files) {
-  TlsContext loaded;
-  loaded.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* context = loaded.context_.get();
+Result<std::shared_ptr<SSL_CTX>> read_context(const TlsFiles& files) {
+  std::shared_ptr<SSL_CTX> loaded(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = loaded.get();
   CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
@@ -287,7 +288,55 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
     return unusable("authority", files.authority);
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context),
+                              X509_V_FLAG_PARTIAL_CHAIN);  // It need not be a root.
   return loaded;
+}
+
+bool is_numeric_host(const std::string& host) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+}
+
+}  // namespace
+
+struct TlsContext::Shared {
+  std::shared_ptr<SSL_CTX> current() const {
+    const std::lock_guard lock(latch);
+    return context;
+  }
+
+  static inline Latch latch;  // Also for the context of each.
+  static inline std::vector<std::weak_ptr<Shared>> with_files;
+
+  const TlsFiles files;
+  std::shared_ptr<SSL_CTX> context;
+};
+
+Result<TlsContext> TlsContext::load(const TlsFiles& files) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, read_context(files));
+  TlsContext loaded;
+  loaded.shared_ = std::make_shared<Shared>(files, context);
+  const std::lock_guard lock(Shared::latch);
+  std::erase_if(Shared::with_files, [](const std::weak_ptr<Shared>& other) { return other.expired(); });
+  if (!files.certificate.empty() || !files.authority.empty()) Shared::with_files.push_back(loaded.shared_);
+  return loaded;
+}
+
+Status TlsContext::reload_all() {
+  std::unique_lock lock(Shared::latch);
+  const std::vector<std::weak_ptr<Shared>> all = Shared::with_files;
+  lock.unlock();
+  Status failure;
+  for (const std::weak_ptr<Shared>& one : all) {
+    const std::shared_ptr<Shared> shared = one.lock();
+    if (shared == nullptr) continue;
+    Result<std::shared_ptr<SSL_CTX>> context = read_context(shared->files);
+    if (!context.ok()) failure = context.status();
+    const std::lock_guard swapping(Shared::latch);
+    if (context.ok()) shared->context.swap(*context);
+  }
+  return failure;
 }
 
 Result<TlsContext> TlsContext::self_signed() {
@@ -306,27 +355,30 @@ Result<TlsContext> TlsContext::self_signed() {
                                  reinterpret_cast<const unsigned char*>("Spillway"), -1, -1, 0) == 1 &&
       X509_set_issuer_name(certificate, X509_get_subject_name(certificate)) == 1 &&
       X509_set_pubkey(certificate, key.get()) == 1 && X509_sign(certificate, key.get(), EVP_sha256()) > 0 &&
-      SSL_CTX_use_cert_and_key(made.context_.get(), certificate, key.get(), nullptr, 1) == 1;
+      SSL_CTX_use_cert_and_key(made.shared_->current().get(), certificate, key.get(), nullptr, 1) == 1;
   if (!is_made) return openssl_error(Code::io_error, "cannot make a certificate");
   return made;
 }
 
 Status TlsContext::accept(std::unique_ptr<Socket>& socket, Deadline deadline) const {
-  Session session = make_session(context_.get());
+  Session session = make_session(shared_->current().get());
   SSL_set_accept_state(session.get());
   return encrypt(std::move(session), socket, deadline);
 }
 
 Status TlsContext::connect(std::unique_ptr<Socket>& socket, const std::string& host,
                            Deadline deadline) const {
-  Session session = make_session(context_.get());
+  Session session = make_session(shared_->current().get());
   SSL_set_connect_state(session.get());
   if (SSL_set1_host(session.get(), host.c_str()) != 1) return openssl_error(Code::invalid_argument, host);
+  if (!is_numeric_host(host)) SSL_set_tlsext_host_name(session.get(), host.c_str());
   return encrypt(std::move(session), socket, deadline);
 }
 
-std::string TlsContext::certificate_hash() const {
-  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+std::string certificate_hash(const Socket& socket) {
+  const auto* encrypted = dynamic_cast<const TlsSocket*>(&socket);
+  if (encrypted == nullptr) return {};
+  X509* certificate = encrypted->own_certificate();
   int algorithm = NID_undef;
   if (X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr) != 1) return {};
   if (algorithm == NID_md5 || algorithm == NID_sha1) algorithm = NID_sha256;

@@ -8,8 +8,6 @@
 #include "base/status.h"
 #include "io/network.h"
 
-struct ssl_ctx_st;
-
 namespace spillway::io {
 
 // In PEM format.
@@ -24,20 +22,24 @@ class TlsContext {
   static Result<TlsContext> load(const TlsFiles& files);
   // With a new key, which never leaves the process.
   static Result<TlsContext> self_signed();
+  // Every context of the process reads its files again, for new connections. One that cannot stays as it is.
+  static Status reload_all();
 
   // Both shake hands over `socket`, and then replace it with one that encrypts.
   Status accept(std::unique_ptr<Socket>& socket, Deadline deadline) const;
   // The peer's certificate must name `host`.
   Status connect(std::unique_ptr<Socket>& socket, const std::string& host, Deadline deadline) const;
 
-  // RFC 5929's tls-server-end-point. Empty if the certificate's signature names no hash.
-  std::string certificate_hash() const;
-
  private:
+  struct Shared;
+
   TlsContext() = default;
 
-  std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<Shared> shared_;
 };
+
+// RFC 5929's tls-server-end-point. Empty without TLS, or if the certificate's signature names no hash.
+std::string certificate_hash(const Socket& socket);
 
 // Tells the peer that nothing more will come (close_notify). It does nothing to a socket without TLS.
 Status end_tls(Socket& socket, Deadline deadline);

@@ -76,7 +76,7 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
     : workers_(workers),
       options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
-      authenticator_(options_, tls()),
+      authenticator_(options_),
       large_message_budget_(options_.large_message_budget_bytes),
       sessions_(options_.max_connections),
       turnstiles_(workers.worker_count()) {

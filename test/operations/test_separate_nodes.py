@@ -111,12 +111,13 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
 @pytest.mark.parametrize("setting, complaint", [
     ('capacity = "lots"', "--capacity"), ('capacty = "1GiB"', "did you mean --capacity?"), ("capacity = 1.5", "capacity"),
     ("capacity = ", "line 6"), ("[memry]", "[memry]"), ('listen = "192.0.2.1:7200"', "--secret-file"),
-    ('listen = "0.0.0.0:7200"', "other nodes can call"), ('capacity = "900TiB"', "this machine's")])
+    ('listen = "0.0.0.0:7200"', "other nodes can call"), ('capacity = "900TiB"', "this machine's"),
+    ('etcd = "https://127.0.0.1:1"', "needs --tls-certificate"), ('secret-file = "/nowhere"', "cannot read")])
 def test_a_wrong_setting_is_named(tmp_path, setting, complaint):
     config = tmp_path / "spillway.toml"
     config.write_text(f'cluster = "00000000000000ff"\netcd = "127.0.0.1:1"\ncapacity = "1GiB"\nlisten = "127.0.0.1:1"\n[memory]\n{setting}\n')
     refusal = run_spillway("memory", "--config", config, check=False)
-    assert refusal.returncode != 0 and complaint in refusal.stderr
+    assert refusal.returncode == 2 and complaint in refusal.stderr
 
 
 @pytest.mark.parametrize("role", ["database", "storage", "memory"])

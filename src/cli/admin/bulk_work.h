@@ -10,11 +10,12 @@
 #include "cli/node/access.h"
 #include "cli/node/allocator.h"
 #include "io/real/environment.h"
+#include "io/real/machine_limits.h"
 
 namespace spillway::cli {
 
 // Each takes in or builds some hundreds of megabytes a second, so more would only wait for the disk.
-inline size_t workers_for_bulk_work() { return std::clamp<size_t>(io::available_cores().size(), 2, 8); }
+inline size_t workers_for_bulk_work() { return std::clamp<size_t>(io::MachineLimits::read().cores, 2, 8); }
 
 inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
 

@@ -112,7 +112,15 @@ void add_access_flags(CLI::App& command, Access& access) {
   add_parsed(command, "--cluster", access.cluster, parse_cluster_id, "The cluster's id")
       ->type_name("HEX")
       ->group(group);
-  add_addresses(command, "--etcd", access.etcd, "Where nodes register and find each other")->group(group);
+  const auto keeps_its_scheme = [&command](const std::string& urls) {
+    const bool asks_for_tls = CLI::detail::to_lower(urls).find("https://") != std::string::npos;
+    return asks_for_tls && command.count("--tls-certificate") == 0
+               ? "https:// needs --tls-certificate, --tls-key and --tls-authority"
+               : "";
+  };
+  add_addresses(command, "--etcd", access.etcd, "Where nodes register and find each other")
+      ->check(keeps_its_scheme)
+      ->group(group);
   command
       .add_flag("--encrypt-loopback", access.encrypts_on_loopback,
                 "Encrypt also what never leaves the machine")

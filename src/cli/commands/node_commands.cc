@@ -6,10 +6,13 @@
 #include "cli/commands/commands.h"
 #include "cli/node/allocator.h"
 #include "cli/node/run_node.h"
+#include "cli/node/time_zones.h"
 #include "cli/node/unfinished_restore.h"
+#include "cli/node/wrong_setting.h"
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
 #include "io/real/environment.h"
+#include "io/real/machine_limits.h"
 
 namespace spillway::cli {
 namespace {
@@ -58,7 +61,7 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
 }
 
 Status run_memory(const NodeProcess& process) {
-  RETURN_IF_ERROR(check_fits_in_memory("--capacity", process.self.capacity_bytes));
+  or_wrong_setting(check_fits_in_memory("--capacity", process.self.capacity_bytes));
   return_freed_memory_promptly();
   return run_node(process, cluster::start_memory_role);
 }
@@ -186,9 +189,12 @@ Status run_database(DatabaseFlags& flags) {
   flags.settings.directory = flags.process.directory;
   flags.settings.clients.listen = flags.process.self.clients;
   if (!flags.password_file.empty()) {
-    ASSIGN_OR_RETURN(flags.settings.clients.password, read_secret(flags.password_file));
+    flags.settings.clients.password = or_wrong_setting(read_password(flags.password_file));
   }
-  RETURN_IF_ERROR(check_fits_in_memory("--local-cache", flags.settings.local_cache_bytes));
+  or_wrong_setting(
+      io::TlsContext::load({flags.settings.clients.certificate_file, flags.settings.clients.key_file}));
+  or_wrong_setting(find_time_zones());
+  or_wrong_setting(check_fits_in_memory("--local-cache", flags.settings.local_cache_bytes));
   give_the_tail_its_share(flags.settings);
   return_freed_memory_promptly();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
@@ -205,7 +211,7 @@ void add_database(Commands& commands) {
                                      "10.0.2.1:7000 --clients 0.0.0.0:5433"}},
                                    [flags] { return run_database(*flags); });
   cluster::DatabaseSettings& settings = flags->settings;
-  add_process_flags(command, flags->process, NodeKind::database, io::available_cores().size());
+  add_process_flags(command, flags->process, NodeKind::database, io::MachineLimits::read().cores);
   add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
       ->required();
   command

@@ -2,17 +2,20 @@
 
 #include <algorithm>
 
+#include "io/real/machine_limits.h"
+
 namespace spillway::cli {
 
 size_t database_workers(const LocalSettings& settings) {
   if (settings.database_workers != 0) return settings.database_workers;
-  return std::max<size_t>(2, io::available_cores().size() * 3 / 8);
+  return std::max<size_t>(2, io::MachineLimits::read().cores * 3 / 8);
 }
 
 io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
   constexpr size_t min_cores = 16;
   const io::Cores cores = io::available_cores();
   if (cores.size() < min_cores || manifest.settings().database_workers != 0) return {};
+  if (io::MachineLimits::read().cores < cores.size()) return {};  // Other containers use them too.
 
   const size_t database_threads = database_workers(manifest.settings()) + 1;  // With the log's writer.
   const auto memory_cores = cores.begin() + static_cast<ptrdiff_t>(database_threads);

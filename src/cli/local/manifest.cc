@@ -156,7 +156,7 @@ Access Manifest::access() const {
 }
 
 Result<std::string> Manifest::connection_string() const {
-  ASSIGN_OR_RETURN(const std::string password, read_secret(path("password")));
+  ASSIGN_OR_RETURN(const std::string password, read_password(path("password")));
   std::string text = cluster::connection_string(nodes(NodeKind::database)) + " password=" + password;
   if (settings().tls) text += " sslmode=verify-full sslrootcert=" + quote_value(access().tls.authority);
   return text;

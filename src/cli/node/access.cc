@@ -11,6 +11,12 @@ namespace {
 
 constexpr size_t shortest_master_secret = 16;
 
+// Not for the master secret: a cluster's keys may have been derived with it.
+std::string without_carriage_return(std::string line) {
+  if (line.ends_with('\r')) line.pop_back();
+  return line;
+}
+
 Result<io::Keyring> derive_keyring(const std::string& path, const std::string& secret,
                                    io::Principal principal) {
   if (secret.size() >= shortest_master_secret) return io::Keyring::derive(secret, principal);
@@ -22,7 +28,7 @@ Result<io::Keyring> derive_keyring(const std::string& path, const std::string& s
 Result<io::Keyring> load_keyring(const std::string& path, io::Principal if_master) {
   ASSIGN_OR_RETURN(const std::string secret, read_secret(path));
   if (io::Keyring::is_meant_by(secret)) {
-    Result<io::Keyring> keyring = io::Keyring::parse(secret);
+    Result<io::Keyring> keyring = io::Keyring::parse(without_carriage_return(secret));
     return keyring.ok() ? keyring : keyring.status().with_context(path);
   }
   ASSIGN_OR_RETURN(io::Keyring keyring, derive_keyring(path, secret, if_master));
@@ -93,6 +99,14 @@ Result<std::string> read_secret(const std::string& path) {
     return error(Code::invalid_argument, "{} is empty", path);
   }
   return secret;
+}
+
+Result<std::string> read_password(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string line, read_secret(path));
+  if (line == "\r") return error(Code::invalid_argument, "{} is empty", path);
+  if (line.find('\0') != std::string::npos)
+    return error(Code::invalid_argument, "{} has a zero byte; save it as UTF-8, not UTF-16", path);
+  return without_carriage_return(line);
 }
 
 }  // namespace spillway::cli

@@ -37,5 +37,7 @@ std::string role_file(const std::string& directory, io::Principal principal);
 
 // The file's first line. It refuses a file that everyone may read.
 Result<std::string> read_secret(const std::string& path);
+// The same, but the line may end in CRLF.
+Result<std::string> read_password(const std::string& path);
 
 }  // namespace spillway::cli

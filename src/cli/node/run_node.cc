@@ -9,9 +9,11 @@
 #include "cli/node/directory_lock.h"
 #include "cli/node/message_sink.h"
 #include "cli/node/systemd.h"
+#include "cli/node/wrong_setting.h"
 #include "cluster/node/presence.h"
 #include "cluster/node/version.h"
 #include "io/real/environment.h"
+#include "io/real/machine_limits.h"
 #include "storage/backup/server/backup_server.h"
 
 namespace spillway::cli {
@@ -152,15 +154,25 @@ sigset_t set_of(std::initializer_list<int> members) {
 
 // Before any thread starts, so that all inherit it and only sigwait() hears them.
 sigset_t block_signals() {
-  const sigset_t signals = set_of({SIGTERM, SIGINT, SIGUSR1, SIGUSR2});
+  const sigset_t signals = set_of({SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2});
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
 
+void reload_certificates() {
+  const Status status = io::TlsContext::reload_all();
+  if (status.ok()) spdlog::info("the certificates were read again");
+  if (!status.ok()) spdlog::error("{}. The old one stays in use", status.message());
+}
+
 void obey_signals(const sigset_t& signals, RunningNode& node, cluster::NodeKind kind) {
   int signal = 0;
-  while (sigwait(&signals, &signal) == 0 && (signal == SIGUSR1 || signal == SIGUSR2)) {
-    node.set_flusher_paused(signal == SIGUSR1);
+  while (sigwait(&signals, &signal) == 0 && signal != SIGTERM && signal != SIGINT) {
+    if (signal == SIGHUP) {
+      reload_certificates();
+    } else {
+      node.set_flusher_paused(signal == SIGUSR1);
+    }
   }
   spdlog::info("stopping");
   alarm(signal == SIGTERM && kind == cluster::NodeKind::memory ? hand_over_time_limit_s : stop_time_limit_s);
@@ -179,18 +191,20 @@ Status run_until_stopped(io::Environment& environment, const NodeProcess& proces
 }
 
 bool is_told_to_stop_within_a_second() {
-  const sigset_t signals = set_of({SIGTERM, SIGINT});
+  const sigset_t signals = set_of({SIGTERM, SIGINT, SIGHUP});
   const timespec patience{.tv_sec = 1, .tv_nsec = 0};
-  return sigtimedwait(&signals, nullptr, &patience) > 0;
+  const int signal = sigtimedwait(&signals, nullptr, &patience);
+  if (signal == SIGHUP) reload_certificates();
+  return signal == SIGTERM || signal == SIGINT;
 }
 
 }  // namespace
 
 Status run_node(const NodeProcess& process, const StartRole& start_role) {
-  RETURN_IF_ERROR(check_settings(process));
+  or_wrong_setting(check_settings(process));
   log_to_standard_error(process.self.name);
-  ASSIGN_OR_RETURN(io::Credentials credentials,
-                   load_node_credentials(process.access, principal_of(process.self.kind)));
+  io::Credentials credentials =
+      or_wrong_setting(load_node_credentials(process.access, principal_of(process.self.kind)));
   // On such a node's machine, a port on loopback may well be the mouth of a tunnel.
   if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
   const sigset_t signals = block_signals();
@@ -209,9 +223,10 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
 }
 
 Status run_backup_server(const NodeProcess& process) {
-  RETURN_IF_ERROR(check_settings(process));
+  or_wrong_setting(check_settings(process));
   log_to_standard_error("backup-server");
-  ASSIGN_OR_RETURN(io::Credentials credentials, load_node_credentials(process.access, io::Principal::backup));
+  io::Credentials credentials =
+      or_wrong_setting(load_node_credentials(process.access, io::Principal::backup));
   if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
   keep_freed_memory_for_reuse();
   block_signals();
@@ -242,9 +257,10 @@ Status run_backup_server(const NodeProcess& process) {
 }
 
 Status check_fits_in_memory(std::string_view what, uint64_t bytes) {
-  const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t installed = io::MachineLimits::read().memory_bytes;
   if (bytes < installed) return {};
-  return error(Code::invalid_argument, "{} is {}; expected less than this machine's {} of memory", what,
+  return error(Code::invalid_argument,
+               "{} is {}; expected less than this machine's or container's {} of memory", what,
                format_size(bytes), format_size(installed));
 }
 

@@ -58,6 +58,10 @@ void Presence::stay_registered() {
     // Whether a store was removed may depend on its record, so the primary must have seen that first.
     if (status.ok() && (self_.is_page_store() ? registered_ : !registered_)) warn_if_removed();
     registered_ = status.ok();
+    if (self_.kind == NodeKind::database) {
+      const Result<bool> is_full = registered_ ? registry_.is_full() : false;
+      is_etcd_full_ = is_full.ok() && *is_full;
+    }
     interval = registered_ && !leaves_name_to_another_
                    ? max_registration_interval
                    : std::min(interval * 5 / 4, max_registration_interval);
@@ -135,8 +139,12 @@ HttpResponse Presence::answer(std::string_view path) {
 
 NodeStatus Presence::status() const {
   NodeStatus status = role_.status();
-  if (std::string lookups = environment_.network().trouble_with_names(); !lookups.empty())
-    status.trouble += (status.trouble.empty() ? "" : "; and it ") + lookups;
+  const auto add_trouble = [&](const std::string& more) {
+    if (!more.empty()) status.trouble += (status.trouble.empty() ? "" : "; and it ") + more;
+  };
+  add_trouble(environment_.network().trouble_with_names());
+  if (is_etcd_full_)
+    add_trouble("finds etcd full, so no node can join; compact and defragment etcd, and disarm its alarm");
   status.name = self_.name;
   status.cluster = cluster_;
   status.version = version;
@@ -157,7 +165,8 @@ std::string Presence::metrics() const {
   visitor.gauge("node_uptime_seconds", "Since the process started", io::to_seconds(io::now() - started_));
   visitor.gauge("node_resident_bytes", "Memory that the process holds",
                 static_cast<double>(environment_.process().resident_bytes));
-  visitor.gauge("etcd_reachable", "1 if the last attempt to register succeeded", registered_);
+  visitor.gauge("etcd_reachable", "1 if the last attempt to register succeeded, and etcd is not full",
+                registered_ && !is_etcd_full_);
   role_.report(visitor);
   return text.text();
 }

@@ -30,6 +30,14 @@ std::vector<Etcd::Entry> entries_of(const Json& answer) {
   return entries;
 }
 
+std::string_view hint_for(std::string_view failure) {
+  if (failure.find(" answered 404") != std::string_view::npos)
+    return " (its JSON gateway is off; give it enable-grpc-gateway: true)";
+  if (failure.find("user name is empty") != std::string_view::npos)
+    return " (Spillway does not log in to etcd; turn its authentication off, and use client certificates)";
+  return {};
+}
+
 }  // namespace
 
 Result<std::optional<Etcd::Entry>> Etcd::get(const std::string& key) {
@@ -42,7 +50,7 @@ Result<std::vector<Etcd::Entry>> Etcd::list(const std::string& prefix) {
 }
 
 Status Etcd::put(const std::string& key, const std::string& value) {
-  return call("put", {{"key", encode(key)}, {"value", encode(value)}}).status();
+  return call("kv/put", {{"key", encode(key)}, {"value", encode(value)}}).status();
 }
 
 Result<bool> Etcd::put_if_unchanged(const std::string& key, const std::string& value, Revision expected) {
@@ -51,14 +59,19 @@ Result<bool> Etcd::put_if_unchanged(const std::string& key, const std::string& v
                           {"result", "EQUAL"},
                           {"mod_revision", std::to_string(raw(expected))}};
   const Json action = {{"request_put", {{"key", encode(key)}, {"value", encode(value)}}}};
-  ASSIGN_OR_RETURN(const std::string answer,
-                   call("txn", {{"compare", Json::array({condition})}, {"success", Json::array({action})}}));
+  ASSIGN_OR_RETURN(const std::string answer, call("kv/txn", {{"compare", Json::array({condition})},
+                                                             {"success", Json::array({action})}}));
   return read_json(answer, "answer from etcd",
                    [](const Json& json) { return json.value("succeeded", false); });
 }
 
+Result<bool> Etcd::is_full() {
+  ASSIGN_OR_RETURN(const std::string answer, call("maintenance/status", Json::object()));
+  return answer.find("alarm:NOSPACE") != std::string::npos;
+}
+
 Result<std::vector<Etcd::Entry>> Etcd::read_range(const Json& range) {
-  ASSIGN_OR_RETURN(const std::string answer, call("range", range));
+  ASSIGN_OR_RETURN(const std::string answer, call("kv/range", range));
   return read_json(answer, "answer from etcd", entries_of);
 }
 
@@ -66,13 +79,14 @@ Result<std::string> Etcd::call(const std::string& method, const Json& request) {
   if (endpoints_.empty()) return error(Code::unavailable, "no etcd was given");
   const std::optional<io::TlsContext>& tls = environment_.credentials().tls;
   const HttpRequest post{.server = endpoints_[failures_ % endpoints_.size()],
-                         .target = "/v3/kv/" + method,
+                         .target = "/v3/" + method,
                          .body = to_text(request),
                          .tls = tls ? &*tls : nullptr};
   Result<std::string> answer = fetch(environment_, post, io::after(call_time_limit));
   if (answer.ok()) return answer;
   ++failures_;
-  return answer.status().with_context("etcd");
+  return error(answer.status().code(), "etcd: {}{}", answer.status().message(),
+               hint_for(answer.status().message()));
 }
 
 }  // namespace spillway::cluster

@@ -30,6 +30,8 @@ class Etcd {
   Status put(const std::string& key, const std::string& value);
   // False if the key has changed since `expected`.
   Result<bool> put_if_unchanged(const std::string& key, const std::string& value, Revision expected);
+  // It then answers reads, and refuses all writes.
+  Result<bool> is_full();
 
  private:
   Result<std::vector<Entry>> read_range(const Json& range);

@@ -46,6 +46,8 @@ class Registry {
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 
+  Result<bool> is_full() { return etcd_.is_full(); }
+
   Status post_notice(const std::string& name, Intent intent);
   Result<bool> has_removal_notice(const std::string& name);
 

@@ -35,9 +35,8 @@ std::optional<sql::PasswordVerifier> valid_password_of(const std::optional<sql::
 
 }  // namespace
 
-Authenticator::Authenticator(const ServerOptions& options, const io::TlsContext* tls)
-    : tls_(tls),
-      demands_tls_(!options.certificate_file.empty()),
+Authenticator::Authenticator(const ServerOptions& options)
+    : demands_tls_(!options.certificate_file.empty()),
       decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
                                                  : options.decoy_secret) {
   if (options.password.empty()) return;
@@ -99,7 +98,7 @@ sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
 Result<std::string> Authenticator::demand_proof(Link& link, std::string_view name,
                                                 const sql::PasswordVerifier& verifier,
                                                 io::Deadline deadline) const {
-  ScramExchange exchange(verifier, link.is_encrypted() ? tls_->certificate_hash() : "",
+  ScramExchange exchange(verifier, io::certificate_hash(link.socket()),
                          to_hex(io::secret_random_bytes(nonce_bytes)));
   if (name == sql::administrator_name && quick_administrator_password_) {
     exchange.offer_to_libpq(*quick_administrator_password_);

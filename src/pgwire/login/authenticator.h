@@ -19,7 +19,7 @@ namespace spillway::pgwire {
 class Authenticator {
  public:
   // `tls` is null, or outlives it.
-  Authenticator(const ServerOptions& options, const io::TlsContext* tls);
+  explicit Authenticator(const ServerOptions& options);
 
   // After a failure, `user` has the name only if there is such a role.
   [[nodiscard]] sql::Failure authenticate(Link& link, const sql::Engine& engine, const std::string& name,
@@ -30,7 +30,6 @@ class Authenticator {
   Result<std::string> demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
                                    io::Deadline deadline) const;
 
-  const io::TlsContext* tls_;
   bool demands_tls_;
   std::optional<sql::PasswordVerifier> administrator_password_;  // Absent if none is configured.
   std::optional<sql::PasswordVerifier> quick_administrator_password_;

@@ -10,6 +10,7 @@
 #include "sql/types/error.h"
 #include "sql/types/hash_table.h"
 #include "sql/types/text_scanner.h"
+#include "sql/types/zone_files.h"
 
 namespace spillway::sql {
 namespace {
@@ -23,7 +24,7 @@ const HashMap<std::string, std::string>& zone_names_by_lower_case() {
   static const auto names = [] {
     // This, and the first use of each zone, read the system's disk on a worker, as a fault in the program's
     // own code does.
-    const std::filesystem::path root = "/usr/share/zoneinfo";
+    const std::filesystem::path root = zone_directory();
     HashMap<std::string, std::string> found;
     std::error_code ignored;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(root, ignored)) {

@@ -36,9 +36,11 @@ void check_password(std::string_view text) {
     fail(sqlstate::program_limit_exceeded, "the salt of a password may have {} bytes", max_salt_bytes);
   }
   if (text.starts_with("md5") && text.size() == 35) unsupported("an MD5 password hash");
-  // Clients normalise other characters (SASLprep) before they hash them, and we would not.
-  if (std::ranges::any_of(text, [](char c) { return (c & 0x80) != 0; })) {
-    unsupported(R"(a password beyond ASCII that is not hashed (use psql's \password))");
+  // SASLprep cannot be interrupted.
+  constexpr size_t longest_to_normalise = 1024;
+  if (text.size() > longest_to_normalise &&
+      std::ranges::any_of(text, [](char c) { return (c & 0x80) != 0; })) {
+    fail(sqlstate::program_limit_exceeded, "a password beyond ASCII may have {} bytes", longest_to_normalise);
   }
 }
 

@@ -4,7 +4,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <stringprep.h>
 
+#include <algorithm>
+#include <cstdlib>
+#include <memory>
 #include <vector>
 
 namespace spillway::sql {
@@ -17,6 +21,17 @@ bool parse_digest(const std::string& base64, io::Digest& digest) {
   return true;
 }
 
+// SASLprep (RFC 4013). As in libpq, a password that it prohibits is taken as it is.
+std::string as_clients_prepare_it(std::string_view password) {
+  std::string given(password);
+  if (std::ranges::none_of(given, [](char c) { return (c & 0x80) != 0; })) return given;
+  char* prepared = nullptr;
+  if (stringprep_profile(given.c_str(), &prepared, "SASLprep", STRINGPREP_NO_UNASSIGNED) != STRINGPREP_OK)
+    return given;
+  const std::unique_ptr<char, decltype(&std::free)> owner(prepared, std::free);
+  return *prepared == '\0' ? given : prepared;
+}
+
 }  // namespace
 
 PasswordVerifier PasswordVerifier::of(std::string_view password) {
@@ -24,7 +39,7 @@ PasswordVerifier PasswordVerifier::of(std::string_view password) {
 }
 
 PasswordVerifier PasswordVerifier::of(std::string_view password, Bytes salt, uint32_t iterations) {
-  const io::Digest salted = io::pbkdf2_sha256(password, salt, iterations);
+  const io::Digest salted = io::pbkdf2_sha256(as_clients_prepare_it(password), salt, iterations);
   return {.iterations = iterations,
           .salt = std::string(salt),
           .stored_key = io::sha256(bytes_of(io::hmac_sha256(bytes_of(salted), "Client Key"))),

@@ -60,6 +60,8 @@ Status FakeEtcd::answer(io::Socket& socket) {
     response = range(request);
   } else if (text.starts_with("POST /v3/kv/put ")) {
     response = put(request);
+  } else if (text.starts_with("POST /v3/maintenance/status ")) {
+    response = Json::object();
   } else {
     CHECK(text.starts_with("POST /v3/kv/txn "));
     response = transact(request);
