@@ -15,6 +15,7 @@ foreach(layer base io page log storage memory pool btree txn sql pgwire cluster 
   add_subdirectory(src/${layer})
 endforeach()
 
+include(cmake/install.cmake)
 add_subdirectory(examples)
 add_subdirectory(test)
 if(SPILLWAY_SANITIZER STREQUAL "")

@@ -26,7 +26,10 @@ function(spillway_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE spillway_${name}_testing GTest::gmock_main)
-    spillway_add_sharded_test(${name}_test 8)
+    # About three files to a shard, so that no shard outlasts the others by much under a sanitizer.
+    list(LENGTH tests files)
+    math(EXPR shards "4 + ${files} / 3")
+    spillway_add_sharded_test(${name}_test ${shards})
   endif()
 endfunction()
 
@@ -38,7 +41,8 @@ function(spillway_add_sources target sources links)
     add_library(${target} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(${target} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
+                                                $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(${target} ${scope} ${links})
 endfunction()
 

@@ -29,3 +29,15 @@ def test_the_example_builds_and_runs_as_another_project(tmp_path):
     for step in steps:
         run("bash", "-c", step, cwd=build)
     run(build / "application")
+
+
+def test_the_examples_build_with_gcc_against_the_installed_library(tmp_path):
+    build = tmp_path / "build"
+    run("cmake", "--install", SPILLWAY.parent, "--prefix", tmp_path / "installed")
+    (tmp_path / "installed").rename(tmp_path / "moved")
+    run("cmake", "-S", shutil.copytree(ROOT / "examples", tmp_path / "examples"), "-B", build, "-G", "Ninja",
+        "-DCMAKE_CXX_COMPILER=g++", f"-DCMAKE_PREFIX_PATH={tmp_path / 'moved'}")
+    assert str(ROOT) not in run("ninja", "-t", "commands", cwd=build)
+    run("ninja", cwd=build)
+    run(build / "ledger_example")
+    assert [run(build / "embedded_example", cwd=tmp_path).splitlines()[-1] for _ in range(2)] == ["run 1", "run 2"]

@@ -5,8 +5,8 @@
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
 #include "cli/local/create.h"
-#include "cli/node/directory_lock.h"
 #include "cli/node/unfinished_restore.h"
+#include "io/real/directory_lock.h"
 #include "io/real/disk_call.h"
 #include "storage/backup/first_placement.h"
 
@@ -95,8 +95,8 @@ Status restore(const RestoreRequest& request) {
     ASSIGN_OR_RETURN(const Manifest manifest,
                      Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
     RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock,
-                     DirectoryLock::take(request.directory, io::after(time_to_get_directory)));
+    ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                     io::DirectoryLock::take(request.directory, io::after(time_to_get_directory)));
     if (Manifest::load(request.directory).ok()) {
       return error(Code::already_exists, "{} holds a cluster, so it is left alone", request.directory);
     }
@@ -112,8 +112,8 @@ Status restore_node(const Access& access, const storage::RestoreSource& source,
   ASSIGN_OR_RETURN(options.stores, list_stores(fleet, node));
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
     RETURN_IF_ERROR(environment.disk().create_directories(node.directory));
-    ASSIGN_OR_RETURN(const DirectoryLock lock,
-                     DirectoryLock::take(node.directory, io::after(time_to_get_directory)));
+    ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                     io::DirectoryLock::take(node.directory, io::after(time_to_get_directory)));
     ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
     std::erase(names, "lost+found");
     std::erase(names, unfinished_restore_mark);

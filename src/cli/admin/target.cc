@@ -4,7 +4,7 @@
 
 #include "cli/admin/bulk_work.h"
 #include "cli/local/launcher.h"
-#include "cli/node/directory_lock.h"
+#include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 
 namespace spillway::cli {
@@ -214,7 +214,8 @@ Result<std::vector<NodeRecord>> Target::nodes(io::Duration patience) {
 // It is read again under the lock, since another command may have changed it.
 Status Target::change_manifest(const std::function<Status(Manifest&)>& change) {
   const std::string directory = local()->directory();
-  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                   io::DirectoryLock::take(directory, io::after(lock_time_limit)));
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory));
   RETURN_IF_ERROR(change(manifest));
   RETURN_IF_ERROR(manifest.save(environment_.disk()));

@@ -4,8 +4,8 @@
 #include "cli/admin/verify.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/repair_commands.h"
-#include "cli/node/directory_lock.h"
 #include "cli/node/run_node.h"
+#include "io/real/directory_lock.h"
 #include "storage/backup/repository/location.h"
 
 namespace spillway::cli {
@@ -21,8 +21,8 @@ Status back_up_locally(Target& target, const BackupRequest& request, DiskWatch& 
   watch.set_patience(time_to_make_directory);
   RETURN_IF_ERROR(target.environment().disk().create_directories(request.location));
   watch.set_patience(DiskWatch::usual_patience);
-  ASSIGN_OR_RETURN(const DirectoryLock lock,
-                   DirectoryLock::take(request.location, io::after(std::chrono::seconds(2))));
+  ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                   io::DirectoryLock::take(request.location, io::after(std::chrono::seconds(2))));
   return back_up(target, request);
 }
 

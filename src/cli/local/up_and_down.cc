@@ -2,9 +2,9 @@
 
 #include "cli/local/create.h"
 #include "cli/local/launcher.h"
-#include "cli/node/directory_lock.h"
 #include "cli/node/unfinished_restore.h"
 #include "cluster/node/control.h"
+#include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 
 namespace spillway::cli {
@@ -104,7 +104,8 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
     if (!settings.archive.empty()) RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
     RETURN_IF_ERROR(make(directory));
   }
-  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                   io::DirectoryLock::take(directory, io::after(lock_time_limit)));
   Result<Manifest> manifest = Manifest::load(directory);
   const bool is_new = manifest.status().is(Code::not_found);
   if (is_new) manifest = create(directory, settings);
@@ -120,7 +121,8 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
 }
 
 Status down(const std::string& directory) {
-  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::take(directory, io::after(lock_time_limit)));
+  ASSIGN_OR_RETURN(const io::DirectoryLock lock,
+                   io::DirectoryLock::take(directory, io::after(lock_time_limit)));
   ASSIGN_OR_RETURN(const Manifest manifest, Manifest::load(directory));
   RETURN_IF_ERROR(stop_cluster(manifest));
   RETURN_IF_ERROR(check_nothing_runs(manifest));

@@ -6,12 +6,12 @@
 #include <csignal>
 
 #include "cli/node/allocator.h"
-#include "cli/node/directory_lock.h"
 #include "cli/node/message_sink.h"
 #include "cli/node/systemd.h"
 #include "cli/node/wrong_setting.h"
 #include "cluster/node/presence.h"
 #include "cluster/node/version.h"
+#include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 #include "io/real/machine_limits.h"
 #include "storage/backup/server/backup_server.h"
@@ -110,13 +110,14 @@ class RunningNode {
 
   Status lock_directory(const std::string& directory) {
     RETURN_IF_ERROR(environment_.disk().create_directories(directory));
-    ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::take(directory, io::after(predecessor_time_limit)));
+    ASSIGN_OR_RETURN(io::DirectoryLock lock,
+                     io::DirectoryLock::take(directory, io::after(predecessor_time_limit)));
     lock_.emplace(std::move(lock));
     return {};
   }
 
   io::Environment& environment_;
-  std::optional<DirectoryLock> lock_;
+  std::optional<io::DirectoryLock> lock_;
   std::unique_ptr<cluster::Role> role_;
   std::optional<cluster::Presence> presence_;
 };
@@ -233,13 +234,13 @@ Status run_backup_server(const NodeProcess& process) {
   io::RealEnvironment environment(
       {.workers = process.workers, .thread_name = "backup", .credentials = credentials});
 
-  std::optional<DirectoryLock> lock;
+  std::optional<io::DirectoryLock> lock;
   std::unique_ptr<storage::BackupServer> server;
   RETURN_IF_ERROR(start_on(environment, 0, [&]() -> Status {
     RETURN_IF_ERROR(wait_until_free(environment.network(), process.self.address));
     RETURN_IF_ERROR(environment.disk().create_directories(process.directory));
-    ASSIGN_OR_RETURN(DirectoryLock taken,
-                     DirectoryLock::take(process.directory, io::after(predecessor_time_limit)));
+    ASSIGN_OR_RETURN(io::DirectoryLock taken,
+                     io::DirectoryLock::take(process.directory, io::after(predecessor_time_limit)));
     lock.emplace(std::move(taken));
     ASSIGN_OR_RETURN(server,
                      storage::BackupServer::start(environment, process.self.address, process.directory));

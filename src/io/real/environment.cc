@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "io/real/disk.h"
 #include "io/real/network.h"
+#include "io/real/private_network.h"
 #include "io/real/ring.h"
 #include "io/real/watchdog.h"
 #include "io/real/worker_thread.h"
@@ -35,7 +36,8 @@ Seat seat_of(size_t thread, const RealOptions& options) {
 
 RealEnvironment::RealEnvironment(const RealOptions& options)
     : credentials_(options.credentials),
-      network_(make_tcp_network(options.zone_distance)),
+      network_(options.has_private_network ? make_private_network()
+                                           : make_tcp_network(options.zone_distance)),
       disk_(make_file_system_disk()),
       worker_count_(options.workers) {
   CHECK(options.workers > 0);

@@ -1,4 +1,4 @@
-// The real machine: worker threads with one io_uring each, TCP, and the file system.
+// The real machine: worker threads with one Ring each, TCP, and the file system.
 //   RealEnvironment environment({.workers = 4});
 //   environment.run([&] { Node node(environment); ... });
 // Every TaskGroup, socket and file must be gone before the environment is.
@@ -37,6 +37,10 @@ struct RealOptions {
   // Turn it on where a standby takes over, as for a database node (journal/interrupts.md).
   Duration watchdog_limit{};
   ZoneDistance zone_distance;
+  // Gains that no other process can connect; there is no figure to measure. It is off because nodes must
+  // reach each other. Turn it on if all are in this process, as an embedded database does
+  // (journal/starting-anywhere.md).
+  bool has_private_network = false;
   std::string thread_name = "worker";
   Credentials credentials;
 };

@@ -262,4 +262,8 @@ std::unique_ptr<Network> make_tcp_network(const ZoneDistance& distance) {
   return std::make_unique<TcpNetwork>(distance);
 }
 
+std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer) {
+  return std::make_unique<TcpSocket>(std::move(socket), std::move(peer));
+}
+
 }  // namespace spillway::io

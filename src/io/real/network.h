@@ -4,6 +4,7 @@
 #include <string>
 
 #include "io/network.h"
+#include "io/real/descriptor.h"
 
 namespace spillway::io {
 
@@ -16,5 +17,7 @@ struct ZoneDistance {
 };
 
 std::unique_ptr<Network> make_tcp_network(const ZoneDistance& distance = {});
+// For a stream socket that is connected.
+std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer);
 
 }  // namespace spillway::io

@@ -85,6 +85,21 @@ std::span<const DeclaredView> catalog_views() {
         NULL::float8 AS idle_in_transaction_time, NULL::int8 AS sessions, NULL::int8 AS sessions_abandoned,
         NULL::int8 AS sessions_fatal, NULL::int8 AS sessions_killed, NULL::timestamptz AS stats_reset
       FROM pg_database d)"},
+      // No query conflicts with replay, and a database node never writes a page.
+      {"pg_stat_database_conflicts", R"(
+      SELECT oid AS datid, datname, 0::int8 AS confl_tablespace, 0::int8 AS confl_lock, 0::int8 AS
+        confl_snapshot, 0::int8 AS confl_bufferpin, 0::int8 AS confl_deadlock
+      FROM pg_database)"},
+      {"pg_stat_bgwriter", R"(
+      SELECT 0::int8 AS checkpoints_timed, 0::int8 AS checkpoints_req, 0::float8 AS checkpoint_write_time,
+        0::float8 AS checkpoint_sync_time, 0::int8 AS buffers_checkpoint, 0::int8 AS buffers_clean, 0::int8 AS
+        maxwritten_clean, 0::int8 AS buffers_backend, 0::int8 AS buffers_backend_fsync, 0::int8 AS
+        buffers_alloc, pg_postmaster_start_time() AS stats_reset)"},
+      // The keepers archive the log, and only their metrics know how far.
+      {"pg_stat_archiver", R"(
+      SELECT NULL::int8 AS archived_count, NULL::text AS last_archived_wal, NULL::timestamptz AS
+        last_archived_time, NULL::int8 AS failed_count, NULL::text AS last_failed_wal, NULL::timestamptz AS
+        last_failed_time, NULL::timestamptz AS stats_reset)"},
   };
   return all;
 }

@@ -95,7 +95,7 @@ constexpr ComputedRelation all_empty_relations[] = {
      "pubname name, schemaname name, tablename name, attnames name[], rowfilter text"},
     {"pg_replication_slots", 12205,
      "slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool, active bool,"
-     " active_pid int4, xmin oid, catalog_xmin oid, restart_lsn text, confirmed_flush_lsn text, "
+     " active_pid int4, xmin oid, catalog_xmin oid, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, "
      "wal_status text, safe_wal_size int8, two_phase bool"},
     {"pg_rules", 12206, "schemaname name, tablename name, rulename name, definition text"},
     {"pg_seclabels", 12207,
@@ -108,8 +108,8 @@ constexpr ComputedRelation all_empty_relations[] = {
      "elem_count_histogram float4[]"},
     {"pg_stat_replication", 12209,
      "pid int4, usesysid oid, usename name, application_name text, client_addr text, client_hostname text,"
-     " client_port int4, backend_start timestamptz, backend_xmin oid, state text, sent_lsn text, "
-     "write_lsn text, flush_lsn text, replay_lsn text, write_lag interval, flush_lag interval, "
+     " client_port int4, backend_start timestamptz, backend_xmin oid, state text, sent_lsn pg_lsn, "
+     "write_lsn pg_lsn, flush_lsn pg_lsn, replay_lsn pg_lsn, write_lag interval, flush_lag interval, "
      "replay_lag interval, sync_priority int4, sync_state text, reply_time timestamptz"},
     {"pg_user_mappings", 12210,
      "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions text[]"},

@@ -38,7 +38,7 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "numrange",
                                                                 "oidvector",
                                                                 "path",
-                                                                "pg_lsn",
+
                                                                 "pg_snapshot",
                                                                 "point",
                                                                 "polygon",

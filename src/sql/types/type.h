@@ -45,6 +45,7 @@ enum class TypeId : uint16_t {
   record = 2249,
   void_type = 2278,  // What a function gives that has no result. Its one value is empty.
   uuid = 2950,
+  pg_lsn = 3220,
   enumeration = 3500,  // Any type that CREATE TYPE has made. Its modifier is its own OID.
   jsonb = 3802,
   regnamespace = 4089,

@@ -17,7 +17,7 @@ using enum TypeId;
 }  // namespace
 
 std::optional<Type> conversion_named(std::string_view name) {
-  for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz}) {
+  for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz, pg_lsn}) {
     if (name == internal_name(id)) return id;
   }
   return std::nullopt;

@@ -57,6 +57,8 @@ constexpr const TypeDescriptor* find_descriptor(TypeId id) {
       return &regproc_descriptor;
     case TypeId::regoper:
       return &regoper_descriptor;
+    case TypeId::pg_lsn:
+      return &pg_lsn_descriptor;
     case TypeId::regoperator:
       return &regoperator_descriptor;
     case TypeId::regprocedure:

@@ -23,6 +23,7 @@ extern const TypeDescriptor jsonb_descriptor;
 extern const TypeDescriptor name_descriptor;
 extern const TypeDescriptor numeric_descriptor;
 extern const TypeDescriptor oid_descriptor;
+extern const TypeDescriptor pg_lsn_descriptor;
 extern const TypeDescriptor record_descriptor;
 extern const TypeDescriptor regclass_descriptor;
 extern const TypeDescriptor regnamespace_descriptor;

@@ -1,0 +1,6 @@
+include(CMakeFindDependencyMacro)
+foreach(package absl fmt spdlog OpenSSL Threads)
+  find_dependency(${package})
+endforeach()
+find_dependency(Boost 1.74 COMPONENTS context)
+include(${CMAKE_CURRENT_LIST_DIR}/SpillwayTargets.cmake)
