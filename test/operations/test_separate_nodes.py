@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import tarfile
 
@@ -37,6 +38,23 @@ def test_the_deb_holds_the_program_and_its_units(packages):
 def test_the_archive_brings_all_libraries_but_the_c_library(packages):
     lines = subprocess.check_output(["ldd", next(packages.glob("*/bin/spillway"))], text=True).splitlines()
     assert {line.split(".")[0].strip() for line in lines if "=>" in line and str(packages) not in line} <= {"libc", "libm"}
+
+
+def test_the_links_in_the_packaged_documents_work(packages):
+    documents = list(packages.glob("*/share/doc/spillway/**/*.md"))
+    links = [page.parent / link for page in documents for link in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
+    assert len(links) > 100 and [link for link in links if not link.exists()] == []
+
+
+@pytest.mark.slow
+def test_the_deb_runs_the_demo_by_itself(packages, tmp_path):
+    subprocess.run(["dpkg-deb", "--extract", next(packages.glob("*.deb")), tmp_path], check=True)
+    ports = PortBlock()
+    demo = subprocess.run([tmp_path / "usr/bin/spillway-demo", "--scale=65536", "--seconds=3", f"--port={ports.first}"],
+                          cwd=tmp_path, capture_output=True, text=True,
+                          preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4]))
+    ports.release()
+    assert demo.returncode == 0 and "They balance" in demo.stdout, demo.stderr
 
 
 def test_a_cluster_is_built_by_hand(packages, tmp_path):

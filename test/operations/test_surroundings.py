@@ -108,5 +108,5 @@ def test_the_stock_exporter_scrapes_without_an_error(cluster, tmp_path):
             env=os.environ | {"DATA_SOURCE_NAME": source}, stderr=cleanup.enter_context((tmp_path / "log").open("w"))))
         cleanup.callback(exporter.kill)
         metrics = eventually(lambda: read_metrics(f"http://127.0.0.1:{ports.first}/metrics"), tolerate=OSError)
-    assert "level=error" not in (tmp_path / "log").read_text()
+    assert not [line for line in (tmp_path / "log").read_text().splitlines() if " err=" in line]
     assert metrics["pg_up"] == 1 and metrics["pg_exporter_last_scrape_error"] == 0

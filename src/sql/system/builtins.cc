@@ -34,7 +34,7 @@ constexpr auto known_functions = std::to_array<KnownFunction>({
     {1798, "oidin"},          {2218, "regclassin"},     {2220, "regtypein"},    {2290, "record_in"},
     {2952, "uuid_in"},        {200, "float4in"},        {321, "json_in"},       {910, "inet_in"},
     {1143, "time_in"},        {1267, "cidr_in"},        {3506, "enum_in"},      {3806, "jsonb_in"},
-    {4084, "regnamespacein"},
+    {4084, "regnamespacein"}, {3229, "pg_lsn_in"},
 });
 
 constexpr uint32_t first_function_oid = 7000;

@@ -6,7 +6,7 @@
 #include "sql/system/builtins.h"
 #include "sql/system/extensions.h"
 #include "sql/system/functions.h"
-#include "sql/system/log_positions.h"
+#include "sql/system/monitoring_functions.h"
 #include "sql/system/object_names.h"
 #include "sql/system/objects.h"
 #include "sql/system/partitions.h"
@@ -67,7 +67,7 @@ Routines routines_of(ObjectId space) {
        {absent_feature_routines(), acl_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
         object_name_routines(), stored_function_routines(), object_routines(), partition_routines(),
-        privilege_routines(), session_control_routines(), size_routines(), log_position_routines(), statement_statistics_routines()}) {
+        privilege_routines(), session_control_routines(), size_routines(), monitoring_routines(), statement_statistics_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -339,7 +339,12 @@ TEST(Expiry, APowerCutAtAnyMomentLeavesEachBackupWholeOrPlainlyGone) {
   });
 }
 
-TEST(Expiry, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
+// The moments at which the backup begins are dealt out to several cases, which can run side by side.
+constexpr int cases_of_race = 12;
+class ExpiryRace : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Moments, ExpiryRace, testing::Range(0, cases_of_race));
+
+TEST_P(ExpiryRace, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
   BackupStory::tell([](BackupStory& story) {
     const std::string directory = "spillway://server-0:7300/backups";
     story.write(4);
@@ -350,6 +355,7 @@ TEST(Expiry, ItNeverTakesTheBaseFromABackupThatBeginsMeanwhile) {
     story.simulation().network().slow_down(slow.name(), {100ms, 100ms});
     std::set<bool> outcomes;
     for (io::Duration delay = 0s, of_expiry = 1s; delay < of_expiry; delay += 300ms) {
+      if (delay > 0s && delay / 300ms % cases_of_race != GetParam()) continue;
       io::TaskGroup expiry(slow);
       expiry.spawn([&, began = io::now()] {
         EXPECT_OK(expire_backups(slow, {directory}, quietly));

@@ -1,10 +1,19 @@
-#include "sql/system/log_positions.h"
+#include "sql/system/monitoring_functions.h"
+
+#include <chrono>
 
 #include "sql/executor/session_state.h"
 #include "sql/expression/strict.h"
+#include "sql/types/datetime.h"
 
 namespace spillway::sql::system {
 namespace {
+
+const std::chrono::system_clock::time_point start_of_process = std::chrono::system_clock::now();
+
+int64_t start_time() {
+  return timestamp_from_unix_micros(start_of_process.time_since_epoch() / std::chrono::microseconds(1));
+}
 
 int64_t current_position(Call call) {
   return static_cast<int64_t>(Execution::of(call.context).transaction().visible_position());
@@ -14,11 +23,12 @@ Numeric bytes_between(int64_t later, int64_t earlier) { return subtract(Numeric{
 
 }  // namespace
 
-Routines log_position_routines() {
+Routines monitoring_routines() {
   using enum TypeId;
   return {
       {"pg_current_wal_flush_lsn", {}, pg_lsn, strict<current_position>, Stability::volatile_call},
       {"pg_current_wal_lsn", {}, pg_lsn, strict<current_position>, Stability::volatile_call},
+      {"pg_postmaster_start_time", {}, timestamp_tz, strict<start_time>, Stability::stable},
       {"pg_wal_lsn_diff", {pg_lsn, pg_lsn}, numeric, strict<bytes_between>},
   };
 }
