@@ -67,7 +67,8 @@ Routines routines_of(ObjectId space) {
        {absent_feature_routines(), acl_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
         object_name_routines(), stored_function_routines(), object_routines(), partition_routines(),
-        privilege_routines(), session_control_routines(), size_routines(), monitoring_routines(), statement_statistics_routines()}) {
+        privilege_routines(), session_control_routines(), size_routines(), monitoring_routines(),
+        statement_statistics_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;
