@@ -7,7 +7,6 @@ import signal
 import subprocess
 import urllib.request
 
-import psycopg
 import pytest
 
 from harness import SPILLWAY, Cluster, PortBlock, eventually, read_metrics
