@@ -38,3 +38,18 @@ Less than we hoped, as far as we can tell. In the two runs that we watched after
 against storage, where before dozens a second often were, and the stalls every 1.8 s were gone. But two alternating
 pairs of runs drowned in the host's noise, so we have no figure for what the longer walks cost, and
 [rarer stalls](where-the-time-goes.md) remain.
+
+## Later: what the longer walks cost
+
+A profile of the memory nodes showed them stalling in their preloads, which points at the page tables. So we tried huge pages again: two runs each in turn, on 12 cores
+of an EPYC at scale 2048.
+
+| | Small pages | Huge pages |
+|---|---|---|
+| The memory nodes' own time for a transaction, us | 6.5, 6.1 | 5.6, 5.6 |
+| Their time in the kernel, us | 3.7, 2.7 | 4.8, 4.1 |
+| p99.9, ms | 26, 16 | 32, 37 |
+| Loading, s | 5.2, 5.0 | 6.0, 5.9 |
+
+The walks cost under a microsecond, and the first touches give it back. Small pages stay. In the storage nodes the largest item of our own was following the links of a
+page's buffered redo, at 0.7 us. Loading a link without a copy changed nothing, since the time is in the cache misses. In both kinds of node a fifth of the time goes into being woken.

@@ -104,6 +104,7 @@ void fill_settings(RowWriter& writer) {
     const std::string_view value = settings.value_of(parameter);
     writer.add({{"name", parameter.name},
                 {"setting", in_unit(value)},
+                {"short_desc", std::string_view()},  // Tools cannot read a NULL here.
                 {"vartype", type},
                 {"context", parameter.canonical == nullptr ? "internal"
                             : parameter.is_privileged      ? "superuser"
