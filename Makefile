@@ -10,7 +10,7 @@ CTEST = ctest -j$(JOBS) --output-on-failure --no-tests=error --timeout $(TEST_SE
 PYTEST = $(PYTHON) -m pytest test -q -n $(WORKERS) --junit-xml '$(RESULTS)'
 
 .NOTPARALLEL:
-.PHONY: all bench chaos demo demo-zones profile package packages all-packages simulate fuzz clean
+.PHONY: all bench chaos demo demo-zones lists profile package packages all-packages simulate fuzz clean
 .PHONY: test check lint quick-lint tidy programs address-programs thread-programs
 .PHONY: unit-test address-test thread-test cluster-test timing-test unit-check cluster-check
 
@@ -24,6 +24,9 @@ profile: | all-packages
 	ninja -C build-profile -j$(JOBS) spillway
 	bench/profile/train build-profile/spillway $(TRAIN_FLAGS)
 	$(MAKE) all
+
+lists: all-packages all
+	tools/generate-lists >docs/reference/lists.md
 
 demo: all
 	@tools/demo
