@@ -29,4 +29,10 @@ struct KeyRange {
 
 enum class Direction : uint8_t { forward, backward };
 
+// An estimate in two parts, which add up.
+struct RangeSize {
+  double rows = 0;
+  double leaves = 0;  // Those whose rows were not counted.
+};
+
 }  // namespace spillway

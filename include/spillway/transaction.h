@@ -14,6 +14,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "spillway/cursor.h"
@@ -89,6 +90,11 @@ enum class ViewPurpose : uint8_t {
 struct TreeKey {
   TreeId tree{};
   Bytes key{};
+};
+
+struct TreeSample {
+  std::vector<std::pair<std::string, std::string>> rows;  // Keys and values. No long value is among them.
+  double rows_per_leaf = 0;
 };
 
 enum class Savepoint : uint32_t {};
@@ -195,6 +201,12 @@ class Transaction {
   // The bytes of the tree's pages, as last committed. It waits for no lock and reads about a thousand pages
   // at most, so beyond some gigabytes it is an estimate.
   Result<uint64_t> tree_bytes(TreeId tree);
+
+  // These two are for choosing a plan. They glance at the latest pages, which lack this transaction's writes,
+  // and are exempt from X4: show nobody what they return. They soon give up on a page that does not come.
+  Result<RangeSize> estimate_size(TreeId tree, const KeyRange& range = {});
+  // About so many rows, from so many leaves that are spread evenly over the tree.
+  Result<TreeSample> sample_rows(TreeId tree, size_t leaves, size_t rows);
 
   // Starts to fetch what a read or write of `key` will need, and returns at once: true if that call
   // would have to wait now. Only a hint; it needs no open transaction.

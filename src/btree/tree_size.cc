@@ -15,14 +15,6 @@ namespace {
 
 constexpr size_t nodes_read_ahead = 32;
 
-std::vector<PageId> even_sample(const std::vector<PageId>& nodes, size_t most) {
-  const size_t count = std::min(nodes.size(), most);
-  std::vector<PageId> sample;
-  sample.reserve(count);
-  for (size_t i = 0; i < count; ++i) sample.push_back(nodes[(2 * i + 1) * nodes.size() / (2 * count)]);
-  return sample;
-}
-
 // Nothing if the root has changed its level meanwhile, or a whole small level has gone.
 Result<std::optional<uint64_t>> try_to_count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
                                                    io::Deadline deadline) {
@@ -59,6 +51,14 @@ Result<std::optional<uint64_t>> try_to_count_pages(pool::BufferPool& pool, RootI
 }
 
 }  // namespace
+
+std::vector<PageId> even_sample(const std::vector<PageId>& nodes, size_t most) {
+  const size_t count = std::min(nodes.size(), most);
+  std::vector<PageId> sample;
+  sample.reserve(count);
+  for (size_t i = 0; i < count; ++i) sample.push_back(nodes[(2 * i + 1) * nodes.size() / (2 * count)]);
+  return sample;
+}
 
 Result<uint64_t> count_pages(pool::BufferPool& pool, RootId root, size_t sample_nodes,
                              io::Deadline deadline) {

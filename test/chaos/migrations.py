@@ -59,7 +59,7 @@ def _compare_index(ask, table, builds):
     digest = f"count(*)::text || ' ' || coalesce(sum({table.indexed} % 9973 * ({table.key.split(',')[0]} % 9967)), 0)::text"
     by_table = f"SELECT {digest} FROM {table.name}"
     by_index = f"{by_table} WHERE {table.indexed} > -1000000000"
-    plan = " ".join(line for line, in ask(f"EXPLAIN {by_index}"))
+    plan = " ".join(line for line, in ask("SET LOCAL enable_seqscan = off", f"EXPLAIN {by_index}"))
     (in_table, in_index), = ask(f"SELECT ({by_table}), ({by_index})")
     return ["views", table.name, {"table": in_table, "index": in_index, "is_read_by_index": f" {_index_name(table, builds)} " in plan}]
 
@@ -115,9 +115,10 @@ CLIENTS = 2 * [([build_index, build_index, rewrite, rewrite, add_and_drop_a_chec
 
 
 def read_final(connection):
-    def ask(statement):
-        return connection.run([statement])[0]
+    def ask(*statements):
+        return connection.run(list(statements))[-1]
 
+    ask("SET enable_seqscan = off")
     return [step for id, in ask("SELECT id FROM migration") for step in _look(ask, int(id))]
 
 

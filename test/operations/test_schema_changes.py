@@ -63,8 +63,10 @@ def test_a_build_that_a_failover_cuts_short_leaves_nothing_and_can_be_repeated(s
         updates.make_progress()
 
     by_index = "SELECT id, md5(filler) FROM cold WHERE filler >= ''"
-    assert "by_filler" in str(cluster.sql(f"EXPLAIN {by_index}"))
-    assert sorted(cluster.sql(by_index)) == cluster.sql("SELECT id, md5(filler) FROM cold ORDER BY id")
+    with cluster.connect() as connection:
+        connection.execute("SET enable_seqscan = off")
+        assert "by_filler" in str(connection.execute(f"EXPLAIN {by_index}").fetchall())
+        assert sorted(connection.execute(by_index)) == cluster.sql("SELECT id, md5(filler) FROM cold ORDER BY id")
 
 
 def test_the_primary_stays_while_9000_clients_wait_behind_one_alter(start_cluster):

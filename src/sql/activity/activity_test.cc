@@ -15,7 +15,7 @@ TEST(Activity, PagesCountForTheTaskThatUsedThem) {
     holder.must("BEGIN; DELETE FROM t WHERE id = 1");
     waiter.start_blocked("SELECT FROM t WHERE id = 1 FOR UPDATE");
     const PageReads before = PageReads::current();
-    holder.must("SELECT count(*) FROM generate_series(1, 1000) n JOIN t ON id = n; ROLLBACK");
+    holder.must("SELECT (SELECT id FROM t WHERE id = n) FROM generate_series(2, 1001) n; ROLLBACK");
     EXPECT_GE(PageReads::current().since(before).local_hits, 1000);
     waiter.finish();
     EXPECT_EQ(

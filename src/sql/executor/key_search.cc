@@ -62,7 +62,41 @@ void KeyHint::add_to(KeyBatch& keys, EvaluationContext& context, const Plan& pla
 
 void KeyRanges::compute(const KeySearch& search, EvaluationContext& context) {
   prefixes_.clear();
+  if (!search.any_of.empty()) return compute_union(search.any_of, context);
   if (!search.ranged || compute_edges(search, context)) compute_prefixes(search.equal, context);
+}
+
+void KeyRanges::compute_union(std::span<const KeySearch> searches, EvaluationContext& context) {
+  const bool are_prefixes = std::ranges::all_of(searches, [&](const KeySearch& one) {
+    return !one.ranged && one.equal.size() == searches.front().equal.size();
+  });
+  std::vector<std::pair<std::string, std::optional<std::string>>> ranges;
+  for (const KeySearch& search : searches) {
+    KeyRanges part;
+    part.compute(search, context);
+    for (size_t i = 0; i < part.size(); ++i) {
+      check_for_interrupts();
+      if (are_prefixes) {
+        prefixes_.push_back(std::move(part.prefixes_[i]));
+      } else if (const std::optional<KeyRange> one = part.range(i)) {
+        ranges.emplace_back(one->begin, one->end);
+      }
+    }
+  }
+  if (are_prefixes) return sort_prefixes();
+  std::ranges::sort(ranges, [](const auto& left, const auto& right) {
+    check_for_interrupts();
+    return left.first < right.first;
+  });
+  ends_.clear();
+  for (auto& [begin, end] : ranges) {
+    if (ends_.empty() || (ends_.back() && ends_.back() < begin)) {
+      prefixes_.push_back(std::move(begin));
+      ends_.push_back(std::move(end));
+    } else if (ends_.back() && (!end || ends_.back() < end)) {
+      ends_.back() = std::move(end);
+    }
+  }
 }
 
 void KeyRanges::compute_prefixes(std::span<const KeyPart> parts, EvaluationContext& context) {
@@ -81,6 +115,10 @@ void KeyRanges::compute_prefixes(std::span<const KeyPart> parts, EvaluationConte
     append_key(list->field, array[i], prefixes_.emplace_back(before));
     prefixes_.back().append(after);
   }
+  sort_prefixes();
+}
+
+void KeyRanges::sort_prefixes() {
   std::ranges::sort(prefixes_, [](const std::string& left, const std::string& right) {
     check_for_interrupts();
     return left < right;
@@ -99,20 +137,42 @@ bool KeyRanges::compute_edges(const KeySearch& search, EvaluationContext& contex
     last_ = first_;
     return true;
   }
-  const auto compute_edge = [&](const KeyBound& bound, Edge& edge) {
-    edge.suffix.clear();
-    edge.inclusive = bound.inclusive;
-    if (bound.value == nullptr) {
-      append_not_null_prefix(field, edge.suffix);
+  return compute_edge(search, true, context, first_) && compute_edge(search, false, context, last_);
+}
+
+// False if a bound is NULL.
+bool KeyRanges::compute_edge(const KeySearch& search, bool is_first, EvaluationContext& context, Edge& edge) {
+  edge = {};
+  for (size_t distance = 0; edge.inclusive; ++distance) {
+    Edge tightest;
+    const auto consider = [&](const KeyField& field, bool is_lower, const KeyBound& bound) {
+      if (bound.value == nullptr || (is_lower != field.descending) != is_first) return true;
+      std::string key;
+      if (!append_key_parts({{KeyPart{field, bound.value}}}, context, key)) return false;
+      if (key == tightest.suffix) {
+        tightest.inclusive &= bound.inclusive;
+      } else if (tightest.suffix.empty() || (key > tightest.suffix) == is_first) {
+        tightest = {std::move(key), bound.inclusive};
+      }
       return true;
+    };
+    if (distance == 0 &&
+        !(consider(*search.ranged, true, search.lower) && consider(*search.ranged, false, search.upper)))
+      return false;
+    for (const FurtherBound& further : search.further_bounds) {
+      if (further.distance == distance && !consider(further.field, further.is_lower, further.bound))
+        return false;
     }
-    return append_key_parts({{KeyPart{field, bound.value}}}, context, edge.suffix);
-  };
-  return compute_edge(search.lower, field.descending ? last_ : first_) &&
-         compute_edge(search.upper, field.descending ? first_ : last_);
+    if (tightest.suffix.empty()) break;
+    edge.suffix += tightest.suffix;
+    edge.inclusive = tightest.inclusive;
+  }
+  if (edge.suffix.empty()) append_not_null_prefix(*search.ranged, edge.suffix);
+  return true;
 }
 
 std::optional<KeyRange> KeyRanges::range(size_t position) {
+  if (!ends_.empty()) return KeyRange{prefixes_[position], ends_[position]};
   begin_.assign(prefixes_[position]).append(first_.suffix);
   if (!first_.inclusive && !advance_past_prefix(begin_)) return std::nullopt;
   end_.assign(prefixes_[position]).append(last_.suffix);

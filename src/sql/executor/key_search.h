@@ -31,9 +31,21 @@ struct KeyBound {
   bool inclusive = true;
 };
 
+// A bound on the ranged column, or on one after it. The latter narrows a search only at an inclusive end:
+// with a >= 1 AND b > 5 it begins after (1, 5).
+struct FurtherBound {
+  size_t distance;  // From the ranged column.
+  KeyField field;
+  bool is_lower;
+  KeyBound bound;
+};
+
 struct KeySearch {
   // Whether it is a lookup of whole keys, each of which one row has at most.
   bool names_unique_keys_of(const Index& index) const {
+    if (!any_of.empty())
+      return std::ranges::all_of(any_of,
+                                 [&](const KeySearch& one) { return one.names_unique_keys_of(index); });
     return index.is_unique() && equal.size() == index.columns.size() &&
            std::ranges::none_of(equal, &KeyPart::finds_null);
   }
@@ -44,6 +56,9 @@ struct KeySearch {
   KeyBound lower;
   KeyBound upper;
   const Expression* like_pattern = nullptr;
+  std::vector<FurtherBound> further_bounds;
+
+  std::vector<KeySearch> any_of;  // In place of all the above: the keys that any of these wants.
 };
 
 // Appends parts that are not lists. False if one equals nothing.
@@ -61,7 +76,7 @@ struct KeyHint {
   void add_to(KeyBatch& keys, EvaluationContext& context, const Plan& plan) const;
 
   TreeId tree{};              // That of a partitioned table stands for those of its partitions.
-  KeySearch search;           // Without a list or a pattern.
+  KeySearch search;           // Only single values, and a bound at each end at most.
   bool is_whole_key = false;  // Otherwise it is where a scan in this direction begins.
   Direction direction = Direction::forward;
 };
@@ -86,10 +101,15 @@ class KeyRanges {
 
   void compute_prefixes(std::span<const KeyPart> parts, EvaluationContext& context);
   bool compute_edges(const KeySearch& search, EvaluationContext& context);
+  static bool compute_edge(const KeySearch& search, bool is_first, EvaluationContext& context, Edge& edge);
+  void compute_union(std::span<const KeySearch> searches, EvaluationContext& context);
+  void sort_prefixes();
 
   absl::InlinedVector<std::string, 1> prefixes_;
   Edge first_;
   Edge last_;
+  std::vector<std::optional<std::string>>
+      ends_;  // If there are any, the ranges lie between the prefixes and these.
   std::string begin_;
   std::string end_;
 };

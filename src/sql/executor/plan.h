@@ -11,6 +11,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/command.h"
 #include "sql/executor/key_search.h"
+#include "sql/executor/plan_variants.h"
 #include "sql/executor/reference.h"
 #include "sql/executor/requirements.h"
 #include "sql/expression/expression.h"
@@ -50,6 +51,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<std::unique_ptr<ReferentialAction>> referential_actions;
   Fingerprint fingerprint;
   std::unique_ptr<Command> command;
+  std::unique_ptr<PlanVariants> variants;  // If it has any, one of them runs in its place.
+  std::vector<Assumption> assumptions;     // Of a variant.
   std::vector<Type> parameter_types;
   size_t slots = 0;
   std::vector<TreeId> tables;            // To be locked before it runs.

@@ -40,6 +40,7 @@ class InnerQuery final : public Subquery {
   InnerQuery(OperatorPointer root, Slot first, std::vector<Slot> argument_slots)
       : root_(std::move(root)), first_(first), argument_slots_(std::move(argument_slots)) {}
 
+  void set_root(OperatorPointer root) { root_ = std::move(root); }
   const Operator& root() const { return *root_; }
 
   void pass(Expressions arguments, EvaluationContext& context) const override {

@@ -80,10 +80,13 @@ Completion Run::run(const Plan& plan, RowSink& sink) {
 
 Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters, RowSink& sink) {
   state_ = State::spent;
+  std::shared_ptr<const Plan> variant;
   const absl::Cleanup finish = [this] { close(); };
-  execution_.borrow_scratch(plan);
-  execution_.start(plan, parameters, literal_time_);
-  completion_ = plan.command->run(execution_, sink);
+  if (plan.variants) variant = plan.variants->choose(plan, execution_.session(), parameters);
+  const Plan& chosen = variant ? *variant : plan;
+  execution_.borrow_scratch(chosen);
+  execution_.start(chosen, parameters, literal_time_);
+  completion_ = chosen.command->run(execution_, sink);
   execution_.session().block.finish_statement(execution_);
   is_exhausted_ = true;
   // Asking for more rows is no error, and neither is running an empty statement again.
@@ -93,6 +96,12 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
 
 void Run::open(const Plan& plan, const Command& command) {
   state_ = State::spent;
+  if (plan.variants) {
+    CHECK(&command == plan.command.get());
+    const std::shared_ptr<const Plan> variant =
+        plan.variants->choose(plan, execution_.session(), parameters_);
+    return open(*variant, *variant->command);
+  }
   plan_ = plan.shared_from_this();
   command_ = &command;
   fetch_hints(plan);

@@ -17,6 +17,7 @@
 #include "sql/executor/row_shares.h"
 #include "sql/executor/scan_queue.h"
 #include "sql/executor/scratch.h"
+#include "sql/executor/table_statistics.h"
 #include "sql/executor/temporary_space.h"
 
 namespace spillway::sql {
@@ -38,6 +39,9 @@ class Workspace {
   std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
   ExportedSnapshots& exported_snapshots() { return exported_snapshots_; }
   RowShareTable& row_shares() { return row_shares_; }
+  StatisticsCache& statistics() { return statistics_; }
+  // What all the variants of plans take (plan_variants.h). Some may outlive this.
+  const std::shared_ptr<std::atomic<size_t>>& variant_bytes() const { return variant_bytes_; }
 
  private:
   friend class MemoryGrant;
@@ -50,6 +54,8 @@ class Workspace {
   std::atomic<size_t> scan_helper_count_ = 0;
   RowShareTable row_shares_;
   ExportedSnapshots exported_snapshots_;
+  StatisticsCache statistics_;
+  const std::shared_ptr<std::atomic<size_t>> variant_bytes_ = std::make_shared<std::atomic<size_t>>();
   MemoryBudget memory_;
   std::vector<ScratchPool> scratch_pools_;
 };

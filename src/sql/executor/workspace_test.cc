@@ -15,8 +15,9 @@ std::string scrambled(int count) {
   return fmt::format("(SELECT n * 7919::bigint % {0} AS n FROM generate_series(1, {0}) n) numbers", count);
 }
 
+// An inner join would hash the small side.
 std::string join_with(int count) {
-  return fmt::format("SELECT count(*) FROM generate_series(1, 2) n JOIN {} USING (n)", scrambled(count));
+  return fmt::format("SELECT count(*) FROM generate_series(1, 2) n LEFT JOIN {} USING (n)", scrambled(count));
 }
 
 TEST(Workspace, ASortOfManyMoreRunsThanOneMergeTakesIsComplete) {

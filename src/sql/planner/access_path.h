@@ -1,4 +1,4 @@
-// Choosing how to read one table. There are no statistics: the rules in rank() decide.
+// Choosing how to read one table: by a whole unique key if the conditions give one, and otherwise by cost.
 #pragma once
 
 #include <span>
@@ -6,15 +6,12 @@
 
 #include "sql/executor/operators/scan.h"
 #include "sql/expression/order_key.h"
+#include "sql/planner/cost.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
 
-using Conditions = std::vector<const Expression*>;
-
 struct AccessPath {
-  // A whole unique key first, then more equal columns, then tighter bounds, then the wanted order.
-  int rank() const;
   bool has_unique_keys() const;
   bool finds_one_row() const;
   // Where it will begin to read. It is empty if that is not one place in an index.
@@ -23,7 +20,7 @@ struct AccessPath {
   const Index* index = nullptr;
   KeySearch search;
   Direction direction = Direction::forward;
-  bool gives_order = false;
+  size_t ordered_keys = 0;  // As in Estimate.
   bool depends_on_outer_row = false;
   Conditions searched;
   Conditions remaining;
@@ -33,8 +30,11 @@ struct AccessPath {
 };
 
 // Any other table that the conditions name has its row in the frame when the scan starts.
-AccessPath choose_access_path(Planner& planner, const TableSlots& slots, Expressions conditions,
-                              std::span<const OrderKey> order = {});
+AccessPath choose_access_path(Planner& planner, const TableSlots& slots, const RowRequest& request);
+// Of that path.
+Estimate estimate_access(Planner& planner, const TableSlots& slots, const RowRequest& request);
+// Whether that path finds one row at most. It needs no estimate.
+bool fixes_unique_key(Planner& planner, const TableSlots& slots, Expressions conditions);
 
 // What the conditions ask of a key on these columns of the table. It need not have such an index.
 KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions conditions, const Index& key);

@@ -9,6 +9,7 @@
 #include "sql/expression/logic.h"
 #include "sql/expression/records.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/set_calls.h"
@@ -37,7 +38,9 @@ const Expression* row_of_relation(std::span<const RowMember> members, std::span<
 
 const Expression* Clause::bind(const ast::Expr& node) {
   if (ViewUses* uses = planner_.view_context().uses) uses->note_literals_in(node);
-  return planner_.binder().bind(node, *this);
+  const Expression* value = planner_.binder().bind(node, *this);
+  planner_.note_if_volatile(value);
+  return value;
 }
 
 const Expression* Clause::bind_condition(const ast::Expr* node) {
@@ -236,6 +239,8 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
     fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
   }
   limit_list(aggregates_->size(), "the aggregates of a query");
+  planner_.note_if_volatile(call.argument);
+  planner_.note_if_volatile(call.filter);
   auto known = std::ranges::find_if(*aggregates_,
                                     [&](const Aggregate& other) { return equivalent(other.call, call); });
   if (known == aggregates_->end()) known = aggregates_->insert(known, {call, planner_.add_slots(1)});
@@ -244,25 +249,40 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
 }
 
 PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
+  return bind_subquery(
+      select, [](const BoundPointer& query, InnerQuery& inner) { inner.set_root(query->plan({}).root); });
+}
+
+PlannedSubquery Clause::bind_subquery(
+    const ast::SelectStmt& select,
+    absl::FunctionRef<void(const std::shared_ptr<BoundSelect>&, InnerQuery&)> plan) {
   limit_list(planner_.plan().subqueries.size(), "the subqueries of a statement");
   planner_.enclosing_queries().push_back({&names_});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
-  PlannedQuery query = plan_query(select, planner_);
+  const std::shared_ptr<BoundSelect> query = bind_query(select, planner_);
+  auto inner =
+      std::make_unique<InnerQuery>(nullptr, query->first, planner_.enclosing_queries().back().argument_slots);
+  plan(query, *inner);
+  planner_.estimator().add_subquery(*inner, [query] { return query->estimate({}); });
   const EnclosingQuery& own = planner_.enclosing_queries().back();
-  auto& owned = planner_.plan().subqueries.emplace_back(
-      std::make_unique<InnerQuery>(std::move(query.root), query.first, own.argument_slots));
-  PlannedSubquery planned{owned.get(), {}, own.arguments, own.has_volatile_subquery};
-  for (const ResultColumn& column : query.columns) planned.column_types.push_back(column.type);
-  if (!query.columns.empty()) planned.domain = query.columns.front().domain;
+  PlannedSubquery planned{inner.get(), {}, own.arguments, own.has_volatile_subquery};
+  planner_.plan().subqueries.push_back(std::move(inner));
+  for (const ResultColumn& column : query->columns) planned.column_types.push_back(column.type);
+  if (!query->columns.empty()) planned.domain = query->columns.front().domain;
   return planned;
 }
 
 const Expression* Clause::set_call(const SetCall& call) {
+  planner_.note_if_volatile(call.call);
   if (sets_ != nullptr) return sets_->add(call);
   fail(sqlstate::feature_not_supported, "set-returning functions are not allowed in {}", title_);
 }
 
 const Expression* Clause::window_call(const WindowCall& call) {
+  for (const Expression* argument : call.arguments) planner_.note_if_volatile(argument);
+  for (const auto* keys : {&call.partition, &call.order}) {
+    for (const OrderKey& key : *keys) planner_.note_if_volatile(key.value);
+  }
   if (windows_ != nullptr) return windows_->add(call);
   fail(sqlstate::windowing_error, "window functions are not allowed in {}", title_);
 }

@@ -10,6 +10,8 @@
 
 namespace spillway::sql {
 
+class BoundSelect;
+class InnerQuery;
 class SetCalls;
 class Windows;
 
@@ -56,6 +58,14 @@ class Clause : public Scope {
   // Null unless its text is that of a function's statement.
   virtual Variables* variables() const;
 
+ protected:
+  // `plan` is called while the subquery is still the innermost, and sees to it that `inner` gets its root.
+  PlannedSubquery bind_subquery(
+      const ast::SelectStmt& select,
+      absl::FunctionRef<void(const std::shared_ptr<BoundSelect>&, InnerQuery& inner)> plan);
+
+  Planner& planner_;
+
  private:
   void expand_star(std::string_view table, NamedValues& targets);
   void expand_row(const ast::Expr& written, NamedValues& targets);
@@ -66,7 +76,6 @@ class Clause : public Scope {
   const Names* names_with_table(std::string_view table) const;
   bool has_only_outer_columns(const AggregateCall& call) const;
 
-  Planner& planner_;
   const Names& names_;
   std::string_view title_;
   std::vector<Aggregate>* aggregates_;

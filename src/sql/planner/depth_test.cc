@@ -20,13 +20,12 @@ std::string nested_row_comparisons(int depth) {
 // Each level becomes some 65 operators, one on top of the other.
 std::string nested_joins(int depth) {
   std::string tables;
-  std::string conditions;
-  for (int i = 1; i < 32; ++i) {
-    tables += fmt::format(", t j{}", i);
-    conditions += fmt::format(" AND j{}.a = j{}.a", i, i - 1);
-  }
-  return repeated("SELECT DISTINCT j0.a FROM (", depth) + "SELECT a FROM t" +
-         repeated(") j0" + tables + " WHERE j0.a > 0" + conditions + " ORDER BY 1 LIMIT 1", depth);
+  // Each reads the one before it, so the planner cannot find an order that is less deep.
+  for (int i = 1; i < 32; ++i) tables += fmt::format(", abs(j{}.a) j{} (a)", i - 1, i);
+  std::string windows;
+  for (int i = 1; i <= 10; ++i) windows += fmt::format(", rank() OVER (ORDER BY j{}.a)", i);
+  return repeated("SELECT DISTINCT j0.a" + windows + " FROM (", depth) + "SELECT a FROM t" +
+         repeated(") j0" + tables + " WHERE j0.a > 0 ORDER BY 1 LIMIT 1", depth);
 }
 
 constexpr std::string_view create_table =
@@ -47,7 +46,7 @@ TEST(Depth, APlanIsAnsweredUpToItsBoundAndRefusedBeyond) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     sql.must(create_table);
-    const std::string query = fmt::format("({})", nested_joins(40));
+    const std::string query = fmt::format("SELECT a FROM ({}) j", nested_joins(40));
     EXPECT_EQ(sql(query + repeated(" UNION SELECT 1 FROM t, t u", 500)), "1");
     EXPECT_EQ(sql(query + repeated(" UNION SELECT 1 FROM t, t u", 650)), "54001");
     EXPECT_EQ(sql.last_error().message, "the query's plan is nested too deeply");

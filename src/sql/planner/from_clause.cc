@@ -8,6 +8,7 @@
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/select.h"
 #include "sql/planner/system_relations.h"
@@ -16,7 +17,7 @@
 namespace spillway::sql {
 namespace {
 
-NamedValues output_of(const PlannedQuery& query, Arena& arena) {
+NamedValues output_of(const BoundQuery& query, Arena& arena) {
   NamedValues columns;
   for (const ResultColumn& column : query.columns) {
     const Slot slot = query.first + static_cast<Slot>(columns.size());
@@ -60,7 +61,20 @@ void FromClause::add(Part part) {
   group_.merge(std::move(part.group));
 }
 
-void FromClause::add_unnamed(PlannedQuery query) { add(add_query(std::move(query), "*", {})); }
+void FromClause::add_unnamed(BoundPointer query) { add(add_query(std::move(query), "*", {})); }
+
+void FromClause::add_semi_join(SemiJoin join) {
+  group_.merge(add_query(std::move(join.query), {}, {}).group);
+  group_.items.back().kind = join.kind;
+  group_.items.back().on = std::move(join.on);
+}
+
+Conditions FromClause::take_conditions(absl::FunctionRef<bool(Slot)> is_read) {
+  Conditions taken;
+  for (const Expression* condition : std::exchange(group_.conditions, {}))
+    (reads_column(*condition, is_read) ? taken : group_.conditions).push_back(condition);
+  return taken;
+}
 
 void FromClause::add_target(const TableSlots& slots, std::string alias) {
   const Table& table = *slots.table;
@@ -115,7 +129,8 @@ FromClause::Part FromClause::read(const ast::FromItem& item) {
 
 FromClause::Part FromClause::read(const ast::SubqueryRef& subselect) {
   const auto plan = [&] { return plan_query(*subselect.select, planner_); };
-  return subselect.lateral ? read_lateral(plan, {}, subselect.alias) : add_query(plan(), {}, subselect.alias);
+  return subselect.lateral ? read_lateral(plan, {}, subselect.alias)
+                           : add_query(bind_query(*subselect.select, planner_), {}, subselect.alias);
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
@@ -173,6 +188,11 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
 
   if (join.kind == ast::JoinRef::Kind::left) right.names.set_shape(Names::Shape::nullable_row);
   if (join.kind == ast::JoinRef::Kind::right) left.names.set_shape(Names::Shape::nullable_row);
+  Relation* const nullable =
+      (join.kind == ast::JoinRef::Kind::right ? left : right).group.items.front().relation;
+  const auto count_uses = [&] { return planner_.count_uses(nullable->first, nullable->width); };
+  // A view that is being defined must know every column that it reads.
+  const bool was_unread = nullable != nullptr && count_uses() == 0 && planner_.view_context().uses == nullptr;
   Part joined{.names = left.names};
   joined.names.add(right.names);
   Conditions on{Clause(planner_, joined.names, "JOIN/ON").bind_condition(join.on)};
@@ -186,6 +206,7 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
     return joined;
   }
   has_outer_join_ = true;
+  if (was_unread) nullable->uses_by_own_join = count_uses();
   joined.group.items.push_back({.members = left.group.members() | right.group.members(),
                                 .sides = {std::move(left.group), std::move(right.group)}});
   return joined;
@@ -227,12 +248,11 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
   return columns;
 }
 
-FromClause::Part FromClause::add_query(PlannedQuery query, std::string name, const ast::Alias& alias) {
-  return add_relation({.alias = std::move(name),
-                       .first = query.first,
-                       .width = query.columns.size(),
-                       .rows = std::move(query.root)},
-                      output_of(query, planner_.arena()), alias);
+FromClause::Part FromClause::add_query(BoundPointer query, std::string name, const ast::Alias& alias) {
+  NamedValues columns = output_of(*query, planner_.arena());
+  Relation relation{.alias = std::move(name), .first = query->first, .width = columns.size()};
+  relation.query = std::move(query);
+  return add_relation(std::move(relation), std::move(columns), alias);
 }
 
 FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns, const ast::Alias& alias) {
@@ -240,6 +260,7 @@ FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns
     fail(sqlstate::statement_too_complex, "a query may join at most {} tables", max_relations);
   }
   if (!alias.name.empty()) relation.alias = alias.name;
+  if (relation.table != nullptr) planner_.estimator().add_table(relation.table_slots());
   rename_columns(columns, alias);
 
   Part part{.names = {relation.alias, std::move(columns)}};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/executor/operators/join.h"
 #include "sql/planner/access_path.h"
 #include "sql/planner/names.h"
 #include "sql/planner/select.h"
@@ -36,10 +37,12 @@ struct Relation {
   Slot first = 0;
   size_t width = 0;
   const Table* table = nullptr;
-  OperatorPointer rows;   // If it is not a table.
-  bool is_fixed = false;  // Its rows are the same throughout the statement, as those of the catalog are.
-  RelationSet needs = 0;  // Those to its left whose values it reads, if it is LATERAL.
+  BoundPointer query = {};  // If it is not a table.
+  bool is_fixed = false;    // Its rows are the same throughout the statement, as those of the catalog are.
+  RelationSet needs = 0;    // Those to its left whose values it reads, if it is LATERAL.
   std::vector<SlotOrigin> origins = {};  // For each slot, if it is a FULL JOIN.
+  // For the right side of a left join that nothing had read before its ON: how often that reads it.
+  std::optional<size_t> uses_by_own_join = {};
 };
 
 struct JoinGroup;
@@ -49,6 +52,15 @@ struct JoinItem {
   RelationSet members = 0;
   Relation* relation = nullptr;
   std::vector<JoinGroup> sides;
+  JoinKind kind = JoinKind::inner;  // Of a relation.
+  Conditions on = {};               // Of a semi or an anti join.
+};
+
+// An EXISTS, a NOT EXISTS or an IN.
+struct SemiJoin {
+  JoinKind kind;
+  BoundPointer query;
+  Conditions on;
 };
 
 // Items that may be joined in any order.
@@ -66,7 +78,13 @@ class FromClause {
 
   void add(const ast::FromItem& item) { add(read(item)); }
   // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
-  void add_unnamed(PlannedQuery query);
+  void add_unnamed(BoundPointer query);
+  void add_semi_join(SemiJoin join);
+  void add_folded_conditions(Expressions folded) {
+    group_.conditions.insert(group_.conditions.end(), folded.begin(), folded.end());
+  }
+  // Removes and returns the conditions that read one of these slots.
+  Conditions take_conditions(absl::FunctionRef<bool(Slot)> is_read);
   // For the table that an UPDATE or a DELETE changes.
   void add_target(const TableSlots& slots, std::string alias);
   void add_condition(const Expression* condition) { add_condition(condition, group_); }
@@ -101,7 +119,10 @@ class FromClause {
   Part read(const ast::FunctionRef& function);
   Part read(const ast::JoinRef& join);
   Part read_lateral(absl::FunctionRef<PlannedQuery()> plan, std::string name, const ast::Alias& alias);
-  Part add_query(PlannedQuery query, std::string name, const ast::Alias& alias);
+  Part add_query(BoundPointer query, std::string name, const ast::Alias& alias);
+  Part add_query(PlannedQuery query, std::string name, const ast::Alias& alias) {
+    return add_query(as_bound_query(std::move(query), planner_), std::move(name), alias);
+  }
   Part add_relation(Relation relation, NamedValues columns, const ast::Alias& alias = {});
   NamedValues merge_columns(const ast::JoinRef& join, const Names& left, const Names& right,
                             Conditions& equalities);

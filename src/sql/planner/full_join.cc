@@ -79,8 +79,11 @@ FromClause::Part FromClause::read_full_join(const ast::JoinRef& join) {
   check_depth(*full);
 
   has_outer_join_ = true;
-  Part part = add_relation(
-      {.first = first, .width = width, .rows = std::move(full), .origins = std::move(origins)}, {});
+  Part part = add_relation({.first = first,
+                            .width = width,
+                            .query = as_bound_query({std::move(full)}, planner_),
+                            .origins = std::move(origins)},
+                           {});
   names.set_shape(Names::Shape::nullable_row);
   part.names = std::move(names);
   return part;

@@ -5,6 +5,7 @@
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/views.h"
 
@@ -52,10 +53,37 @@ const Expression* Grouping::over_groups(const Expression& expression) {
   });
 }
 
-OperatorPointer Grouping::plan() {
+const Expression* Grouping::over_rows(const Expression& expression) const {
+  if (!has_keys() || holds_aggregate(expression)) return nullptr;
+  return rewrite(expression, planner_.arena(), [&](const Expression& node) {
+    const auto key = std::ranges::find(keys_, node.index, &Assignment::slot);
+    return node.kind == ExpressionKind::column && key != keys_.end()
+               ? fold_constants(*key->value, planner_.arena())
+               : nullptr;
+  });
+}
+
+std::vector<const Expression*> Grouping::keys() const {
+  std::vector<const Expression*> values;
+  for (const Assignment& key : keys_) values.push_back(key.value);
+  return values;
+}
+
+Estimate Grouping::estimate(const RowRequest& of_rows) const {
+  if (const size_t scans = paths_to_extremes(of_rows.conditions).size(); scans > 0) {
+    const double total = 2 * cost::descent * static_cast<double>(scans);
+    return {1, total, total};
+  }
+  Estimate estimate = estimate_joins(from_, of_rows, planner_);
+  estimate.total += estimate.rows * (has_keys() ? cost::hash_probe : cost::passed_row);
+  estimate.rows = planner_.estimator().groups_among(estimate.rows, keys());
+  if (has_keys()) estimate.total += cost::subquery_start + estimate.rows * cost::hashed_row;
+  return estimate;
+}
+
+OperatorPointer Grouping::plan(OperatorPointer rows) {
   auto aggregation = std::make_unique<Aggregation>();
-  aggregation->input = read_only_extremes();
-  if (!aggregation->input) aggregation->input = plan_joins(from_, {}, planner_).root;
+  aggregation->input = std::move(rows);
   aggregation->is_grouped = has_keys();
   for (const auto& [slot, key] : keys_) aggregation->keys.push_back({slot, planner_.fold(key)});
   for (Aggregate aggregate : aggregates_) {
@@ -86,28 +114,33 @@ bool Grouping::is_determined_by_keys(const SlotOrigin& origin) const {
          });
 }
 
-// If all that is wanted are minima and maxima that indexes hold in order, the first row from each
-// index gives the same answer as all rows. Null if not.
-OperatorPointer Grouping::read_only_extremes() {
-  if (has_keys() || aggregates_.empty() || from_.relations().size() != 1) return nullptr;
-  const Relation& relation = from_.relations().front();
-  if (relation.table == nullptr) return nullptr;
-
+std::vector<AccessPath> Grouping::paths_to_extremes(Expressions pushed) const {
+  if (has_keys() || from_.relations().size() != 1 || from_.relations().front().table == nullptr) return {};
+  const auto is_extreme = [](const Aggregate& each) {
+    return (each.call.name == "min" || each.call.name == "max") && each.call.filter == nullptr;
+  };
+  if (!std::ranges::all_of(aggregates_, is_extreme)) return {};
   std::vector<AccessPath> paths;
   for (const auto& [call, slot] : aggregates_) {
-    if ((call.name != "min" && call.name != "max") || call.filter != nullptr) return nullptr;
     Conditions conditions = from_.group().conditions;
+    conditions.insert(conditions.end(), pushed.begin(), pushed.end());
     conditions.push_back(make_null_test(ExpressionKind::is_not_null, call.argument, planner_.arena()));
     const OrderKey order{call.argument, call.name == "max"};
-    paths.push_back(choose_access_path(planner_, relation.table_slots(), conditions, {&order, 1}));
-    if (!paths.back().gives_order) return nullptr;
+    paths.push_back(choose_access_path(planner_, from_.relations().front().table_slots(),
+                                       {conditions, {&order, 1}, first_row_only()}));
+    if (paths.back().ordered_keys == 0) return {};
   }
-  const RowWindow first_row{make_constant(TypeId::int8, Value::of_integer(1), planner_.arena())};
+  return paths;
+}
+
+OperatorPointer Grouping::read_only_extremes(Expressions pushed) const {
   std::vector<OperatorPointer> scans;
-  for (const AccessPath& path : paths) {
-    scans.push_back(with_limit(make_scan(relation.table_slots(), relation.alias, path, planner_), first_row));
+  for (const AccessPath& path : paths_to_extremes(pushed)) {
+    const Relation& relation = from_.relations().front();
+    scans.push_back(
+        with_limit(make_scan(relation.table_slots(), relation.alias, path, planner_), first_row_only()));
   }
-  return concatenate(std::move(scans));
+  return scans.empty() ? nullptr : concatenate(std::move(scans));
 }
 
 }  // namespace spillway::sql

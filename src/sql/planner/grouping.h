@@ -25,13 +25,20 @@ class Grouping {
   // The same value, computed from a group instead of a row. Fails with 42803 if it cannot be.
   const Expression* over_groups(const Expression& expression);
 
-  // Plans the joins as well.
-  OperatorPointer plan();
+  // The reverse. Null if the value needs an aggregate.
+  const Expression* over_rows(const Expression& expression) const;
+  std::vector<const Expression*> keys() const;
+
+  // Rows that give the same minima and maxima as all do. Null unless that is all that is wanted, and indexes
+  // hold them in order.
+  OperatorPointer read_only_extremes(Expressions pushed) const;
+  OperatorPointer plan(OperatorPointer rows);
+  Estimate estimate(const RowRequest& of_rows) const;
 
  private:
   const Assignment* find_key(const Expression& expression) const;
   bool is_determined_by_keys(const SlotOrigin& origin) const;
-  OperatorPointer read_only_extremes();
+  std::vector<AccessPath> paths_to_extremes(Expressions pushed) const;
 
   const FromClause& from_;
   Planner& planner_;

@@ -7,6 +7,7 @@
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/table_rules.h"
+#include "sql/planner/where_clause.h"
 
 namespace spillway::sql {
 namespace {
@@ -35,11 +36,12 @@ class ModificationPlanner {
                       Planner& planner)
       : planner_(planner), target_(table, planner), others_(planner) {
     for (const ast::FromItem& item : others) others_.add(item);
-    Names names = target_.names_at(target_.slots.first, planner);
+    Names& names = names_in_where_ = target_.names_at(target_.slots.first, planner);
     // Only here, since a row that is found by its key has none in the frame.
     names.add_ctid(target_.slots.key(), planner.arena(), target_.reading);
     names.add(others_.names());
-    where_ = Clause(planner, names, "WHERE").bind_condition(where);
+    planner.estimator().add_table(target_.slots);
+    where_clause_.emplace(where, names, planner);
   }
 
   void bind_set_clause(ast::List<ast::SetItem> targets) {
@@ -50,17 +52,20 @@ class ModificationPlanner {
     Returning results =
         plan_returning(returning, names_at(change_ ? change_->new_row : target_.slots.first), planner_);
     if (!change_) planner_.require(target_.table, Privileges::delete_rows);
-    where_ = planner_.fold(where_);
+
+    where_ = where_clause_->split(WhereClause::Joins::rechecked, others_);
+    Conditions rechecks = where_.conditions;
+    rechecks.insert(rechecks.end(), where_.rechecks.begin(), where_.rechecks.end());
     Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
                               .lock = lock_for_write(target_.slots, !change_, planner_),
-                              .recheck = Recheck(where_),
+                              .recheck = Recheck(planner_.all_of(rechecks)),
                               .change = std::move(change_),
                               .returning = std::move(results)};
     plan_foreign_keys(parts.writer,
                       parts.change ? RowWrites{.updated_columns = columns_set_by(*parts.change)}
                                    : RowWrites{.deletes = true},
                       planner_);
-    if (others_.relations().empty()) {
+    if (others_.relations().empty() && where_.joins.empty()) {
       find_rows_alone(parts);
     } else {
       find_rows_by_join(parts);
@@ -78,8 +83,7 @@ class ModificationPlanner {
   }
 
   void find_rows_alone(Modification::Parts& parts) {
-    const AccessPath path =
-        choose_access_path(planner_, target_.slots, where_ == nullptr ? Conditions() : conjuncts_of(*where_));
+    const AccessPath path = choose_access_path(planner_, target_.slots, {where_.conditions});
     parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
     if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {
       parts.primary_key = path.search.equal;
@@ -90,7 +94,8 @@ class ModificationPlanner {
 
   void find_rows_by_join(Modification::Parts& parts) {
     others_.add_target(target_.slots, target_.alias);
-    others_.add_condition(where_);
+    others_.add_folded_conditions(where_.conditions);
+    for (SemiJoin& join : where_.joins) others_.add_semi_join(std::move(join));
     planner_.mark_used(target_.slots.key());
     planner_.mark_used(target_.slots.value());
     parts.scan = plan_joins(others_, {}, planner_).root;
@@ -99,7 +104,9 @@ class ModificationPlanner {
   Planner& planner_;
   const TargetTable target_;
   FromClause others_;
-  const Expression* where_ = nullptr;
+  Names names_in_where_;
+  std::optional<WhereClause> where_clause_;
+  WhereClause::Parts where_;
   std::optional<RowChange> change_;
 };
 

@@ -35,9 +35,8 @@ void adopt_columns(NamedValues& columns, const Object& relation) {
 
 FromClause::Part FromClause::read(const ast::TableRef& reference) {
   const auto& [name, alias] = reference;
-  if (std::optional<PlannedQuery> rows =
-          name.schema.empty() ? read_common_table(name.name, planner_) : std::nullopt) {
-    return add_query(std::move(*rows), std::string(name.name), alias);
+  if (BoundPointer rows = name.schema.empty() ? read_common_table(name.name, planner_) : nullptr) {
+    return add_query(std::move(rows), std::string(name.name), alias);
   }
 
   const size_t first_relation = relations_.size();
@@ -107,7 +106,7 @@ FromClause::Part FromClause::read_view(const StoredView& view) {
   const bool computes = !std::ranges::all_of(query.targets, is_plain_column);
   const bool fits = relations > 0 && merged_relations_ + relations <= max_relations / 2 &&
                     (!computes || (!is_on_nullable_side_ && computing_levels_ < most_computing_levels));
-  if (!view.is_mergeable || notes_uses || !fits) return add_query(plan_query(query, planner_), {}, {});
+  if (!view.is_mergeable || notes_uses || !fits) return add_query(bind_query(query, planner_), {}, {});
 
   merged_relations_ += relations - 1;
   const size_t levels = std::exchange(computing_levels_, computing_levels_ + (computes ? 1 : 0));

@@ -61,17 +61,24 @@ std::optional<Direction> direction_of_partitions(const PartitionMap& map, const 
 // An index that is the partition's alone may be better than the table's, unless rows have to be merged.
 bool wants_own_path(const Table& partition, const AccessPath& path, const Schema& schema) {
   const bool is_hidden = path.index != nullptr && schema.hides(copy_in(partition, *path.index));
-  if (is_hidden && path.gives_order)
+  if (is_hidden && path.ordered_keys > 0)
     fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
-  return is_hidden || (!path.gives_order && !path.has_unique_keys() &&
+  return is_hidden || (path.ordered_keys == 0 && !path.has_unique_keys() &&
                        std::ranges::count(partition.indexes, ObjectId{}, &Index::inherited_from) > 0);
 }
 
 // One index's keys may have room for NULL while its copy's have none.
 void fit_search(KeySearch& search, const Table& partition, const Index& index) {
-  for (size_t part = 0; part < search.equal.size(); ++part)
-    search.equal[part].field = key_field(partition, index.columns[part]);
-  if (search.ranged) search.ranged = key_field(partition, index.columns[search.equal.size()]);
+  const auto field_at = [&](size_t part) {
+    const size_t own = index.columns.size();
+    return key_field(partition,
+                     part < own ? index.columns[part] : partition.primary_key()->columns.at(part - own));
+  };
+  for (size_t part = 0; part < search.equal.size(); ++part) search.equal[part].field = field_at(part);
+  if (search.ranged) search.ranged = field_at(search.equal.size());
+  for (FurtherBound& further : search.further_bounds)
+    further.field = field_at(search.equal.size() + further.distance);
+  for (KeySearch& one : search.any_of) fit_search(one, partition, index);
 }
 
 }  // namespace
@@ -103,7 +110,7 @@ OperatorPointer make_partition_scan(const TableSlots& slots, std::string_view al
   auto all = std::make_unique<PartitionScan>(slots, map);
   all->search = search_of(planner, slots, conditions, map.key());
   all->entry = path.hint().cut_down_to(is_safe_to_look_ahead);
-  if (path.gives_order)
+  if (path.ordered_keys > 0)
     all->order.emplace(plan.format_of(*slots.table, *path.index), path.direction,
                        direction_of_partitions(map, path));
   all->scans.resize(map.partitions().size());
@@ -117,7 +124,7 @@ OperatorPointer make_partition_scan(const TableSlots& slots, std::string_view al
     const TableSlots its_slots{&partition, slots.first};
     if (wants_own_path(partition, path, planner.schema())) {
       all->scans[place] =
-          make_scan(its_slots, alias, choose_access_path(planner, its_slots, conditions), planner);
+          make_scan(its_slots, alias, choose_access_path(planner, its_slots, {conditions}), planner);
       continue;
     }
     if (path.index != nullptr) {

@@ -6,6 +6,7 @@
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/views.h"
 
 namespace spillway::sql {
@@ -14,6 +15,19 @@ namespace {
 constexpr size_t max_slots = 1 << 16;
 
 }  // namespace
+
+Planner::Planner(Plan& plan, ParameterTypes& parameters, RunContext* run)
+    : plan_(plan),
+      parameters_(parameters),
+      binder_(plan.arena, parameters, this),
+      estimator_(std::make_unique<Estimator>(plan, run)) {
+  if (const std::optional<ObjectId> database = plan.search_path.database())
+    binder_.set_case_rules(case_rules_of(*plan.schema, *database));
+}
+
+Planner::~Planner() = default;
+
+bool Planner::has_guessed() const { return estimator_->has_guessed(); }
 
 const RelationBinding* Planner::binding_of(const ast::ObjectName& name) const {
   const StoredView* view = view_context_.view;
@@ -113,16 +127,35 @@ void Planner::mark_used(const Expression& expression) {
 }
 
 void Planner::mark_used(Slot slot) {
-  if (used_.size() <= slot) used_.resize(slot + 1);
-  used_[slot] = true;
+  if (uses_.size() <= slot) uses_.resize(slot + 1);
+  ++uses_[slot];
+}
+
+size_t Planner::count_uses(Slot first, size_t slots) const {
+  size_t count = 0;
+  for (size_t slot = first; slot < std::min(first + slots, uses_.size()); ++slot) count += uses_[slot];
+  return count;
+}
+
+void Planner::forget_uses(Slot first, size_t slots) {
+  for (size_t slot = first; slot < std::min(first + slots, uses_.size()); ++slot) uses_[slot] = 0;
+}
+
+void Planner::note_if_volatile(const Expression* value) {
+  if (value == nullptr || !value->depends_on.is_volatile) return;
+  ++volatile_values_;
+  for (EnclosingQuery& query : enclosing_queries_) query.has_volatile_subquery = true;
+}
+
+void Planner::forget_subquery(const Subquery& subquery) {
+  estimator_->forget_subquery(subquery);
+  std::erase_if(plan_.subqueries, [&](const auto& each) { return each.get() == &subquery; });
 }
 
 const Expression* Planner::fold(const Expression* expression) {
   if (expression == nullptr) return nullptr;
   const Expression* folded = fold_constants(*expression, arena());
-  for (EnclosingQuery& query : enclosing_queries()) {
-    query.has_volatile_subquery |= folded->depends_on.is_volatile;
-  }
+  note_if_volatile(folded);
   sql::visit(*folded, [&](const Expression& node) {
     if (!node.depends_on.parameters) return false;
     if (!node.depends_on.same_for_all_rows() || node.depends_on.statement) return true;

@@ -14,9 +14,11 @@
 
 namespace spillway::sql {
 
+class Estimator;
 class Names;
 enum class RequirementId : uint32_t;
 struct NamedValue;
+struct CommonQuery;
 struct SystemRelation;
 class Variables;
 struct ViewUses;
@@ -43,6 +45,7 @@ struct CommonTableName {
   size_t level = 0;     // How many queries enclose the one that it belongs to.
   bool varies = false;  // Whether its rows may differ from one start of that query to the next.
   size_t reads = 0;
+  std::shared_ptr<CommonQuery> query = {};  // Once it is complete (with.h).
 };
 
 // Which view's query is being planned (views.h).
@@ -54,17 +57,21 @@ struct ViewContext {
 
 class Planner final : public EnumCatalog {
  public:
-  Planner(Plan& plan, ParameterTypes& parameters)
-      : plan_(plan), parameters_(parameters), binder_(plan.arena, parameters, this) {
-    if (const std::optional<ObjectId> database = plan.search_path.database())
-      binder_.set_case_rules(case_rules_of(*plan.schema, *database));
-  }
+  // With `run` it makes a variant for that run (plan_variants.h).
+  Planner(Plan& plan, ParameterTypes& parameters, RunContext* run = nullptr);
+  ~Planner() override;
 
   Plan& plan() { return plan_; }
   const Schema& schema() const { return *plan_.schema; }
   Arena& arena() { return plan_.arena; }
   Binder& binder() { return binder_; }
   ParameterTypes& parameters() { return parameters_; }
+  Estimator& estimator() { return *estimator_; }
+  bool has_guessed() const;
+
+  // Comparing the ways to plan a subquery multiplies with each level. Once the effort is spent, one is tried.
+  void spend_effort() { ++effort_; }
+  bool has_effort_left() const { return effort_ < 2000; }
 
   // A table, a view or a sequence. Fails with 42P01 if there is none.
   const Object& find_relation(const ast::ObjectName& name) const;
@@ -108,7 +115,17 @@ class Planner final : public EnumCatalog {
   // A scan decodes only the columns that are used.
   void mark_used(const Expression& expression);
   void mark_used(Slot slot);
-  bool is_used(Slot slot) const { return slot < used_.size() && used_[slot]; }
+  bool is_used(Slot slot) const { return slot < uses_.size() && uses_[slot] > 0; }
+  // How often any of these slots has been marked.
+  size_t count_uses(Slot first, size_t slots) const;
+  void forget_uses(Slot first, size_t slots);
+
+  // For each value that is bound. Null is allowed.
+  void note_if_volatile(const Expression* value);
+  // It grows with each volatile value and each FOR UPDATE.
+  size_t side_effects() const { return volatile_values_ + row_locks_; }
+  // For one that has become a join.
+  void forget_subquery(const Subquery& subquery);
 
   // The expression with its constant parts computed. Null stays null.
   const Expression* fold(const Expression* expression);
@@ -144,10 +161,13 @@ class Planner final : public EnumCatalog {
   ViewContext view_context_;
   Variables* variables_ = nullptr;
   size_t row_locks_ = 0;
-  std::vector<bool> used_;
   std::vector<Reading> readings_;
+  size_t volatile_values_ = 0;
+  size_t effort_ = 0;
+  std::vector<size_t> uses_;
   std::vector<EnclosingQuery> enclosing_queries_;
   std::vector<CommonTableName> common_tables_;
+  std::unique_ptr<Estimator> estimator_;
 };
 
 // Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.

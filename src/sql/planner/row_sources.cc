@@ -3,12 +3,14 @@
 #include <array>
 
 #include "sql/executor/function_runner.h"
+#include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/arrays.h"
 #include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/set_calls.h"
 
 namespace spillway::sql {
@@ -42,6 +44,80 @@ std::vector<const Expression*> bind_calls(const ast::Expr& written, Clause& clau
   return values;
 }
 
+std::array<BoundPointer, 2> with_common_outputs(const std::array<BoundPointer, 2>& sides, Planner& planner) {
+  const size_t width = sides[0]->columns.size();
+  if (sides[1]->columns.size() != width) {
+    fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
+  }
+  const Slot first = planner.add_slots(width);
+  std::vector<ResultColumn> columns;
+  std::array<std::vector<Assignment>, 2> outputs;
+  for (Slot i = 0; i < width; ++i) {
+    const auto value_in = [&](const BoundQuery& side) {
+      return side.untyped[i] != nullptr ? side.untyped[i] : side.column(i);
+    };
+    std::array values{value_in(*sides[0]), value_in(*sides[1])};
+    const uint32_t domain = common_domain(values);
+    columns.push_back({.name = sides[0]->columns[i].name,
+                       .type = planner.binder().unify(values, "UNION"),
+                       .domain = domain});
+    for (const size_t side : {0, 1}) outputs[side].push_back({first + i, planner.fold(values[side])});
+  }
+  return {with_outputs(sides[0], first, columns, outputs[0], planner),
+          with_outputs(sides[1], first, columns, outputs[1], planner)};
+}
+
+class UnionAll final : public BoundQuery {
+ public:
+  UnionAll(std::array<BoundPointer, 2> sides, bool has_side_effects, Planner& planner)
+      : BoundQuery(planner), sides_(std::move(sides)), has_side_effects_(has_side_effects) {
+    first = sides_[0]->first;
+    columns = sides_[0]->columns;
+  }
+
+  bool accepts(const Expression& condition) override {
+    return !has_side_effects_ && !condition.depends_on.is_volatile;
+  }
+
+  std::optional<double> distinct_values(size_t position) override {
+    return std::max(sides_[0]->distinct_values(position), sides_[1]->distinct_values(position));
+  }
+
+ private:
+  // Only a LIMIT makes it worth reading each side in order.
+  static RowRequest of_each_side(const RowRequest& request) {
+    return request.is_limited() ? request : RowRequest{request.conditions};
+  }
+
+  Estimate estimate_accepted(const RowRequest& request) override {
+    const RowRequest each = of_each_side(request);
+    const Estimate left = sides_[0]->estimate(each);
+    const Estimate right = sides_[1]->estimate(each);
+    return {left.rows + right.rows, left.startup + right.startup, left.total + right.total,
+            std::min({left.ordered_keys, right.ordered_keys, each.order.size()})};
+  }
+
+  Joined plan_accepted(const RowRequest& request) override {
+    RowRequest each = of_each_side(request);
+    if (!each.order.empty() && estimate_accepted(each).ordered_keys == 0) each = {each.conditions};
+    Joined left = sides_[0]->plan(each);
+    Joined right = sides_[1]->plan(each);
+    const size_t ordered_keys = std::min({left.ordered_keys, right.ordered_keys, each.order.size()});
+    if (ordered_keys == 0)
+      return {UnionSides{std::move(left.root), std::move(right.root)}.concatenated().root};
+
+    auto merge = std::make_unique<MergeAppend>();
+    merge->inputs = {std::move(left.root), std::move(right.root)};
+    for (Slot slot = first; holds(slot); ++slot) merge->slots.push_back(slot);
+    for (const auto& [value, descending, nulls_first] : each.order.first(ordered_keys))
+      merge->key.push_back({{value->type, true, descending, nulls_first}, value});
+    return {.root = std::move(merge), .ordered_keys = ordered_keys};
+  }
+
+  const std::array<BoundPointer, 2> sides_;
+  const bool has_side_effects_;
+};
+
 }  // namespace
 
 PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
@@ -65,12 +141,15 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
     }
   }
   query.root = std::move(values);
+  query.estimate = [count = rows.size()] { return listed_rows(static_cast<double>(count)); };
   return query;
 }
 
-PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner) {
-  PlannedQuery left = plan_operand(*operation.left, planner);
-  return align_for_union(std::move(left), plan_operand(*operation.right, planner), planner).concatenated();
+BoundPointer bind_union(const ast::SetOperation& operation, Planner& planner) {
+  const size_t earlier_side_effects = planner.side_effects();
+  const BoundPointer left = bind_operand(*operation.left, planner);
+  auto sides = with_common_outputs({left, bind_operand(*operation.right, planner)}, planner);
+  return std::make_shared<UnionAll>(std::move(sides), planner.side_effects() > earlier_side_effects, planner);
 }
 
 PlannedQuery UnionSides::concatenated() && {
@@ -80,32 +159,9 @@ PlannedQuery UnionSides::concatenated() && {
   return {concatenate(std::move(inputs)), first, std::move(columns)};
 }
 
-UnionSides align_for_union(PlannedQuery left, PlannedQuery right, Planner& planner) {
-  std::array sides{std::move(left), std::move(right)};
-  const size_t width = sides[0].columns.size();
-  if (sides[1].columns.size() != width) {
-    fail(sqlstate::syntax_error, "each UNION query must have the same number of columns");
-  }
-
-  UnionSides query{.first = planner.add_slots(width)};
-  std::array<std::vector<Assignment>, 2> outputs;
-  for (Slot i = 0; i < width; ++i) {
-    const auto value_in = [&](const PlannedQuery& side) {
-      if (side.untyped[i] != nullptr) return side.untyped[i];
-      const ResultColumn& column = side.columns[i];
-      return with_domain(make_column(side.first + i, column.type, column.name, planner.arena()),
-                         column.domain, planner.arena());
-    };
-    std::array values{value_in(sides[0]), value_in(sides[1])};
-    const uint32_t domain = common_domain(values);
-    query.columns.push_back({.name = sides[0].columns[i].name,
-                             .type = planner.binder().unify(values, "UNION"),
-                             .domain = domain});
-    for (const size_t side : {0, 1}) outputs[side].push_back({query.first + i, planner.fold(values[side])});
-  }
-  query.left = with_projection(std::move(sides[0].root), outputs[0]);
-  query.right = with_projection(std::move(sides[1].root), outputs[1]);
-  return query;
+UnionSides align_for_union(const BoundPointer& left, const BoundPointer& right, Planner& planner) {
+  const auto sides = with_common_outputs({left, right}, planner);
+  return {sides[0]->plan({}).root, sides[1]->plan({}).root, sides[0]->first, sides[0]->columns};
 }
 
 PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner) {
@@ -155,6 +211,9 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
     query.columns.push_back(output.describe());
   }
   query.root = with_projection(sets.empty() ? one_empty_row() : sets.plan(), std::move(assignments));
+  query.estimate = [&planner, calls = sets.calls()] {
+    return listed_rows(calls.empty() ? 1 : planner.estimator().set_size(*calls.front()));
+  };
   return query;
 }
 

@@ -7,7 +7,7 @@ namespace spillway::sql {
 
 PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner);
 // The rows of both sides, duplicates included.
-PlannedQuery plan_union(const ast::SetOperation& operation, Planner& planner);
+BoundPointer bind_union(const ast::SetOperation& operation, Planner& planner);
 
 // Two queries that leave their rows in the same slots, and with the same types.
 struct UnionSides {
@@ -19,8 +19,8 @@ struct UnionSides {
   std::vector<ResultColumn> columns;
 };
 
-// Takes the results of plan_operand().
-UnionSides align_for_union(PlannedQuery left, PlannedQuery right, Planner& planner);
+// Takes the results of bind_operand().
+UnionSides align_for_union(const BoundPointer& left, const BoundPointer& right, Planner& planner);
 
 // A function that returns no set gives one row, and one that returns records a column for each field.
 PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner);

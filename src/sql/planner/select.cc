@@ -1,20 +1,25 @@
 #include "sql/planner/select.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/executor/operators/join.h"
+#include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/ranking.h"
 #include "sql/executor/operators/sort.h"
 #include "sql/executor/query.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/grouping.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/locking.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/set_calls.h"
 #include "sql/planner/set_operations.h"
+#include "sql/planner/where_clause.h"
 #include "sql/planner/windows.h"
 #include "sql/planner/with.h"
 
@@ -55,11 +60,19 @@ void limit_lists(const ast::SelectStmt& select) {
   limit_list(select.distinct_on.size(), "DISTINCT ON");
 }
 
-class SelectPlanner {
+// For EXISTS (... LIMIT n).
+Value admits_a_row(const Expression& node, EvaluationContext& context) {
+  const Value count = node.argument(0).evaluate(context);
+  if (count.integer() < 0) fail(sqlstate::invalid_row_count_in_limit, "LIMIT must not be negative");
+  return Value::of_bool(count.is_null() || count.integer() > 0);
+}
+
+class SelectPlanner final : public BoundSelect {
  public:
   SelectPlanner(const ast::SelectStmt& select, Planner& planner)
-      : select_(select),
-        planner_(planner),
+      : BoundSelect(planner),
+        select_(select),
+        earlier_side_effects_(planner.side_effects()),
         with_(select.with, planner),
         from_(planner),
         grouping_(from_, planner),
@@ -75,12 +88,17 @@ class SelectPlanner {
   void bind_targets() {
     if (const ast::SetOperation* operation = select_.set_operation;
         operation != nullptr || !select_.values.empty()) {
-      from_.add_unnamed(operation == nullptr ? plan_values(select_.values, planner_)
-                        : is_union(select_)  ? plan_union(*operation, planner_)
-                                             : plan_intersect_or_except(*operation, planner_));
+      from_.add_unnamed(is_union(select_)
+                            ? bind_union(*operation, planner_)
+                            : as_bound_query(operation == nullptr
+                                                 ? plan_values(select_.values, planner_)
+                                                 : plan_intersect_or_except(*operation, planner_),
+                                             planner_));
+      is_correlated_in_from_ = has_arguments();
       targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
     } else {
       for (const ast::FromItem& item : select_.from) from_.add(item);
+      is_correlated_in_from_ = has_arguments();
       targets_ = for_outputs("SELECT").bind_targets(select_.targets);
     }
     visible_ = targets_.size();
@@ -98,7 +116,7 @@ class SelectPlanner {
   }
 
   void bind_other_clauses(std::span<const Type> destinations) {
-    const Expression* where = Clause(planner_, from_.names(), "WHERE").bind_condition(select_.where);
+    WhereClause where(select_.where, from_.names(), planner_);
     having_ = with_aggregates("HAVING").bind_condition(select_.having);
     resolve_target_types(destinations);
     for (const ast::SortItem& item : select_.order_by) bind_order_key(item);
@@ -128,36 +146,279 @@ class SelectPlanner {
       for (NamedValue& target : targets_) target.value = windows_.over_drawn_keys(*target.value);
       sets_.rewrite_arguments([&](const Expression& value) { return windows_.over_drawn_keys(value); });
     }
-    from_.add_condition(where);
+    bind_outputs();
+    add_conditions(where);
+    with_.close();
+    has_side_effects_ = planner_.side_effects() > earlier_side_effects_;
   }
 
-  PlannedQuery plan() {
-    // The spare slot gives a query without columns something for a subquery to read.
-    PlannedQuery query{.first = planner_.add_slots(targets_.size() + 1)};
-    for (const NamedValue& target : targets_) {
-      if (outputs_.size() < visible_) query.columns.push_back(target.describe());
-      outputs_.push_back({query.first + static_cast<Slot>(outputs_.size()), planner_.fold(target.value)});
+  bool accepts(const Expression& condition) override {
+    if (!is_transparent() || condition.depends_on.is_volatile) return false;
+    const Expression* inside = over_source(condition);
+    const auto is_own = [&](Slot slot) { return from_.relation_holding(slot) != nullptr; };
+    return inside != nullptr && (is_decorrelated_ || never_fails_on(*inside, is_own));  // BQ3.
+  }
+
+  std::optional<double> distinct_values(size_t position) override {
+    const Expression* source = source_of(position);
+    if (source == nullptr) return std::nullopt;
+    const Relation* relation =
+        source->kind == ExpressionKind::column ? from_.relation_holding(source->index) : nullptr;
+    return relation != nullptr && relation->query
+               ? relation->query->distinct_values(source->index - relation->first)
+               : planner_.estimator().distinct_values(*source);
+  }
+
+  void drop_unused_outputs() override {
+    for (size_t i = 0; i < visible_ && !is_distinct_ && !has_side_effects_; ++i) {
+      auto& [slot, value] = outputs_[i];
+      if (!planner_.is_used(slot) && std::ranges::count(order_, i, &SortedTarget::target) == 0)
+        value = make_constant(value->type, Value::null(), planner_.arena());
     }
-    Joined source = plan_source();
-    std::vector<Assignment> postponed;
-    if (counts_as_sorted(source)) postponed = postpone_volatile_outputs();
-    query.root = with_projection(std::move(source.root), outputs_);
-    if (is_distinct_) query.root = with_distinct(std::move(query.root));
-    if (!order_.empty() && !source.is_ordered) query.root = with_sort(std::move(query.root));
-    if (distinct_keys_ > 0) query.root = with_first_of_each(std::move(query.root));
-    if (!locks_.empty()) query.root = with_locks(std::move(query.root));
-    query.root = with_limit(with_projection(std::move(query.root), std::move(postponed)), window_);
-    query.root = with_.around(std::move(query.root));
-    check_depth(*query.root);
-    return query;
+  }
+
+  std::optional<Conditions> decorrelate(const EnclosingQuery& passed, bool keeps_output) override {
+    if (passed.arguments.empty())
+      return keeps_output && is_transparent() && source_of(0) != nullptr ? std::optional(Conditions())
+                                                                         : std::nullopt;
+    const auto position_of = [&](Slot slot) -> size_t {
+      return std::ranges::find(passed.argument_slots, slot) - passed.argument_slots.begin();
+    };
+    const auto is_argument = [&](Slot slot) { return position_of(slot) < passed.arguments.size(); };
+    if (!is_correlated_only_by_conditions(is_argument, keeps_output)) return std::nullopt;
+
+    Conditions on = from_.take_conditions(is_argument);
+    if (const Expression* count = std::exchange(window_.count, nullptr)) {
+      const Expression test{.kind = ExpressionKind::function,
+                            .type = TypeId::boolean,
+                            .evaluator = admits_a_row,
+                            .name = "LIMIT"};
+      from_.add_condition(make_node(test, {&count, 1}, planner_.arena()));
+    }
+    order_.clear();
+    targets_.resize(keeps_output ? 1 : 0);
+    for (const Expression* condition : on) {
+      sql::visit(*condition, [&](const Expression& node) {
+        if (node.kind == ExpressionKind::column && !is_argument(node.index))
+          targets_[find_or_add_target(&node)].name = node.name;
+        return true;
+      });
+    }
+    visible_ = targets_.size();
+    bind_outputs();
+    for (const Expression*& condition : on) {
+      condition = rewrite(*condition, planner_.arena(), [&](const Expression& node) -> const Expression* {
+        if (node.kind != ExpressionKind::column) return nullptr;
+        return is_argument(node.index) ? passed.arguments[position_of(node.index)]
+                                       : column(find_or_add_target(&node));
+      });
+    }
+    is_decorrelated_ = true;
+    return on;
   }
 
  private:
   struct SortedTarget {
+    bool operator==(const SortedTarget&) const = default;
     size_t target;
     bool descending;
     bool nulls_first;
   };
+
+  // What is asked of the joins, for some request of the query's reader.
+  struct Demand {
+    RowRequest request() const { return {conditions, order, window, counts_groups}; }
+
+    Conditions conditions;
+    std::vector<SortedTarget> sorted;  // The query's own order, or else its reader's.
+    std::vector<OrderKey> order = {};  // Over the rows of the joins.
+    RowWindow window = {};
+    bool counts_groups = false;
+  };
+
+  bool has_arguments() const {
+    return !planner_.enclosing_queries().empty() && !planner_.enclosing_queries().back().arguments.empty();
+  }
+
+  void bind_outputs() {
+    // The spare slot gives a query without columns something for a subquery to read.
+    first = planner_.add_slots(targets_.size() + 1);
+    columns.clear();
+    outputs_.clear();
+    for (const NamedValue& target : targets_) {
+      if (outputs_.size() < visible_) columns.push_back(target.describe());
+      outputs_.push_back({first + static_cast<Slot>(outputs_.size()), planner_.fold(target.value)});
+    }
+  }
+
+  void add_conditions(WhereClause& where) {
+    using enum WhereClause::Joins;
+    // SKIP LOCKED passes over erased rows only if it reads a scan directly (LR5).
+    const bool skips = std::ranges::any_of(locks_, &RowLock::skips);
+    WhereClause::Parts parts = where.split(skips ? none : locks_.empty() ? plain : rechecked, from_);
+    from_.add_folded_conditions(parts.conditions);
+    for (SemiJoin& join : parts.joins) from_.add_semi_join(std::move(join));
+    rechecks_ = std::move(parts.rechecks);
+  }
+
+  bool is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot)> is_argument, bool keeps_output) const {
+    const auto is_correlated = [&](const Expression* value) { return reads_column(*value, is_argument); };
+    const auto is_joined_by_argument = [&](const JoinItem& item) {
+      return std::ranges::any_of(item.on, is_correlated);
+    };
+    return !has_side_effects_ && !is_correlated_in_from_ && !is_grouped() && !is_distinct_ &&
+           distinct_keys_ == 0 && windows_.empty() && sets_.empty() && with_.empty() &&
+           window_.offset == nullptr &&
+           (window_.count == nullptr || (!keeps_output && !is_correlated(window_.count))) &&
+           std::ranges::none_of(targets_, is_correlated, &NamedValue::value) &&
+           std::ranges::none_of(from_.group().items, is_joined_by_argument);
+  }
+
+  // Whether leaving rows out of its joins can do the work of leaving out some of its results.
+  bool is_transparent() const {
+    return !has_side_effects_ && window_.count == nullptr && window_.offset == nullptr && sets_.empty() &&
+           (!is_grouped() || grouping_.has_keys());
+  }
+
+  // The output as a value of the joined rows. Null unless all the rows that bear on a result agree in it.
+  const Expression* source_of(size_t target) const {
+    const auto distinct_keys = std::span(order_).first(distinct_keys_);
+    if (!windows_.all_partition_by(*targets_[target].value) ||
+        (distinct_keys_ > 0 && std::ranges::count(distinct_keys, target, &SortedTarget::target) == 0)) {
+      return nullptr;
+    }
+    // Two jsonb values may be equal although ->> tells them apart, as 1.0 and 1.00.
+    const bool merges_rows = is_grouped() || is_distinct_ || distinct_keys_ > 0 || !windows_.empty();
+    if (merges_rows && outputs_[target].value->type.is(TypeId::jsonb)) return nullptr;
+    return is_grouped() ? grouping_.over_rows(*outputs_[target].value) : outputs_[target].value;
+  }
+
+  const Expression* over_source(const Expression& value) const {
+    return in_terms_of(value, [&](size_t target) { return source_of(target); });
+  }
+
+  // As far as its keys are outputs.
+  std::vector<SortedTarget> as_targets(std::span<const OrderKey> order) const {
+    std::vector<SortedTarget> sorted;
+    for (const auto& [value, descending, nulls_first] : order) {
+      if (value->kind != ExpressionKind::column || !holds(value->index)) break;
+      sorted.push_back({value->index - first, descending, nulls_first});
+    }
+    return sorted;
+  }
+
+  Demand demand_for(const RowRequest& request) const {
+    Demand demand{.sorted = order_.empty() && is_transparent() ? as_targets(request.order) : order_};
+    for (const Expression* condition : request.conditions)
+      demand.conditions.push_back(over_source(*condition));
+    if (!windows_.empty() || !sets_.empty() || (is_grouped() && !grouping_.has_keys())) return demand;
+
+    const bool merges_rows = is_grouped() || is_distinct_;
+    const bool stops_with_reader =
+        is_transparent() && (request.order.empty() || common_keys(demand.sorted, request) > 0);
+    demand.window = stops_with_reader ? request.window : window_;
+    demand.counts_groups = merges_rows || distinct_keys_ > 0 || (stops_with_reader && request.counts_groups);
+    if (merges_rows && demand.window.count == nullptr) return demand;
+    for (const auto& [target, descending, nulls_first] : demand.sorted) {
+      const Expression* value =
+          is_grouped() ? grouping_.over_rows(*outputs_[target].value) : outputs_[target].value;
+      if (value == nullptr) break;
+      demand.order.push_back({value, descending, nulls_first});
+    }
+    // Any order brings the rows of a group together.
+    if (merges_rows && demand.sorted.empty() && visible_ > 0) {
+      if (const Expression* key = is_distinct_ ? source_of(0) : grouping_.keys().front())
+        demand.order.push_back({key});
+    }
+    if (merges_rows && demand.order.empty()) demand.window = {};
+    return demand;
+  }
+
+  size_t common_keys(const std::vector<SortedTarget>& sorted, const RowRequest& request) const {
+    return std::ranges::mismatch(sorted, as_targets(request.order)).in1 - sorted.begin();
+  }
+
+  Estimate estimate_accepted(const RowRequest& request) override {
+    Estimator& estimator = planner_.estimator();
+    const Demand demand = demand_for(request);
+    Estimate estimate = is_grouped() ? grouping_.estimate(demand.request())
+                                     : estimate_joins(from_, demand.request(), planner_);
+    const bool is_presorted = !demand.order.empty() && estimate.ordered_keys > 0;
+    if (having_ != nullptr) estimate.rows *= guess_selectivity(*having_);
+    if (!windows_.empty()) estimate.total += estimate.rows * cost::sorted_row;
+    if (!sets_.empty()) estimate.rows *= estimator.set_size(*sets_.calls().front());
+    if (is_distinct_ || distinct_keys_ > 0) {
+      Conditions keys;
+      for (size_t i = 0; i < (is_distinct_ ? visible_ : distinct_keys_); ++i)
+        keys.push_back(outputs_[is_distinct_ ? i : order_[i].target].value);
+      estimate.total += estimate.rows * cost::hash_probe;
+      estimate.rows = estimator.groups_among(estimate.rows, keys);
+    }
+    if (!is_presorted && !order_.empty())
+      estimate.total += estimate.rows * (window_.count == nullptr ? cost::sorted_row : cost::row_of_top_sort);
+    if (!is_presorted && (!order_.empty() || is_grouped() || is_distinct_ || !windows_.empty()))
+      estimate.startup = estimate.total;
+    if (window_.count != nullptr) {
+      estimate.total = estimator.cost_of(estimate, {.window = window_});
+      estimate.rows = std::min(estimate.rows, estimator.number_in(window_.count, estimate.rows));
+    }
+    estimate.ordered_keys = is_presorted || !order_.empty() ? common_keys(demand.sorted, request) : 0;
+    return estimate;
+  }
+
+  Joined plan_accepted(const RowRequest& request) override {
+    Demand demand = demand_for(request);
+    OperatorPointer extremes = grouping_.read_only_extremes(demand.conditions);
+    Joined rows = extremes ? Joined{std::move(extremes)} : plan_joins(from_, demand.request(), planner_);
+    add_later_steps(rows, demand);
+    // A row that has changed while it was waited for keeps the place of its old version.
+    rows.ordered_keys = locks_.empty() ? common_keys(demand.sorted, request) : 0;
+    return rows;
+  }
+
+  // It is not inlined, so that its variables take no stack while the subqueries are planned.
+  [[gnu::noinline]] void add_later_steps(Joined& rows, Demand& demand) {
+    const size_t presorted_keys = std::min(rows.ordered_keys, demand.order.size());
+    if (order_.empty() && presorted_keys == 0) demand.sorted.clear();  // The reader sorts no slower.
+    const bool merges_rows = is_grouped() || is_distinct_;
+    const bool has_one_group = is_grouped() && !grouping_.has_keys();
+    const bool is_sorted = windows_.empty() && sets_.empty() &&
+                           (has_one_group || (!merges_rows && presorted_keys == demand.sorted.size()));
+
+    std::unique_ptr<PresortedBatches> batches;
+    if (presorted_keys > 0 && !is_sorted && !rows.has_one_row) {
+      batches = cut_into_batches(std::move(rows.root), std::span(demand.order).first(presorted_keys));
+      rows.root = batches->make_reader();
+    }
+    rows.has_one_row = (rows.has_one_row || has_one_group) && sets_.empty();
+    OperatorPointer root = with_groups_and_windows(std::move(rows.root));
+
+    const absl::Cleanup restore = [this, outputs = outputs_]() mutable {
+      outputs_ = std::move(outputs);
+    };  // BQ2.
+    std::vector<Assignment> postponed;
+    if (counts_as_sorted(is_sorted, rows.has_one_row)) postponed = postpone_volatile_outputs();
+    root = with_projection(std::move(root), outputs_);
+    if (is_distinct_) root = with_distinct(std::move(root));
+    if (!demand.sorted.empty() && !is_sorted) root = with_sort(std::move(root), demand.sorted);
+    if (batches) {
+      batches->body = std::move(root);
+      root = std::move(batches);
+    }
+    if (distinct_keys_ > 0) root = with_first_of_each(std::move(root));
+    if (!locks_.empty()) root = with_locks(std::move(root));
+    rows.root = with_.around(with_limit(with_projection(std::move(root), std::move(postponed)), window_));
+    check_depth(*rows.root);
+  }
+
+  std::unique_ptr<PresortedBatches> cut_into_batches(OperatorPointer rows, std::span<const OrderKey> order) {
+    auto batches = std::make_unique<PresortedBatches>();
+    batches->source = std::move(rows);
+    for (const OrderKey& key : order) batches->key.push_back({{key.value->type}, key.value});
+    batches->slots = from_.used_slots(from_.group().members());
+    batches->handle = planner_.add_slots(1);
+    return batches;
+  }
 
   Clause with_aggregates(std::string_view title) {
     return {planner_, from_.names(), title, &grouping_.aggregates()};
@@ -279,10 +540,10 @@ class SelectPlanner {
 
   // Without a sort the outputs are computed from left to right, so that set_config() acts on those after it.
   // PostgreSQL sorts even a single row, unless the conditions fix every key of the order.
-  bool counts_as_sorted(const Joined& source) const {
+  bool counts_as_sorted(bool is_sorted, bool has_one_row) const {
     if (order_.empty() || is_distinct_) return false;
-    if (!source.is_ordered) return true;
-    return source.has_one_row && !std::ranges::all_of(order_, [&](const SortedTarget& key) {
+    if (!is_sorted) return true;
+    return has_one_row && !std::ranges::all_of(order_, [&](const SortedTarget& key) {
              return is_fixed(*outputs_[key.target].value, from_.group().conditions);
            });
   }
@@ -310,18 +571,17 @@ class SelectPlanner {
   // The column that holds it, or null.
   const Expression* volatile_key_like(const Expression& node) {
     if (!node.depends_on.is_volatile) return nullptr;
-    std::optional<size_t> first;
+    std::optional<size_t> earliest;
     for (const SortedTarget& key : order_) {
       if (equivalent(*outputs_[key.target].value, node))
-        first = std::min(key.target, first.value_or(key.target));
+        earliest = std::min(key.target, earliest.value_or(key.target));
     }
-    return first ? output(*first) : nullptr;
+    return earliest ? output(*earliest) : nullptr;
   }
 
-  Joined plan_source() {
-    // DISTINCT loses the order of its input if it spills.
-    if (windows_.empty() && sets_.empty()) return plan_rows_or_groups(/*wants_order=*/!is_distinct_);
-    OperatorPointer rows = plan_rows_or_groups(/*wants_order=*/false).root;
+  OperatorPointer with_groups_and_windows(OperatorPointer rows) {
+    if (is_grouped()) rows = with_filter(grouping_.plan(std::move(rows)), planner_.fold(having_));
+    if (windows_.empty() && sets_.empty()) return rows;
     rows = windows_.plan(std::move(rows),
                          is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members()));
     if (!sets_.empty()) {
@@ -330,19 +590,7 @@ class SelectPlanner {
       expansion->inner = sets_.plan();
       rows = std::move(expansion);
     }
-    return {.root = std::move(rows), .is_ordered = false};
-  }
-
-  Joined plan_rows_or_groups(bool wants_order) {
-    if (is_grouped()) {
-      return {.root = with_filter(grouping_.plan(), planner_.fold(having_)),
-              .is_ordered = !grouping_.has_keys()};
-    }
-    std::vector<OrderKey> order;
-    for (const SortedTarget& key : order_) {
-      if (wants_order) order.push_back({outputs_[key.target].value, key.descending, key.nulls_first});
-    }
-    return plan_joins(from_, order, planner_);
+    return rows;
   }
 
   const Expression* output(size_t target) {
@@ -371,10 +619,10 @@ class SelectPlanner {
                                        make_constant(TypeId::int8, Value::of_integer(1), arena), arena));
   }
 
-  OperatorPointer with_sort(OperatorPointer input) {
+  OperatorPointer with_sort(OperatorPointer input, std::span<const SortedTarget> order) {
     auto sort = std::make_unique<Sort>();
     sort->input = std::move(input);
-    for (const SortedTarget& key : order_) {
+    for (const SortedTarget& key : order) {
       const Expression* value = output(key.target);
       sort->key.push_back({{value->type, true, key.descending, key.nulls_first}, value});
     }
@@ -395,14 +643,16 @@ class SelectPlanner {
   OperatorPointer with_locks(OperatorPointer input) {
     auto lock_rows = std::make_unique<LockRows>();
     lock_rows->input = std::move(input);
-    lock_rows->locks = std::move(locks_);
-    lock_rows->recheck = Recheck(planner_.all_of(from_.group().conditions), from_.lateral_inputs());
+    lock_rows->locks = locks_;
+    Conditions conditions = from_.group().conditions;
+    conditions.insert(conditions.end(), rechecks_.begin(), rechecks_.end());
+    lock_rows->recheck = Recheck(planner_.all_of(conditions), from_.lateral_inputs());
     lock_rows->outputs = outputs_;
     return lock_rows;
   }
 
-  const ast::SelectStmt& select_;
-  Planner& planner_;
+  const ast::SelectStmt& select_;  // Only while binding (BQ1).
+  const size_t earlier_side_effects_;
   WithScope with_;
   FromClause from_;
   Grouping grouping_;
@@ -416,27 +666,34 @@ class SelectPlanner {
   size_t distinct_keys_ = 0;  // How many of those DISTINCT ON has.
   RowWindow window_;
   std::vector<RowLock> locks_;
+  Conditions rechecks_;              // For the semi joins.
   std::vector<Assignment> outputs_;  // One for each target, and then what postponed outputs read.
+  bool has_side_effects_ = false;
+  bool is_correlated_in_from_ = false;
+  bool is_decorrelated_ = false;
 };
 
 }  // namespace
 
-PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner, std::span<const Type> destinations) {
-  SelectPlanner steps(select, planner);
-  steps.bind_targets();
-  steps.bind_other_clauses(destinations);
-  return steps.plan();
+std::shared_ptr<BoundSelect> bind_query(const ast::SelectStmt& select, Planner& planner,
+                                        std::span<const Type> destinations) {
+  auto query = std::make_shared<SelectPlanner>(select, planner);
+  query->bind_targets();
+  query->bind_other_clauses(destinations);
+  return query;
 }
 
-PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner) {
+BoundPointer bind_operand(const ast::SelectStmt& select, Planner& planner) {
   reject(!select.locking.empty(), "FOR UPDATE in a UNION");
-  SelectPlanner steps(select, planner);
-  steps.bind_targets();
-  std::vector<const Expression*> untyped = steps.take_untyped_targets();
-  steps.bind_other_clauses({});
-  PlannedQuery query = steps.plan();
-  query.untyped = std::move(untyped);
+  auto query = std::make_shared<SelectPlanner>(select, planner);
+  query->bind_targets();
+  query->untyped = query->take_untyped_targets();
+  query->bind_other_clauses({});
   return query;
+}
+
+PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner, std::span<const Type> destinations) {
+  return plan_whole(bind_query(select, planner, destinations));
 }
 
 PlannedQuery without_duplicates(PlannedQuery query, Planner& planner) {

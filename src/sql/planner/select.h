@@ -7,25 +7,29 @@
 #include <vector>
 
 #include "sql/executor/operator.h"
+#include "sql/planner/bound_query.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
 
-// It leaves each result in consecutive slots.
-struct PlannedQuery {
-  OperatorPointer root;
-  Slot first = 0;
-  std::vector<ResultColumn> columns;
-  // From plan_operand(): for each column that is a literal or a parameter of unknown type, that value.
-  std::vector<const Expression*> untyped = {};
+class BoundSelect : public BoundQuery {
+ public:
+  using BoundQuery::BoundQuery;
+
+  // Makes the subquery of an EXISTS or an IN independent of its outer query, and returns the conditions that
+  // tied the two. They are over that query's values and its own new outputs, of which an IN keeps the first.
+  // Nothing, and no change, if that cannot be done or no condition could be pushed into it.
+  virtual std::optional<Conditions> decorrelate(const EnclosingQuery& passed, bool keeps_output) = 0;
 };
+
+std::shared_ptr<BoundSelect> bind_query(const ast::SelectStmt& select, Planner& planner,
+                                        std::span<const Type> destinations = {});
+// For a side of a UNION, where the other side has a say in the types.
+BoundPointer bind_operand(const ast::SelectStmt& select, Planner& planner);
 
 // An output of unknown type, such as a bare string, gets its type from `destinations`, or is text.
 PlannedQuery plan_query(const ast::SelectStmt& select, Planner& planner,
                         std::span<const Type> destinations = {});
-
-// For a side of a UNION, where the other side has a say in the types.
-PlannedQuery plan_operand(const ast::SelectStmt& select, Planner& planner);
 
 // The same rows without duplicates.
 PlannedQuery without_duplicates(PlannedQuery query, Planner& planner);

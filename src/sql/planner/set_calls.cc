@@ -34,6 +34,12 @@ void SetCalls::rewrite_arguments(absl::FunctionRef<const Expression*(const Expre
   }
 }
 
+std::vector<const Expression*> SetCalls::calls() const {
+  std::vector<const Expression*> all;
+  for (const FunctionScan::Output& output : outputs_) all.push_back(output.set.call);
+  return all;
+}
+
 OperatorPointer SetCalls::plan() {
   rewrite_arguments([&](const Expression& argument) { return planner_.fold(&argument); });
   auto scan = std::make_unique<FunctionScan>();

@@ -23,6 +23,8 @@ class SetCalls {
   void rewrite_arguments(absl::FunctionRef<const Expression*(const Expression&)> replacement);
   // At each start it expands the sets for the row that is in the frame.
   OperatorPointer plan();
+  // Of the functions.
+  std::vector<const Expression*> calls() const;
 
  private:
   Planner& planner_;

@@ -13,8 +13,8 @@ namespace spillway::sql {
 PlannedQuery plan_intersect_or_except(const ast::SetOperation& operation, Planner& planner) {
   Arena& arena = planner.arena();
   Binder& binder = planner.binder();
-  PlannedQuery left = plan_operand(*operation.left, planner);
-  UnionSides sides = align_for_union(std::move(left), plan_operand(*operation.right, planner), planner);
+  const BoundPointer left = bind_operand(*operation.left, planner);
+  UnionSides sides = align_for_union(left, bind_operand(*operation.right, planner), planner);
 
   // Each side leaves NULL in the other's mark, which is not counted.
   const Slot marks = planner.add_slots(2);

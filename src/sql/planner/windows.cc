@@ -4,19 +4,13 @@
 
 #include "sql/executor/operators/sort.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/cost.h"
 
 namespace spillway::sql {
 namespace {
 
 // Each is a level of recursion when the query runs.
 constexpr size_t max_windows = 32;
-
-bool are_same(std::span<const OrderKey> left, std::span<const OrderKey> right) {
-  return std::ranges::equal(left, right, [](const OrderKey& one, const OrderKey& other) {
-    return one.descending == other.descending && one.nulls_first == other.nulls_first &&
-           equivalent(*one.value, *other.value);
-  });
-}
 
 // All that it computes for each row, besides the keys of its window.
 std::vector<const Expression**> inputs_of(WindowCall& call) {
@@ -43,7 +37,7 @@ bool are_same(const WindowCall& left, const WindowCall& right) {
 const Expression* Windows::add(const WindowCall& call) {
   limit_list(call.partition.size() + call.order.size(), "a window definition");
   auto window = std::ranges::find_if(windows_, [&](const Window& known) {
-    return are_same(known.partition, call.partition) && are_same(known.order, call.order);
+    return same_order(known.partition, call.partition) && same_order(known.order, call.order);
   });
   if (window == windows_.end()) window = windows_.insert(window, {call.partition, call.order});
   if (windows_.size() > max_windows) {
@@ -61,6 +55,13 @@ bool Windows::is_read_by(const Expression& expression) const {
     return std::ranges::any_of(windows_, [&](const Window& window) {
       return std::ranges::count(window.outputs, slot, &WindowAggregation::Output::slot) > 0;
     });
+  });
+}
+
+bool Windows::all_partition_by(const Expression& value) const {
+  return std::ranges::all_of(windows_, [&](const Window& window) {
+    return std::ranges::any_of(window.partition,
+                               [&](const OrderKey& key) { return equivalent(*key.value, value); });
   });
 }
 

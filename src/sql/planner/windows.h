@@ -17,6 +17,8 @@ class Windows {
   const Expression* add(const WindowCall& call);
   bool empty() const { return windows_.empty(); }
   bool is_read_by(const Expression& expression) const;
+  // Then a condition on that value keeps or drops whole partitions, and changes no result.
+  bool all_partition_by(const Expression& value) const;
 
   void rewrite_keys(absl::FunctionRef<const Expression*(const Expression&)> replacement);
   // A volatile key has one value in a row, however many windows and outputs repeat it. False if there is

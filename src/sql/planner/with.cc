@@ -81,6 +81,47 @@ void check_readable(const CommonTableName& table, std::span<const EnclosingQuery
   reject(!table.columns, "reading a WITH query without RETURNING");
 }
 
+class CommonTableReader final : public BoundQuery {
+ public:
+  CommonTableReader(const CommonTableName& table, Planner& planner)
+      : BoundQuery(planner), name_(table.name), handle_(table.handle), common_(table.query) {
+    columns = *table.columns;
+    first = planner.add_slots(columns.size());
+    if (!common_ || !common_->query) return;
+    std::vector<Assignment> outputs;
+    for (Slot i = 0; i < columns.size(); ++i) outputs.push_back({first + i, common_->query->column(i)});
+    as_subquery_ = with_outputs(common_->query, first, columns, std::move(outputs), planner);
+  }
+
+  bool accepts(const Expression& condition) override {
+    return is_inlined() && as_subquery_->accepts(condition);
+  }
+
+  std::optional<double> distinct_values(size_t position) override {
+    return as_subquery_ ? as_subquery_->distinct_values(position) : std::nullopt;
+  }
+
+ private:
+  bool is_inlined() const { return common_ && common_->is_inlined(); }
+
+  // What a statement has written, or one round of a recursion has found, is seldom much.
+  Estimate estimate_accepted(const RowRequest& request) override {
+    if (is_inlined()) return as_subquery_->estimate(request);
+    return listed_rows(as_subquery_ ? as_subquery_->estimate({}).rows : 10);
+  }
+
+  Joined plan_accepted(const RowRequest& request) override {
+    if (is_inlined()) return as_subquery_->plan(request);
+    if (common_) common_->is_scanned = true;
+    return {scan_common_table(name_, handle_, first)};
+  }
+
+  const std::string name_;
+  const Slot handle_;
+  const std::shared_ptr<CommonQuery> common_;
+  BoundPointer as_subquery_;
+};
+
 }  // namespace
 
 std::unique_ptr<Command> plan_data_statement(const ast::Stmt& statement, Planner& planner) {
@@ -104,7 +145,31 @@ WithScope::WithScope(const ast::WithClause* clause, Planner& planner, bool may_w
   for (const ast::CommonTableExpr& entry : clause->entries) add(entry, clause->recursive);
 }
 
-WithScope::~WithScope() { planner_.common_tables().resize(outer_names_); }
+WithScope::~WithScope() {
+  if (!is_closed_) planner_.common_tables().resize(outer_names_);
+}
+
+void WithScope::close() {
+  if (std::exchange(is_closed_, true)) return;
+  order_entries();
+  for (size_t i = 0; i < queries_.size(); ++i)
+    queries_[i]->has_one_reader = planner_.common_tables()[outer_names_ + i].reads == 1;
+  planner_.common_tables().resize(outer_names_);
+}
+
+CommonTables WithScope::plan_entries() {
+  CommonTables planned;
+  for (size_t i = 0; i < tables_.size(); ++i) {
+    if (queries_[i]->is_inlined()) continue;
+    if (!tables_[i].command) {
+      PlannedQuery query = plan_whole(queries_[i]->query);
+      tables_[i].command =
+          std::make_shared<Query>(std::move(query.root), query.first, std::move(query.columns));
+    }
+    planned.push_back(tables_[i]);
+  }
+  return planned;
+}
 
 void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
   const size_t position = outer_names_ + tables_.size();
@@ -112,9 +177,18 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
   // FOR UPDATE sets it as well, which shows whether this entry locks rows.
   const std::string_view wrote_as = std::exchange(plan.writes_as, {});
   const size_t earlier_locks = planner_.row_locks();
-  std::unique_ptr<Command> command = is_recursive
-                                         ? plan_recursive(entry, position)
-                                         : plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
+  const size_t earlier_side_effects = planner_.side_effects();
+  const auto common = std::make_shared<CommonQuery>();
+  std::unique_ptr<Command> command;
+  if (is_recursive) {
+    command = plan_recursive(entry, position);
+  } else if (writes(entry)) {
+    command = plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
+  } else {
+    common->query = bind_query(*entry.statement->as<ast::SelectStmt>(), planner_);
+    common->may_be_inlined =
+        !entry.is_materialized && planner_.side_effects() == earlier_side_effects && !may_vary(planner_);
+  }
   const bool may_lock = !plan.writes_as.empty();
   if (!wrote_as.empty()) plan.writes_as = wrote_as;
   if (writes(entry)) locks_of_writers_ += planner_.row_locks() - earlier_locks;
@@ -124,10 +198,13 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
   const bool reads_itself = planner_.common_tables()[position].reads > 0;
   planner_.common_tables()[position] = {entry.name,
                                         complete,
-                                        renamed(command->columns(), entry),
+                                        renamed(command ? command->columns() : common->query->columns, entry),
                                         handle,
                                         planner_.enclosing_queries().size(),
-                                        may_vary(planner_)};
+                                        may_vary(planner_),
+                                        /*reads=*/0,
+                                        common};
+  queries_.push_back(common);
   tables_.push_back(
       {std::string(entry.name), std::move(command), handle, writes(entry), may_lock, reads_itself});
 }
@@ -160,13 +237,13 @@ std::unique_ptr<Command> WithScope::plan_recursive(const ast::CommonTableExpr& e
   }
   const ast::SetOperation& operation = *select->set_operation;
   names[position].stage = in_seed;
-  PlannedQuery seed = plan_operand(*operation.left, planner_);
-  const std::vector<ResultColumn> seed_columns = seed.columns;
+  const BoundPointer seed = bind_operand(*operation.left, planner_);
+  const std::vector<ResultColumn> seed_columns = seed->columns;
   const Slot handle = planner_.add_slots(1);
   names[position] = {
       entry.name,     in_step, renamed(seed_columns, entry), handle, planner_.enclosing_queries().size(),
       /*varies=*/true};
-  UnionSides sides = align_for_union(std::move(seed), plan_operand(*operation.right, planner_), planner_);
+  UnionSides sides = align_for_union(seed, bind_operand(*operation.right, planner_), planner_);
   names[position].stage = complete;
 
   if (names[position].reads == 0) {
@@ -190,17 +267,18 @@ std::unique_ptr<Command> WithScope::plan_recursive(const ast::CommonTableExpr& e
   return std::make_unique<Query>(std::move(recursion), sides.first, std::move(sides.columns));
 }
 
-std::optional<PlannedQuery> read_common_table(std::string_view name, Planner& planner) {
+BoundPointer read_common_table(std::string_view name, Planner& planner) {
   std::vector<CommonTableName>& names = planner.common_tables();
   const auto table = std::ranges::find(names.rbegin(), names.rend(), name, &CommonTableName::name);
-  if (table == names.rend()) return std::nullopt;
+  if (table == names.rend()) return nullptr;
   check_readable(*table, std::span(planner.enclosing_queries()).subspan(table->level));
   ++table->reads;
   // A subquery without arguments runs only once for the statement, and would keep an answer from other rows.
   if (table->varies)
     planner.pass_inward(make_column(table->handle, TypeId::int8, name, planner.arena()), name, table->level);
-  const Slot first = planner.add_slots(table->columns->size());
-  return PlannedQuery{scan_common_table(std::string(name), table->handle, first), first, *table->columns};
+  // A subquery may run many times, and the entry must not.
+  if (table->query && planner.enclosing_queries().size() > table->level) table->query->may_be_inlined = false;
+  return std::make_shared<CommonTableReader>(*table, planner);
 }
 
 }  // namespace spillway::sql

@@ -221,24 +221,28 @@ std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prep
     plan.add_hints_to(keys, parameters);
     keys.fetch();
   }
+  const std::shared_ptr<const Plan> variant =
+      plan.variants ? plan.variants->choose(plan, session_, parameters) : nullptr;
+  const Plan& chosen = variant ? *variant : plan;
   const absl::Cleanup finish = [&] {
     has_written_ |= !plan.writes_as.empty() || execution.has_nested_writes();
     execution.finish();
   };
   execution.share_view(view_);
   execution.borrow_scratch(plan);
-  execution.start(plan, parameters, std::nullopt);
+  execution.start(chosen, parameters, std::nullopt);
   std::optional<uint64_t> count = 0;
   if (planned.query != nullptr) {
-    const std::span<const Value> row = planned.query->row_in(execution);
-    const std::unique_ptr<Rows> rows = planned.query->root().open(execution);
+    const auto& query = static_cast<const Query&>(*chosen.command);
+    const std::span<const Value> row = query.row_in(execution);
+    const std::unique_ptr<Rows> rows = query.root().open(execution);
     for (rows->start(); rows->next();) {
       ++*count;
       if (!consume(row)) break;
     }
   } else {
     ConsumerSink sink(consume);
-    count = plan.command->run(execution, sink).rows;
+    count = chosen.command->run(execution, sink).rows;
   }
   session_.block.finish_statement(execution);
   return count;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -25,6 +26,10 @@ void discard_all(Execution& execution) {
   forget_sequence_values(execution);
 }
 
+void forget_statistics(Execution& execution) {
+  for (const TreeId table : execution.plan().tables) execution.workspace().statistics().forget(table);
+}
+
 void do_nothing(Execution& /*execution*/) {}
 
 }  // namespace
@@ -36,7 +41,7 @@ std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& 
     const Table& table = planner.use_table(target.table);
     for (const std::string_view column : target.columns) target_column(table, column);
   }
-  if (statement.only_analyzes) return make_action("ANALYZE", do_nothing);
+  if (statement.only_analyzes) return make_action("ANALYZE", forget_statistics);
   return make_action("VACUUM",
                      [](Execution& execution) { execution.session().block.forbid_block("VACUUM"); });
 }

@@ -11,6 +11,7 @@
 #include "sql/ddl/owners.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
+#include "sql/planner/variables.h"
 #include "sql/planner/with.h"
 #include "sql/statements/calls.h"
 #include "sql/statements/cursors.h"
@@ -231,6 +232,46 @@ bool closes_something(const ast::Stmt& statement) {
          statement.is<ast::DiscardStmt>();
 }
 
+// What a plan and its variants are made from.
+struct PlanSource {
+  // True if the planner had to guess what `run` would have told it.
+  bool fill(Plan& plan, SessionState& session, RunContext* run) const {
+    ParameterTypes inferred = parameters;
+    Planner planner(plan, inferred, run);
+    planner.set_variables(variables.get());
+    if (statement == nullptr) {
+      plan.command = make_action({}, [](Execution&) {});
+    } else {
+      if (!is_fully_bound(*statement)) plan.parse_tree = tree;
+      plan.needs_no_portal = is_fully_bound(*statement) || statement->is<ast::TransactionStmt>() ||
+                             statement->is<ast::SetStmt>();
+      plan.command = statement->visit(StatementPlanner(*statement, planner, session));
+      if (!plan.writes_as.empty() && !writes_only_rows(*statement))
+        plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
+    }
+    if (planner.binder().looks_up_objects()) planner.note_catalog_read();
+    plan.has_time_literals = planner.binder().has_time_literals();
+    inferred.check_all_known();
+    plan.parameter_types = std::move(inferred.types);
+    return planner.has_guessed();
+  }
+
+  std::shared_ptr<Plan> operator()(const Plan& plan, RunContext& run) const {
+    auto variant = std::make_shared<Plan>();
+    run.session.set_context_of(*variant);
+    variant->schema = plan.schema;  // A portal may run after the session has gone on to another.
+    variant->search_path = plan.search_path;
+    variant->fingerprint = plan.fingerprint;
+    fill(*variant, run.session, &run);
+    return variant;
+  }
+
+  std::shared_ptr<const ParseTree> tree;
+  const ast::Stmt* statement;
+  ParameterTypes parameters;
+  std::shared_ptr<RecordedVariables> variables;
+};
+
 }  // namespace
 
 std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const ParseTree> tree,
@@ -245,22 +286,12 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
     if (statement != nullptr && counts_as_query(*statement)) session.block.note_query();
   };
   for (Type& type : parameters.types) settle_declared_type(type, *plan->schema);
-  Planner planner(*plan, parameters);
-  planner.set_variables(variables);
-  if (statement == nullptr) {
-    plan->command = make_action({}, [](Execution&) {});
-  } else {
-    if (!is_fully_bound(*statement)) plan->parse_tree = std::move(tree);
-    plan->needs_no_portal =
-        is_fully_bound(*statement) || statement->is<ast::TransactionStmt>() || statement->is<ast::SetStmt>();
-    plan->command = statement->visit(StatementPlanner(*statement, planner, session));
-    if (!plan->writes_as.empty() && !writes_only_rows(*statement))
-      plan->command = std::make_unique<AuditedCommand>(std::move(plan->command));
+  PlanSource source{std::move(tree), statement, std::move(parameters),
+                    variables == nullptr ? nullptr : std::make_shared<RecordedVariables>(*variables)};
+  if (source.fill(*plan, session, nullptr)) {
+    if (source.variables) source.variables->stop_recording();
+    plan->variants = std::make_unique<PlanVariants>(std::move(source));
   }
-  if (planner.binder().looks_up_objects()) planner.note_catalog_read();
-  plan->has_time_literals = planner.binder().has_time_literals();
-  parameters.check_all_known();
-  plan->parameter_types = std::move(parameters.types);
   std::move(note_failure).Cancel();
   return plan;
 }

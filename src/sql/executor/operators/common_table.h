@@ -19,8 +19,8 @@ struct CommonTable {
   enum class Runs : uint8_t { when_read, first, last };
 
   std::string name;
-  std::unique_ptr<Command> command;  // A Query, unless it writes.
-  Slot handle = 0;                   // While it runs, this slot leads to its rows.
+  std::shared_ptr<const Command> command;  // A Query, unless it writes.
+  Slot handle = 0;                         // While it runs, this slot leads to its rows.
   bool writes = false;
   // Then it runs to its end when it is first read. Otherwise it could meet rows that the statement has
   // changed.

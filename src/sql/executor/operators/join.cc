@@ -1,5 +1,9 @@
 #include "sql/executor/operators/join.h"
 
+#include <absl/hash/hash.h>
+
+#include <array>
+
 #include "sql/executor/explanation.h"
 #include "sql/executor/workspace.h"
 #include "sql/types/hash_table.h"
@@ -25,9 +29,10 @@ class NestedLoopRows final : public Rows {
     if (has_outer_row_ && inner_->next()) return true;
     while (outer_->next()) {
       inner_->start();
-      has_outer_row_ = inner_->next();
+      const bool has_match = inner_->next();
+      has_outer_row_ = has_match && join_.kind <= JoinKind::left;
       if (has_outer_row_) return true;
-      if (join_.is_left_join) {
+      if (join_.kind != JoinKind::inner && has_match == (join_.kind == JoinKind::semi)) {
         for (const Slot slot : join_.inner_slots) frame_[slot] = Value::null();
         return true;
       }
@@ -43,69 +48,111 @@ class NestedLoopRows final : public Rows {
   bool has_outer_row_ = false;
 };
 
-class HashLookupRows final : public Rows {
+// The rows of a hash join by their keys. Those of one key stay in the order in which they came.
+class JoinTable {
  public:
-  HashLookupRows(const HashLookup& lookup, Execution& execution)
-      : lookup_(lookup), execution_(execution), evaluation_(execution) {}
+  // Its key and its packed slots follow it.
+  struct Entry {
+    Bytes key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes}; }
+    Bytes packed() const { return {key().end(), packed_bytes}; }
 
-  void start() override {
-    if (!table_) table_ = lookup_.lasts_for_statement ? shared_table() : build();
-    const HashMap<Bytes, Chain>& chains = table_->chains;
-    const auto found = encode(lookup_.probe) ? chains.find(key_) : chains.end();
-    next_ = found == chains.end() ? nullptr : found->second.first;
-  }
+    Entry* next;
+    uint32_t key_bytes;
+    uint32_t packed_bytes;
+  };
 
-  bool next() override {
-    if (next_ == nullptr) return false;
-    check_for_interrupts();
-    unpack_slots(next_->packed, lookup_.slots, execution_.frame());
-    next_ = next_->next;
+  explicit JoinTable(Workspace& workspace) : memory_(workspace) {}
+
+  // If memory runs out, this is false if `may_decline`, and fails with 53200 otherwise.
+  bool add(Bytes key, Bytes packed, bool may_decline) {
+    const auto chain = chains_.find(key);
+    const size_t bytes = sizeof(Entry) + key.size() + packed.size();
+    const size_t charge = bytes + (chain == chains_.end() ? 2 * sizeof(*chain) : 0);
+    if (!may_decline) {
+      memory_.use(charge, "a join without an index");
+    } else if (!memory_.try_use(charge, SIZE_MAX)) {
+      return false;
+    }
+    char* const room = arena_.allocate(bytes);
+    auto* entry =
+        new (room) Entry{nullptr, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(packed.size())};
+    std::ranges::copy(packed, std::ranges::copy(key, room + sizeof(Entry)).out);
+    if (chain == chains_.end()) {
+      chains_.emplace(entry, entry);
+    } else {
+      std::exchange(chain->second, entry)->next = entry;
+    }
     return true;
   }
 
+  const Entry* find(Bytes key) const {
+    const auto chain = chains_.find(key);
+    return chain == chains_.end() ? nullptr : chain->first;
+  }
+
  private:
-  struct Entry {
-    Bytes packed;
-    Entry* next;
-  };
-  struct Chain {
-    Entry* first;
-    Entry* last;
-  };
-  struct Table {
-    explicit Table(Workspace& workspace) : memory(workspace) {}
-
-    MemoryGrant memory;
-    Arena arena;
-    HashMap<Bytes, Chain> chains;
+  struct ByKey {
+    using is_transparent = void;
+    static Bytes key_of(Bytes key) { return key; }
+    static Bytes key_of(const Entry* entry) { return entry->key(); }
+    size_t operator()(const auto& keyed) const { return absl::Hash<Bytes>()(key_of(keyed)); }
+    bool operator()(const auto& left, const auto& right) const { return key_of(left) == key_of(right); }
   };
 
+  MemoryGrant memory_;
+  Arena arena_;
+  HashMap<const Entry*, Entry*, ByKey, ByKey> chains_;  // From the first of each key to the last.
+};
+
+class HashLookupRows final : public Rows {
+ public:
+  HashLookupRows(const HashLookup& lookup, Execution& execution)
+      : lookup_(lookup), execution_(execution), evaluation_(execution) {
+    if (!lookup.fallback) return;
+    fallback_ = lookup.fallback->lookup->open(execution);
+    execution.frame()[lookup.fallback->is_hashed] = Value::of_bool(false);
+  }
+
+  void start() override {
+    if (!table_ && (!fallback_ || starts_++ == lookup_.fallback->first_starts)) {
+      table_ = lookup_.lasts_for_statement ? shared_table() : build();
+      if (fallback_) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
+    }
+    if (!table_) return fallback_->start();
+    next_ = encode(lookup_.probe) ? table_->find(key_) : nullptr;
+  }
+
+  bool next() override {
+    if (!table_) return fallback_->next();
+    while (next_ != nullptr) {
+      check_for_interrupts();
+      unpack_slots(std::exchange(next_, next_->next)->packed(), lookup_.slots, execution_.frame());
+      evaluation_.reset();
+      if (evaluation_.holds(lookup_.filter)) return true;
+    }
+    return false;
+  }
+
+ private:
   bool encode(std::span<const KeyPart> parts) {
     key_.clear();
     evaluation_.reset();
     return append_key_parts(parts, evaluation_.context(), key_);
   }
 
-  std::shared_ptr<Table> shared_table() {
-    return execution_.cache().object_of<Table>(&lookup_, [&] { return build(); });
+  std::shared_ptr<JoinTable> shared_table() {
+    return execution_.cache().object_of<JoinTable>(&lookup_, [&] { return build(); });
   }
 
-  std::shared_ptr<Table> build() {
-    auto table = std::make_shared<Table>(execution_.workspace());
-    auto& [memory, arena, chains] = *table;
-    constexpr size_t overhead_bytes = sizeof(Entry) + 2 * sizeof(decltype(Table::chains)::value_type);
+  // Null if it does not fit, and there is a fallback.
+  std::shared_ptr<JoinTable> build() {
+    auto table = std::make_shared<JoinTable>(execution_.workspace());
     const std::unique_ptr<Rows> input = lookup_.input->open(execution_);
     std::string packed;
     for (input->start(); input->next();) {
-      if (!encode(lookup_.key)) continue;
+      if (!encode(lookup_.key) || (!lookup_.keeps_duplicates && table->find(key_) != nullptr)) continue;
       pack_slots(execution_.frame(), lookup_.slots, packed);
-      memory.use(key_.size() + packed.size() + overhead_bytes, "a join without an index");
-      Entry* entry = arena.make(Entry{arena.copy(packed), nullptr});
-      if (const auto chain = chains.find(key_); chain != chains.end()) {
-        std::exchange(chain->second.last, entry)->next = entry;
-      } else {
-        chains.emplace(arena.copy(key_), Chain{entry, entry});
-      }
+      if (!table->add(key_, packed, /*may_decline=*/fallback_ != nullptr)) return nullptr;
     }
     return table;
   }
@@ -113,9 +160,11 @@ class HashLookupRows final : public Rows {
   const HashLookup& lookup_;
   Execution& execution_;
   Evaluation evaluation_;
-  std::shared_ptr<Table> table_;
+  std::unique_ptr<Rows> fallback_;
+  uint64_t starts_ = 0;
+  std::shared_ptr<JoinTable> table_;
   std::string key_;
-  const Entry* next_ = nullptr;
+  const JoinTable::Entry* next_ = nullptr;
 };
 
 }  // namespace
@@ -125,7 +174,9 @@ std::unique_ptr<Rows> NestedLoop::make_rows(Execution& execution) const {
 }
 
 void NestedLoop::explain(Explanation& explanation) const {
-  explanation.step(is_left_join ? "Nested Loop Left Join" : "Nested Loop");
+  constexpr std::array titles{"Nested Loop", "Nested Loop Left Join", "Nested Loop Semi Join",
+                              "Nested Loop Anti Join"};
+  explanation.step(titles.at(static_cast<size_t>(kind)));
   explanation.input(*outer);
   explanation.input(*inner);
 }
@@ -137,7 +188,10 @@ std::unique_ptr<Rows> HashLookup::make_rows(Execution& execution) const {
 void HashLookup::explain(Explanation& explanation) const {
   explanation.step(key.empty() ? "Materialize" : "Hash Lookup");
   explanation.detail("Hash Cond", condition);
+  explanation.detail("Filter", filter);
+  if (fallback) explanation.detail("Hashed After", fmt::format("{} lookups", fallback->first_starts));
   explanation.input(*input);
+  if (fallback) explanation.input(*fallback->lookup);
 }
 
 }  // namespace spillway::sql

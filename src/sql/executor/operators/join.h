@@ -2,12 +2,17 @@
 // values up in an index or a hash table, or reads everything again.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "sql/executor/key_search.h"
 #include "sql/executor/operator.h"
 
 namespace spillway::sql {
+
+// A semi join gives each outer row that has a match, once. An anti join gives those that have none.
+enum class JoinKind : uint8_t { inner, left, semi, anti };
 
 struct NestedLoop final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
@@ -16,23 +21,36 @@ struct NestedLoop final : Operator {
 
   OperatorPointer outer;
   OperatorPointer inner;
-  bool is_left_join = false;
-  std::vector<Slot> inner_slots;  // Set to NULL for an outer row without a match.
+  JoinKind kind = JoinKind::inner;
+  std::vector<Slot> inner_slots;  // Set to NULL for an outer row that comes without an inner one.
 };
 
 // Reads its input once, and at each start gives the rows whose key equals the probe's.
 struct HashLookup final : Operator {
+  // Another way to the rows of one probe. It serves the first starts, so that a wrong guess of how many there
+  // will be costs little, and all starts if the table does not fit into memory.
+  struct Fallback {
+    OperatorPointer lookup;
+    uint64_t first_starts = 0;
+    Slot is_hashed = 0;  // True once the table has taken over.
+  };
+
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
-  size_t depth() const override { return 1 + input->depth(); }
+  size_t depth() const override {
+    return 1 + std::max(input->depth(), fallback ? fallback->lookup->depth() : 0);
+  }
 
   OperatorPointer input;
   std::vector<Slot> slots;
   std::vector<KeyPart> key;
   std::vector<KeyPart> probe;
+  const Expression* filter = nullptr;  // For the rows that the table gives.
+  bool keeps_duplicates = true;
   // Then all runs of a correlated subquery share one table. The input must not depend on the outer query.
   bool lasts_for_statement = false;
-  const Expression* condition = nullptr;  // What the two stand for, for EXPLAIN.
+  std::optional<Fallback> fallback;
+  const Expression* condition = nullptr;  // What the key and the probe stand for, for EXPLAIN.
 };
 
 }  // namespace spillway::sql

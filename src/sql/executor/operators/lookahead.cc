@@ -16,6 +16,7 @@ struct Lookahead final : Operator {
   OperatorPointer input;
   std::vector<Slot> slots;
   KeyHint hint;
+  std::optional<Slot> until;
 };
 
 class LookaheadRows final : public Rows {
@@ -32,7 +33,10 @@ class LookaheadRows final : public Rows {
   }
 
   bool next() override {
-    if (taken_ == batch_.size()) read_batch();
+    if (taken_ == batch_.size()) {
+      if (has_more_input_ && plan_.until && execution_.frame()[*plan_.until].is_true()) return input_->next();
+      read_batch();
+    }
     if (batch_.empty() && input_error_) throw SqlError(*input_error_);
     if (batch_.empty()) return false;
     unpack_slots(batch_[taken_++], plan_.slots, execution_.frame());
@@ -86,11 +90,13 @@ std::unique_ptr<Rows> Lookahead::make_rows(Execution& execution) const {
 
 }  // namespace
 
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint) {
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint,
+                               std::optional<Slot> until) {
   auto reader = std::make_unique<Lookahead>();
   reader->input = std::move(input);
   reader->slots = std::move(slots);
   reader->hint = std::move(hint);
+  reader->until = until;
   return reader;
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "sql/executor/key_search.h"
@@ -14,7 +15,8 @@ namespace spillway::sql {
 // The size of each batch of lookups, given that of the last. The first is small for the sake of a LIMIT.
 constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * last, 4, lookahead); }
 
-// `slots` are those of the input that are used.
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint);
+// `slots` are those of the input that are used. It stops reading ahead once the slot `until` is true.
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint,
+                               std::optional<Slot> until = {});
 
 }  // namespace spillway::sql

@@ -205,6 +205,12 @@ OperatorPointer with_arguments(OperatorPointer input, std::vector<Assignment> ar
   return lateral;
 }
 
+OperatorPointer opened_at_each_start(OperatorPointer input) {
+  auto lateral = std::make_unique<Lateral>();
+  lateral->input = std::move(input);
+  return lateral;
+}
+
 OperatorPointer concatenate(std::vector<OperatorPointer> inputs) {
   if (inputs.size() == 1) return std::move(inputs.front());
   auto concatenation = std::make_unique<Concatenation>();

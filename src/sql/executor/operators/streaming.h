@@ -13,6 +13,8 @@ OperatorPointer with_filter(OperatorPointer input, const Expression* condition);
 OperatorPointer with_projection(OperatorPointer input, std::vector<Assignment> assignments);
 // For LATERAL: at each start it sets the slots in which its input finds the values of the rows to its left.
 OperatorPointer with_arguments(OperatorPointer input, std::vector<Assignment> arguments);
+// The same for an input that reads those rows itself.
+OperatorPointer opened_at_each_start(OperatorPointer input);
 
 // The rows of each input in turn.
 OperatorPointer concatenate(std::vector<OperatorPointer> inputs);

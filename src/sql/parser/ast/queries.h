@@ -60,7 +60,8 @@ struct JoinRef {
 struct CommonTableExpr {
   std::string_view name;
   Identifiers columns;
-  const Stmt* statement;  // A SELECT, an INSERT, an UPDATE or a DELETE.
+  const Stmt* statement;         // A SELECT, an INSERT, an UPDATE or a DELETE.
+  bool is_materialized = false;  // The word was written.
 };
 
 struct WithClause {

@@ -132,7 +132,8 @@ const ast::WithClause* Transformer::with(const PgQuery__WithClause* clause) {
     const PgQuery__CommonTableExpr& raw = *node.common_table_expr;
     reject(raw.search_clause != nullptr || raw.cycle_clause != nullptr, "SEARCH or CYCLE");
     return ast::CommonTableExpr{text(raw.ctename), identifiers(nodes(raw.aliascolnames, raw.n_aliascolnames)),
-                                arena_.make(data_statement(*raw.ctequery, "WITH around "))};
+                                arena_.make(data_statement(*raw.ctequery, "WITH around ")),
+                                raw.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways};
   };
   return arena_.make(
       ast::WithClause{each(nodes(clause->ctes, clause->n_ctes), entry), clause->recursive != 0});

@@ -1,0 +1,179 @@
+#include "sql/executor/operators/presorted.h"
+
+#include <algorithm>
+#include <bit>
+#include <string>
+#include <utility>
+
+#include "sql/executor/explanation.h"
+
+namespace spillway::sql {
+namespace {
+
+// An input that stands on a row whose turn has not come. The row's bytes stay the input's (O2).
+class PeekedRows {
+ public:
+  PeekedRows(const Operator& input, std::span<const KeyPart> key, std::span<const Slot> slots,
+             Execution& execution)
+      : input_(input.open(execution)),
+        parts_(key),
+        slots_(slots),
+        frame_(execution.frame()),
+        evaluate_(execution) {}
+
+  void start() { input_->start(); }
+
+  void advance() {
+    has_row_ = input_->next();
+    if (!has_row_) return;
+    key_.clear();
+    evaluate_.reset();
+    for (const KeyPart& part : parts_) append_key(part.field, evaluate_(*part.value), key_);
+    row_.clear();
+    for (const Slot slot : slots_) row_.push_back(frame_[slot]);
+  }
+
+  void put_in_frame() const {
+    for (size_t i = 0; i < slots_.size(); ++i) frame_[slots_[i]] = row_[i];
+  }
+
+  bool has_row() const { return has_row_; }
+  const std::string& key() const { return key_; }
+
+ private:
+  std::unique_ptr<Rows> input_;
+  std::span<const KeyPart> parts_;
+  std::span<const Slot> slots_;
+  Value* frame_;
+  Evaluation evaluate_;
+  bool has_row_ = false;
+  std::string key_;
+  std::vector<Value> row_;
+};
+
+class PresortedRows final : public Rows {
+ public:
+  PresortedRows(const PresortedBatches& plan, Execution& execution)
+      : handle_(execution.frame()[plan.handle]),
+        source_(*plan.source, plan.key, plan.slots, execution),
+        body_(plan.body->open(execution)) {}
+
+  void start() override {
+    handle_ = Value::of_integer(std::bit_cast<int64_t>(this));
+    source_.start();
+    least_rows_ = 0;
+  }
+
+  bool next() override {
+    if (least_rows_ == 0) {
+      source_.advance();
+      begin_batch();
+    }
+    while (!body_->next()) {
+      if (!source_.has_row()) return false;
+      begin_batch();
+    }
+    return true;
+  }
+
+  bool next_in_batch() {
+    if (taken_ > 0) {
+      if (taken_ == least_rows_) last_key_ = source_.key();
+      source_.advance();
+    }
+    if (!source_.has_row() || (taken_ >= least_rows_ && source_.key() != last_key_)) return false;
+    if (taken_++ == 0) source_.put_in_frame();
+    return true;
+  }
+
+ private:
+  // The first are small for the sake of a LIMIT, and the later ones are worth starting the body for.
+  void begin_batch() {
+    least_rows_ = std::clamp<size_t>(2 * least_rows_, 16, 2048);
+    taken_ = 0;
+    body_->start();
+  }
+
+  Value& handle_;
+  PeekedRows source_;
+  std::unique_ptr<Rows> body_;
+  size_t least_rows_ = 0;
+  size_t taken_ = 0;
+  std::string last_key_;
+};
+
+struct PresortedReader final : Operator {
+  struct Running final : Rows {
+    explicit Running(const Value& its_handle) : handle(its_handle) {}
+    void start() override {}
+    bool next() override { return std::bit_cast<PresortedRows*>(handle.integer())->next_in_batch(); }
+
+    const Value& handle;
+  };
+
+  explicit PresortedReader(const PresortedBatches& plan) : batches(plan) {}
+
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
+    return std::make_unique<Running>(execution.frame()[batches.handle]);
+  }
+
+  void explain(Explanation& explanation) const override {
+    std::vector<const Expression*> values;
+    for (const KeyPart& part : batches.key) values.push_back(part.value);
+    explanation.step("Presorted Batches");
+    explanation.detail("Presorted Key", values);
+    explanation.input(*batches.source);
+  }
+
+  size_t depth() const override { return 1 + batches.source->depth(); }
+
+  const PresortedBatches& batches;
+};
+
+class MergeAppendRows final : public Rows {
+ public:
+  MergeAppendRows(const MergeAppend& plan, Execution& execution)
+      : left_(*plan.inputs[0], plan.key, plan.slots, execution),
+        right_(*plan.inputs[1], plan.key, plan.slots, execution) {}
+
+  void start() override {
+    left_.start();
+    right_.start();
+    given_ = nullptr;
+  }
+
+  bool next() override {
+    if (given_ != &right_) left_.advance();
+    if (given_ != &left_) right_.advance();
+    if (!left_.has_row() && !right_.has_row()) return false;
+    given_ = !right_.has_row() || (left_.has_row() && left_.key() <= right_.key()) ? &left_ : &right_;
+    given_->put_in_frame();
+    return true;
+  }
+
+ private:
+  PeekedRows left_;
+  PeekedRows right_;
+  const PeekedRows* given_ = nullptr;
+};
+
+}  // namespace
+
+OperatorPointer PresortedBatches::make_reader() const { return std::make_unique<PresortedReader>(*this); }
+
+std::unique_ptr<Rows> PresortedBatches::make_rows(Execution& execution) const {
+  return std::make_unique<PresortedRows>(*this, execution);
+}
+
+void PresortedBatches::explain(Explanation& explanation) const { body->explain(explanation); }
+
+std::unique_ptr<Rows> MergeAppend::make_rows(Execution& execution) const {
+  return std::make_unique<MergeAppendRows>(*this, execution);
+}
+
+void MergeAppend::explain(Explanation& explanation) const {
+  explanation.step("Merge Append");
+  for (const OperatorPointer& input : inputs) explanation.input(*input);
+}
+
+}  // namespace spillway::sql

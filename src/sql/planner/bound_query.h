@@ -1,0 +1,96 @@
+// BoundQuery is a query whose names and types are settled, but not its operators. Its reader can thus push
+// conditions and an order into it, and compare what that would cost.
+//   BQ1. It refers to nothing in the parse tree. Whatever it locks or needs rights for was noted while
+//   binding. BQ2. It may be planned several times. Those plans share their slots, so only one may be under
+//   way at once. BQ3. Nothing is pushed into a query that is volatile or locks rows, and no condition that
+//   can fail: it
+//        would be tried on rows that the query leaves out, perhaps for that very reason.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/executor/operator.h"
+#include "sql/planner/cost.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+struct Joined {
+  OperatorPointer root;
+  bool has_one_row = false;            // At most, for each start.
+  size_t ordered_keys = 0;             // As in Estimate.
+  KeyHint entry = {};                  // If it begins with a lookup by the outer row.
+  std::optional<Slot> is_hashed = {};  // True once a hash table has taken the place of that lookup.
+};
+
+// It leaves each result in consecutive slots.
+struct PlannedQuery {
+  OperatorPointer root;
+  Slot first = 0;
+  std::vector<ResultColumn> columns;
+  std::function<Estimate()> estimate = {};  // Empty if nothing is known.
+};
+
+class BoundQuery {
+ public:
+  explicit BoundQuery(Planner& planner) : planner_(planner) {}
+  virtual ~BoundQuery() = default;
+
+  // The request is in terms of its output slots, and of values that stay fixed from each start on.
+  Estimate estimate(const RowRequest& request);
+  Joined plan(const RowRequest& request);
+
+  // Whether the condition would be tested inside. Any other is tested on its results.
+  virtual bool accepts(const Expression& /*condition*/) { return false; }
+  virtual std::optional<double> distinct_values(size_t /*column*/) { return std::nullopt; }
+  // For a reader that has marked all the outputs that it uses.
+  virtual void drop_unused_outputs() {}
+
+  bool holds(Slot slot) const { return slot >= first && slot < first + columns.size(); }
+  const Expression* column(size_t position) const;
+
+  Slot first = 0;
+  std::vector<ResultColumn> columns;
+  // From bind_operand(): for each column that is a literal or a parameter of unknown type, that value.
+  std::vector<const Expression*> untyped;
+
+ protected:
+  // Replaces each of its outputs by what `source` gives for that position. Null if that ever is.
+  const Expression* in_terms_of(const Expression& value,
+                                absl::FunctionRef<const Expression*(size_t)> source) const;
+
+  Planner& planner_;
+
+ private:
+  struct KnownEstimate {
+    Conditions conditions;
+    std::vector<OrderKey> order;
+    const Expression* count;
+    Estimate estimate;
+  };
+
+  // These get only conditions that it accepts.
+  virtual Estimate estimate_accepted(const RowRequest& request) = 0;
+  virtual Joined plan_accepted(const RowRequest& request) = 0;
+
+  std::vector<KnownEstimate> known_;
+};
+
+using BoundPointer = std::shared_ptr<BoundQuery>;
+
+PlannedQuery plan_whole(const BoundPointer& query);
+// For rows whose operators are made already.
+BoundPointer as_bound_query(PlannedQuery query, Planner& planner);
+// `outputs` go to consecutive slots from `first` on, and are computed from those of `input`.
+BoundPointer with_outputs(BoundPointer input, Slot first, std::vector<ResultColumn> columns,
+                          std::vector<Assignment> outputs, Planner& planner);
+
+// Of so many rows that need only be passed on.
+Estimate listed_rows(double rows);
+// Whether it can be computed for any values in the slots that pass the test, without an error.
+bool never_fails_on(const Expression& value, absl::FunctionRef<bool(Slot)> is_unchecked);
+
+}  // namespace spillway::sql

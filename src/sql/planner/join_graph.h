@@ -1,0 +1,55 @@
+// JoinGraph is a group of joins as a flat list of parts, with what each must come after.
+//   JG1. A left join adds the parts of its left side, and one part for its whole right side. So a table that
+//        the query joins later may come before that side.
+//   JG2. A left join whose added rows a condition would reject is an inner join. One that can neither add a
+//        column nor repeat a row is left out.
+//   JG3. What holds for one of several equal columns is tested for each, so that any of them may come first.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/planner/from_clause.h"
+
+namespace spillway::sql {
+
+struct JoinGraph;
+
+struct JoinPart {
+  JoinKind kind = JoinKind::inner;
+  RelationSet members = 0;
+  RelationSet needs = 0;
+  const Relation* relation = nullptr;           // Unless it is a left join.
+  std::shared_ptr<const JoinGraph> right = {};  // Of a left join. Its conditions include ON.
+  Conditions on = {};                           // Of a semi or an anti join.
+  bool may_lead =
+      false;  // A semi join that may come before what it needs, as an inner join of its distinct rows.
+};
+
+struct JoinCondition {
+  const Expression* test;
+  RelationSet relations;
+  std::optional<Slot> equal_columns = {};  // Stands for the set of equal columns that it joins or restricts.
+  bool is_implied = false;                 // It compares two columns that both equal one value.
+};
+
+struct JoinGraph {
+  // `pushed` are conditions beside those of the group.
+  JoinGraph(const FromClause& from, const JoinGroup& group, Expressions pushed, Planner& planner);
+
+  // Those that can first be tested when the part is joined to these relations.
+  std::vector<const JoinCondition*> completed_by(const JoinPart& part, RelationSet joined) const;
+  // What the rows of the part, or for a left join those of the join, must then pass.
+  Conditions tests_of(const JoinPart& part, RelationSet joined) const;
+  // Whether the part then has at most one row for each of theirs, by a unique key.
+  bool finds_one_row(const JoinPart& part, RelationSet joined, Planner& planner) const;
+
+  RelationSet members = 0;
+  std::vector<JoinPart> parts;
+  std::vector<JoinCondition> conditions;
+  Conditions gate;  // Such as 1 = 0, which is tested once before anything is read.
+  Conditions last;  // Such as random() < 0.5, which is tested once for each result.
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,203 @@
+"""Whichever plan the estimates lead to, a query gives PostgreSQL's answer.
+
+The tables differ in size, so that the same text is planned in many ways, and they are full of NULLs and duplicates.
+"""
+from random import Random
+
+import pytest
+
+from .twins import Statement, difference
+
+SIZES = {"tiny": 6, "small": 70, "large": 2500, "heap": 300}
+NUMBERS = ["id", "a", "b", "c"]
+
+
+def create_tables(twins):
+    for name, rows in SIZES.items():
+        twins.check(f"CREATE TABLE {name} (id int {'PRIMARY KEY' * (name != 'heap')}, a bigint, b int, c smallint, "
+                    "flag boolean, word text, made timestamp)")
+        twins.check(f"""INSERT INTO {name} SELECT i, nullif(i * 37 % {rows // 3 + 2}, 3), nullif(i * i % 211, 4),
+                        CASE WHEN i % 9 > 0 THEN i * 7 % 97 END, CASE WHEN i % 5 > 0 THEN i % 7 > 0 END,
+                        nullif('w' || i % 41, 'w2'), timestamp '2021-10-30' + nullif(i % 400, 9) * interval '10 min'
+                        FROM generate_series(1, {rows}) i""")
+    for index in ["large (a, b DESC)", "large (b NULLS FIRST)", "large (flag, c, id)", "large (made)", "large (word)",
+                  "large (c) WHERE b > 50", "small (a)", "small (c DESC, b)", "heap (b, a)"]:
+        twins.check(f"CREATE INDEX ON {index}")
+    twins.check("CREATE UNIQUE INDEX ON small (b, id)")
+    twins.check("ANALYZE")
+
+
+class Queries:
+    """Each relation has the columns of the tables, and each query one right answer."""
+
+    def __init__(self, seed):
+        self.random = Random(seed)
+        self.aliases = 0
+
+    def pick(self, *choices):
+        choice = self.random.choice(choices)
+        return choice() if callable(choice) else choice
+
+    def alias(self):
+        self.aliases += 1
+        return f"t{self.aliases}"
+
+    def number(self):
+        return self.pick(*map(str, self.random.choices(range(12), k=8)), "49", "70", "150", "2400", "NULL", "2.5", "6.0")
+
+    def column(self, aliases):
+        return f"{self.pick(*aliases)}.{self.pick(*NUMBERS)}"
+
+    def comparison(self):
+        return self.pick("=", "=", "<", "<=", ">", ">=")
+
+    def direction(self):
+        return self.pick("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST")
+
+    def simple_test(self, aliases):
+        x, column = self.pick(*aliases), self.column(aliases)
+        one, other = (f"{x}.{name}" for name in self.pick("ab", "ba", "cb", ("b", "id")))
+        return self.pick(
+            *[lambda: f"{column} {self.comparison()} {self.number()}"] * 4,
+            lambda: f"{column} IN ({self.number()}, {self.number()}, {self.number()})",
+            lambda: f"{column} {self.comparison()} {self.number()} AND {column} {self.comparison()} {self.number()}",
+            lambda: f"({one}, {other}) {self.comparison()} ({self.number()}, {self.number()})",
+            lambda: f"({one}, {other}) IN (({self.number()}, {self.number()}), ({self.number()}, {self.number()}), (1, 1))",
+            lambda: f"{one} {self.comparison()} {self.number()} AND {other} {self.comparison()} {self.number()}",
+            lambda: f"({column} {self.comparison()} {self.number()} OR {column} {self.pick('IS NULL', '> 60', '= 1')})",
+            *[lambda: f"({self.simple_test(aliases)} OR {self.simple_test(aliases)})"] * 2,
+            lambda: "({0} AND {1} OR {2} AND {0})".format(*(self.simple_test(aliases) for _ in range(3))),
+            lambda: f"{column} IS {self.pick('', 'NOT ')}NULL",
+            lambda: f"coalesce({column}, 1) = 1",
+            lambda: f"{column} {self.pick('=', '<>', '<', 'IS DISTINCT FROM')} {self.column(aliases)}",
+            lambda: self.pick("{}", "NOT {}", "{} IS FALSE", "{} IS NOT TRUE").format(f"{x}.flag"),
+            lambda: f"{x}.word LIKE 'w{self.random.randrange(5)}%'",
+            lambda: f"{x}.made {self.comparison()} timestamptz '2021-10-31 0{self.random.randrange(4)}:30Z'")
+
+    def test(self, aliases, depth):
+        if depth == 0 or self.random.random() < 0.6:
+            return self.simple_test(aliases)
+        y = self.alias()
+        tests = [self.test(self.pick([y], [y], [y, *aliases]), depth - 1) for _ in range(self.random.randrange(3))]
+        source = f"FROM {self.relation(depth - 1)} {y} WHERE {' AND '.join(tests) or 'true'}"
+        exists = f"EXISTS (SELECT 1 {source} AND {self.column([y])} = {self.column(aliases)}{self.pick('', '', '', ' LIMIT 1')})"
+        member = f"IN (SELECT {self.column([y])} {source})"
+        return self.pick(exists, exists, f"NOT {exists}", f"({exists} OR {self.simple_test(aliases)})",
+                         *[f"{self.column(aliases)} {member}"] * 2, f"{self.column(aliases)} NOT {member}")
+
+    def relation(self, depth):
+        if depth == 0 or self.random.random() < 0.6:
+            return self.pick(*SIZES)
+        source, aliases = self.source(depth - 1, most_joins=1)
+        x, key, rest = aliases[0], self.column(aliases), "{0}.flag, {0}.word, {0}.made".format(aliases[-1])
+        plain = f"{x}.id, {key} AS a, {self.column(aliases)} AS b, coalesce({self.column(aliases)}, 1) AS c, {rest}"
+        return "({})".format(self.pick(
+            f"SELECT {plain} {source}",
+            f"SELECT DISTINCT {plain} {source}",
+            f"SELECT DISTINCT ON (2) {plain} {source} ORDER BY 2, 1, 3, 4, 5, 6, 7",
+            f"SELECT {plain} {source} ORDER BY 1, 2, 3, 4, 5, 6, 7 LIMIT 30",
+            f"SELECT {plain} {source} UNION {self.pick('ALL', 'ALL', '')} SELECT * FROM {self.pick(*SIZES)}",
+            f"WITH w AS (SELECT {plain} {source}) SELECT * FROM w {self.pick('', '', 'WHERE a IN (SELECT b FROM w)')}",
+            f"WITH w AS (SELECT {plain} {source}) SELECT * FROM small WHERE EXISTS (SELECT 1 FROM w WHERE w.a = small.b)",
+            f"SELECT min({x}.id) AS id, {key} AS a, count(*) AS b, 1 AS c, bool_or({x}.flag) AS flag, max({x}.word) AS word, "
+            f"min({x}.made) AS made {source} {self.pick('GROUP BY 2', f'GROUP BY 2 HAVING {key} < 9 AND count(*) < 9')}",
+            f"SELECT {x}.id, {key} AS a, rank() OVER ({self.pick('', f'PARTITION BY {key}')} ORDER BY {x}.id) AS b, {x}.c, "
+            f"{rest} {source}"))
+
+    def source(self, depth, most_joins=3):
+        aliases = [self.alias()]
+        text = f"FROM {self.relation(depth)} {aliases[0]}"
+        for _ in range(self.random.randint(0, most_joins)):
+            added = [self.alias()]
+            right = f"{self.relation(depth)} {added[0]}"
+            if self.random.random() < 0.15:
+                added.append(self.alias())
+                right = (f"({right} {self.pick('', 'LEFT')} JOIN {self.pick(*SIZES)} {added[1]} "
+                         f"ON {added[1]}.id = {self.column(added[:1])})")
+            on = f"{added[0]}.{self.pick('id', 'id', 'a')} = {self.column(aliases)}"
+            aliases += added
+            on += self.pick("", "", f" AND {self.simple_test(aliases)}")
+            text += f" {self.pick('', '', 'LEFT', 'LEFT', 'RIGHT')} JOIN {right} ON {on}"
+        tests = [self.test(aliases, depth) for _ in range(self.pick(0, 1, 1, 2))]
+        return f"{text} WHERE {' AND '.join(tests) or 'true'}", aliases
+
+    def select(self):
+        source, aliases = self.source(2, most_joins=self.pick(0, 1, 3))
+        one, other = self.column(aliases), self.column(aliases)
+        page = f"ORDER BY 1{self.direction()}, 2{self.direction()} LIMIT {self.pick(1, 5, 40, 500)} OFFSET {self.pick(0, 0, 7)}"
+        text = self.pick(f"SELECT count(*), sum({one}), count({other}) {source}", f"SELECT min({one}), max({one}) {source}",
+                         f"SELECT {one}, {other} {source} {page}", f"SELECT DISTINCT {one}, {other} {source} {page}",
+                         f"SELECT {one}, {self.pick(*aliases)}.word {source} {page}",
+                         f"SELECT {one}, sum({other}) OVER (ORDER BY {one}{self.direction()}) {source} {page}",
+                         f"SELECT {one}, {other}, (SELECT max(c) FROM small WHERE a = {one}) {source} {page}",
+                         f"SELECT {one}, sum({other}) {source} GROUP BY 1 {page}")
+        return Statement(text, ordered=True)
+
+    def write(self):
+        table, tests = self.pick(*SIZES), f"{self.test(['x'], 2)} AND {self.test(['x'], 1)}"
+        joined = f"{self.relation(1)} y WHERE {self.column(['x'])} = {self.column(['y'])} AND {self.test(['x', 'y'], 1)}"
+        return Statement(self.pick(f"UPDATE {table} x SET b = x.b + 1 WHERE {tests} RETURNING x.id, x.b",
+                                   f"DELETE FROM {table} x WHERE {tests} RETURNING x.id",
+                                   f"UPDATE {table} x SET a = x.a + 1 FROM {joined} RETURNING x.id, x.a",
+                                   f"DELETE FROM {table} x USING {joined} RETURNING x.id",
+                                   f"SELECT x.id, x.word FROM {table} x WHERE {tests} ORDER BY b, id LIMIT 9 FOR UPDATE"))
+
+
+@pytest.fixture
+def tables(twins):
+    create_tables(twins)
+    twins.check("SET TIME ZONE 'Europe/Paris'")  # Its clocks go back within the range of `made`.
+    twins.postgres.pgconn.exec_(b"SET jit = off")
+    return twins
+
+
+def require_same(outcomes):
+    differences = [difference(*outcome)[:3000] for outcome in outcomes if outcome[1] != outcome[2]]
+    assert not differences, f"{len(differences)} differ\n" + "\n".join(sorted(differences, key=len)[:8])
+    assert not any(theirs.sqlstate for _, _, theirs in outcomes)
+
+
+def test_queries(tables, seed):
+    queries = Queries(seed)
+    statements = [queries.select() for _ in range(600)]
+    require_same([(statement, *tables.run(statement)) for statement in statements])
+    plans = "\n".join(line for statement in statements for (line,) in tables.spillway.execute(f"EXPLAIN {statement.text}"))
+    for step in ["Semi Join", "Anti Join", "Left Join", "Hash Lookup", "Hashed After", "Presorted Batches"]:
+        assert step in plans
+
+
+def test_writes_and_locks(tables, seed):
+    queries = Queries(seed)
+    outcomes = []
+    for statement in (queries.write() for _ in range(150)):
+        tables.check("BEGIN")
+        outcomes.append((statement, *tables.run(statement)))
+        tables.check("ROLLBACK")
+    require_same(outcomes)
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Paris", "America/Sao_Paulo", "Pacific/Apia", "Australia/Lord_Howe"])
+def test_an_index_across_a_cast_misses_no_row_where_the_clocks_change(twins, zone):
+    days = ["2011-03-27", "2011-10-30", "2011-10-16", "2011-02-20", "2011-12-30", "2011-04-03", "2011-10-02"]
+    twins.check("CREATE TABLE moment (plain timestamp, zoned timestamptz, day date)")
+    for day in days:
+        twins.check(f"INSERT INTO moment SELECT t, t, t FROM generate_series(timestamp '{day}' - interval '30 h', "
+                    f"timestamp '{day}' + interval '40 h', '30 min') t")
+    twins.check("INSERT INTO moment VALUES ('infinity', 'infinity', 'infinity'), ('-infinity', '-infinity', '-infinity')")
+    for column in ["plain", "zoned", "day"]:
+        twins.check(f"CREATE INDEX ON moment ({column})")
+    twins.check(f"SET TIME ZONE '{zone}'")
+    # PostgreSQL's own index scans miss rows in an hour that the clocks skip.
+    twins.postgres.pgconn.exec_(b"SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off")
+    random = Random(zone)
+
+    def query():
+        column, kind = random.choice([("plain", "timestamptz"), ("day", "timestamptz"), ("day", "timestamp"), ("plain::date", "date"),
+                                      ("zoned::date", "date"), ("zoned::timestamp", "timestamp")])
+        start = random.choice([*days * 5, "infinity", "-infinity"])
+        value = f"(timestamptz '{start}' + interval '{random.randrange(-20, 50) * 30} min')::{kind}"
+        return Statement(f"SELECT count(*) FROM moment WHERE {column} " + random.choice([
+            f"= {value}", f"> {value} AND {column} <= ({value} + interval '2 h')::{kind}",
+            f"< {value} AND {column} >= ({value} - interval '2 h')::{kind}"]))
+
+    require_same([(statement, *twins.run(statement)) for statement in (query() for _ in range(400))])
