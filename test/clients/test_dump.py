@@ -22,6 +22,18 @@ CREATE INDEX ON books.payment (wallet, id DESC);
 CREATE UNIQUE INDEX by_rail ON books.payment ((details ->> 'rail')) INCLUDE (receipt) WHERE state = 'open';
 CREATE VIEW books.unpaid AS SELECT w."Holder", p.id FROM wallet w JOIN books.payment p ON p.wallet = w.id WHERE state = 'open';
 CREATE VIEW a_summary AS SELECT count(*) AS payments FROM books.unpaid;
+CREATE TYPE books.request AS (wallet int, state books.state);
+CREATE FUNCTION books.due(days int DEFAULT 30) RETURNS interval LANGUAGE sql STABLE STRICT AS $$SELECT days * interval '1 day'$$;
+ALTER TABLE books.payment ALTER term SET DEFAULT books.due(days => 14);
+CREATE FUNCTION holders(VARIADIC books.request[]) RETURNS SETOF wallet LANGUAGE sql SECURITY DEFINER SET search_path = public
+    AS 'SELECT wallet.* FROM wallet, unnest($1) r WHERE id = r.wallet';
+CREATE VIEW a_holder AS SELECT id, books.due() FROM holders((1, 'open')::books.request);
+CREATE FUNCTION tag() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.tags[1] := TG_ARGV[0]; RETURN NEW; END';
+CREATE TRIGGER tag BEFORE INSERT OR UPDATE OF state ON books.payment FOR EACH ROW WHEN (NEW.tags IS NULL) EXECUTE FUNCTION tag('new');
+CREATE CONSTRAINT TRIGGER off AFTER DELETE ON wallet INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tag();
+ALTER TABLE wallet DISABLE TRIGGER off;
+CREATE PROCEDURE count_up(INOUT n cents) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END';
+COMMENT ON FUNCTION tag IS 'For rows without tags';
 COMMENT ON TABLE wallet IS 'One for each customer';
 COMMENT ON COLUMN books.payment.term IS 'Until it is due';
 INSERT INTO wallet ("Holder", balance, opened) VALUES ('Zoë', 5, '2026-01-01'), (E'tab\there\\', DEFAULT, NULL);
@@ -30,7 +42,8 @@ INSERT INTO books.payment (wallet, details, tags, term) VALUES (1, '{"rail": "se
 PROBE = """
 TABLE wallet; TABLE books.payment; TABLE a_summary;
 INSERT INTO wallet ("Holder") VALUES ('new') RETURNING id, balance;
-INSERT INTO books.payment (wallet) VALUES (3) RETURNING id, receipt, state;
+INSERT INTO books.payment (wallet) VALUES (3) RETURNING id, receipt, state, tags, term;
+TABLE a_holder; CALL count_up(1);
 """
 
 

@@ -63,7 +63,6 @@ std::vector<CompositeField> row_fields_in(const Schema& schema, Type type) {
   const auto add = [&](const auto& members) {
     for (const auto& member : members) fields.push_back({member.name, member.type});
   };
-  add(fields_of(type));
   if (std::cmp_less(std::abs(type.modifier), first_user_oid)) return fields;
   const auto id = static_cast<ObjectId>(std::abs(type.modifier));
   if (const auto* function = schema.find<StoredFunction>(id)) return function->outputs();

@@ -131,6 +131,9 @@ void TableDraft::settle_foreign_keys(ObjectId id) {
   if (unchecked_keys_.empty() && retyped_columns_.empty()) return;
   CatalogView& catalog = execution_.session().catalog;
   const std::shared_ptr<const Schema> before = catalog.schema();
+  // By a forged dependency, it may have gone with one of its own columns.
+  if (before->find<Table>(id) == nullptr)
+    fail(sqlstate::data_corrupted, "the definition of the table is damaged");
   const Table& table = *before->find<Table>(id);
   std::vector<std::pair<const Table*, const ForeignKey*>> keys = before->foreign_keys_to(id);
   for (const ForeignKey& key : table.foreign_keys) keys.emplace_back(&table, &key);

@@ -68,6 +68,7 @@ class External {
 // Results that are computed once for a statement, such as those of its subqueries.
 class StatementCache {
  public:
+  bool is_empty() const { return results_.empty() && objects_.empty(); }
   void clear() {
     if (!objects_.empty()) objects_.clear();
     if (results_.empty()) return;

@@ -155,7 +155,7 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
         const auto* function = schema.find<StoredFunction>(stored_type_id(call.name).value_or(ObjectId{}));
         const auto match = function == nullptr ? std::nullopt : ArgumentMatch::of(*function, call);
         if (!match) return std::nullopt;
-        return {{name_of_function(schema, path, *function), match->types, function->result.type}};
+        return {{name_of_function(schema, path, *function), match->types, function->type_of_call()}};
       },
       .time = execution_.time(),
       .keeps_qualifiers = keeps_qualifiers};

@@ -285,7 +285,9 @@ Value Frame::value_of(const Expression& expression, const Value* row, Arena& are
   expressions_.cache().clear();
   context_.row = row;
   context_.arena = &arena;
-  return expression.evaluate(context_);
+  const Value value = expression.evaluate(context_);
+  // It may lie in the cache, which the next expression clears.
+  return expressions_.cache().is_empty() ? value : value.copy_to(arena);
 }
 
 }  // namespace spillway::sql::procedural

@@ -28,6 +28,11 @@ bool names_role(const Parameter& parameter) {
   return parameter.name == "role" || parameter.name == "session_authorization";
 }
 
+// Functions set these on every call, and refresh() derives nothing from them.
+bool needs_no_refresh(const Parameter& parameter) {
+  return parameter.name == "search_path" || is_custom_name(parameter.name);
+}
+
 Isolation isolation_named(std::string_view name) {
   if (name == "serializable") return Isolation::serializable;
   return name == "repeatable read" ? Isolation::snapshot : Isolation::read_committed;
@@ -87,7 +92,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
   if (parameter.name == "session_authorization") set("role", "none", local);
   std::string canonical = checked(parameter, value.value_or(initial_value_of(parameter)));
   changes_.push_back({&parameter, std::move(canonical), local || belongs_to_transaction(parameter), !value});
-  refresh();
+  needs_no_refresh(parameter) ? void(++version_) : refresh();
 }
 
 void Settings::reset_all() {
@@ -194,8 +199,11 @@ void Settings::keep_changes() {
 
 void Settings::rollback_to(Mark mark) {
   if (static_cast<size_t>(mark) >= changes_.size()) return;
+  const bool is_fresh =
+      std::ranges::all_of(std::span(changes_).subspan(static_cast<size_t>(mark)),
+                          [](const Assignment& undone) { return needs_no_refresh(*undone.parameter); });
   changes_.resize(static_cast<size_t>(mark));
-  refresh();
+  is_fresh ? void(++version_) : refresh();
 }
 
 void Settings::revert_to_confirmed() {

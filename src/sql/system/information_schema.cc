@@ -141,8 +141,10 @@ constexpr DeclaredView all_information_schema_views[] = {
       LEFT JOIN pg_namespace un ON un.oid = u.connamespace WHERE k.contype = 'f')"},
     {"parameters", R"(
       SELECT current_database() AS specific_catalog, nspname AS specific_schema, concat(proname, '_',
-        p.oid)::name AS specific_name, place::int4 AS ordinal_position, 'IN'::varchar AS parameter_mode,
-        'NO'::varchar AS is_result, 'NO'::varchar AS as_locator, NULL::name AS parameter_name,
+        p.oid)::name AS specific_name, place::int4 AS ordinal_position, CASE proargmodes[place]::text
+        WHEN 'o' THEN 'OUT' WHEN 't' THEN 'OUT' WHEN 'b' THEN 'INOUT' ELSE 'IN' END::varchar AS parameter_mode,
+        'NO'::varchar AS is_result, 'NO'::varchar AS as_locator, nullif(proargnames[place], '')::name AS
+        parameter_name,
         format_type(type, NULL)::varchar AS data_type, NULL::int4 AS character_maximum_length, NULL::int4 AS
         character_octet_length, NULL::name AS character_set_catalog, NULL::name AS character_set_schema,
         NULL::name AS character_set_name, NULL::name AS collation_catalog, NULL::name AS collation_schema,
@@ -152,8 +154,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         NULL::name AS udt_schema, NULL::name AS udt_name, NULL::name AS scope_catalog, NULL::name AS
         scope_schema, NULL::name AS scope_name, NULL::int4 AS maximum_cardinality, NULL::name AS
         dtd_identifier, NULL::varchar AS parameter_default
-      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace, unnest(proargtypes) WITH ORDINALITY
-        a(type, place))"},
+      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
+        unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY a(type, place))"},
     {"routines", R"(
       SELECT current_database() AS specific_catalog, nspname AS specific_schema, concat(proname, '_',
         p.oid)::name AS specific_name, current_database() AS routine_catalog, nspname AS routine_schema,
@@ -168,13 +170,16 @@ constexpr DeclaredView all_information_schema_views[] = {
         NULL::int4 AS datetime_precision, NULL::varchar AS interval_type, NULL::int4 AS interval_precision,
         NULL::name AS type_udt_catalog, NULL::name AS type_udt_schema, NULL::name AS type_udt_name,
         NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int4 AS
-        maximum_cardinality, NULL::name AS dtd_identifier, 'EXTERNAL'::varchar AS routine_body,
-        prosrc::varchar AS routine_definition, NULL::varchar AS external_name, 'INTERNAL'::varchar AS
+        maximum_cardinality, NULL::name AS dtd_identifier,
+        CASE prolang WHEN 14 THEN 'SQL' ELSE 'EXTERNAL' END::varchar AS routine_body,
+        prosrc::varchar AS routine_definition, NULL::varchar AS external_name,
+        (SELECT upper(lanname) FROM pg_language l WHERE l.oid = prolang)::varchar AS
         external_language, 'GENERAL'::varchar AS parameter_style, CASE WHEN provolatile = 'i' THEN 'YES'
         ELSE 'NO' END::varchar AS is_deterministic, NULL::varchar AS sql_data_access, CASE WHEN proisstrict
         THEN 'YES' ELSE 'NO' END::varchar AS is_null_call, NULL::varchar AS sql_path, NULL::varchar AS
         schema_level_routine, NULL::int4 AS max_dynamic_result_sets, NULL::varchar AS is_user_defined_cast,
-        NULL::varchar AS is_implicitly_invocable, 'INVOKER'::varchar AS security_type, NULL::name AS
+        NULL::varchar AS is_implicitly_invocable,
+        CASE WHEN prosecdef THEN 'DEFINER' ELSE 'INVOKER' END::varchar AS security_type, NULL::name AS
         to_sql_specific_catalog, NULL::name AS to_sql_specific_schema, NULL::name AS to_sql_specific_name,
         NULL::varchar AS as_locator, NULL::timestamptz AS created, NULL::timestamptz AS last_altered,
         NULL::varchar AS new_savepoint_level, NULL::varchar AS is_udt_dependent, NULL::varchar AS

@@ -197,6 +197,9 @@ std::optional<uint32_t> find_class(const SessionState& session, std::string_view
 std::optional<bool> is_class_visible(const SessionState& session, uint32_t oid) {
   const std::optional<ClassName> relation = name_of_class(session, oid);
   if (!relation) return std::nullopt;
+  if (const auto* type = session.catalog.schema()->find<UserType>(ObjectId{oid}))
+    return name_of_user_type(*session.catalog.schema(), session.search_path(), *type) ==
+           quote_identifier(type->name);
   return session.namespace_of({}, relation->name) == relation->space;
 }
 

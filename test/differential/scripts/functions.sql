@@ -168,7 +168,9 @@ CREATE FUNCTION with_path() RETURNS text LANGUAGE sql SET search_path = tools, p
 SELECT with_path(), current_setting('lock_timeout'), current_schema()
 SELECT pg_get_functiondef(oid), pg_get_function_identity_arguments(oid), pg_function_is_visible(oid) FROM pg_proc WHERE oid >= 16384
 SELECT proname, prokind, provolatile, proisstrict, proretset, pronargs, pronargdefaults, prorettype::regtype::text, proargmodes, proargnames, proconfig, procost, prorows FROM pg_proc WHERE oid >= 16384
-SELECT routine_name::text, routine_type::text FROM information_schema.routines WHERE routine_schema = 'public'
+SELECT routine_name::text, routine_type::text, routine_body::text, external_language::text, security_type::text FROM information_schema.routines WHERE routine_schema = 'public'
+SELECT parameter_name::text, parameter_mode::text, ordinal_position::int FROM information_schema.parameters WHERE specific_schema = 'public'
+CREATE TABLE odd (n numeric CHECK (n < 'Infinity'::numeric AND (divide(n::int, 2)).rest = 1)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'odd'::regclass
 DROP FUNCTION tools.plus
 DROP SCHEMA tools CASCADE
 INSERT INTO uses (m) VALUES (5) RETURNING *

@@ -71,18 +71,6 @@ Type array_comparison_type(std::string_view symbol, const Expression* left, cons
   return is_vector(type) && (left->type.is(unknown) || right->type.is(unknown)) ? type : type.unmodified();
 }
 
-// 1 for 'Infinity'::numeric, -1 for its negative, and otherwise 0.
-int sign_of_infinity(const ast::Expr& node) {
-  const auto* cast = node.as<ast::TypeCast>();
-  const auto* literal = cast == nullptr ? nullptr : cast->operand->as<ast::Literal>();
-  if (literal == nullptr || !may_be_builtin(cast->type.name) || cast->type.name.name != "numeric" ||
-      cast->type.is_array)
-    return 0;
-  return equals_ignoring_case(literal->text, "infinity")    ? 1
-         : equals_ignoring_case(literal->text, "-infinity") ? -1
-                                                            : 0;
-}
-
 int64_t zero_if_finite(Value /*number*/) { return 0; }
 
 bool is_semi_join(const ast::SubqueryExpr& link, const PlannedSubquery& planned) {
@@ -96,6 +84,17 @@ bool is_semi_join(const ast::SubqueryExpr& link, const PlannedSubquery& planned)
 }
 
 }  // namespace
+
+int sign_of_infinity(const ast::Expr& node) {
+  const auto* cast = node.as<ast::TypeCast>();
+  const auto* literal = cast == nullptr ? nullptr : cast->operand->as<ast::Literal>();
+  if (literal == nullptr || !may_be_builtin(cast->type.name) || cast->type.name.name != "numeric" ||
+      cast->type.is_array)
+    return 0;
+  return equals_ignoring_case(literal->text, "infinity")    ? 1
+         : equals_ignoring_case(literal->text, "-infinity") ? -1
+                                                            : 0;
+}
 
 Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
   static const Routines comparisons = [] {

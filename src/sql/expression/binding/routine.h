@@ -14,6 +14,10 @@ namespace spillway::sql {
 
 class Binder;
 
+namespace ast {
+struct Expr;
+}
+
 // A routine that names these takes arrays of any type. All stand for one type of element, which is the common
 // type of the arguments in their places.
 inline constexpr Type any_element = TypeId::unknown;
@@ -75,6 +79,9 @@ std::optional<Routine> choose_routine(ExpressionKind kind, std::string_view name
 
 // The type in which two values are compared.
 Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right);
+// 1 for 'Infinity'::numeric, -1 for its negative, and otherwise 0. Those can only be compared with.
+int sign_of_infinity(const ast::Expr& node);
+
 // date(x) is another way to write x::date.
 std::optional<Type> conversion_named(std::string_view name);
 // A number that was written without quotes, in the narrowest type that holds it.

@@ -12,6 +12,7 @@
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/enumeration.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/object_reference.h"
@@ -80,6 +81,8 @@ TermPointer Analyzer::analyze_as(const ast::Expr& node, Type type) {
 }
 
 TermPointer Analyzer::analyze(const ast::Expr& node) {
+  if (const int sign = sign_of_infinity(node))
+    return make({word, numeric, sign > 0 ? "'Infinity'::numeric" : "'-Infinity'::numeric"});
   return node.visit([&](const auto& content) { return analyze(content); });
 }
 
@@ -126,6 +129,21 @@ TermPointer Analyzer::analyze(const ast::ColumnRef& reference) {
                  fmt::format("{}.{}", reference.table, quote_identifier(reference.column))});
   }
   return make({TermKind::column, context_.type_of_column(reference.column), std::string(reference.column)});
+}
+
+TermPointer Analyzer::analyze(const ast::RowExpr& row) {
+  return make({call, record, "ROW", analyze_all(row.fields)});
+}
+
+TermPointer Analyzer::analyze(const ast::FieldSelect& selection) {
+  const TermPointer row = analyze(*selection.row);
+  reject(!row->type.is(record) || context_.time.enums == nullptr, "showing this field");
+  for (const CompositeField& field : context_.time.enums->row_fields(row->type)) {
+    if (field.name == selection.field)
+      return make({word, field.type,
+                   fmt::format("({}).{}", print_term(*row, Brackets::all), quote_identifier(field.name))});
+  }
+  unsupported("showing this field");
 }
 
 TermPointer Analyzer::analyze(const ast::ArrayExpr& written) {

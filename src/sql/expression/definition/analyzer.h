@@ -49,6 +49,8 @@ class Analyzer {
   static TermPointer analyze(const ast::Star& star);
   TermPointer analyze(const ast::TypeCast& cast);
   TermPointer analyze(const ast::ArrayExpr& written);
+  TermPointer analyze(const ast::RowExpr& row);
+  TermPointer analyze(const ast::FieldSelect& selection);
   TermPointer analyze(const ast::Collate& clause);
   TermPointer analyze(const ast::Connective& connective);
   TermPointer analyze(const ast::IsTest& test);

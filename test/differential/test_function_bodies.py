@@ -1,0 +1,49 @@
+"""Bodies of PL/pgSQL that are made by changing and nesting those of scripts/plpgsql.sql."""
+import re
+from pathlib import Path
+from random import Random
+
+from .twins import Statement, difference
+
+SCRIPT = (Path(__file__).parent / "scripts" / "plpgsql.sql").read_text()
+BODIES = [body for body in re.findall(r"\$\$(.*)\$\$; SELECT f\(\)", SCRIPT) if not re.search(r"f\(\)|#|repeat", body)]
+TOKEN = re.compile(r"E?'(?:[^']|'')*'|\"[^\"]*\"|\$?\w+|:=|\.\.|::|\|\||<<|>>|[<>]=|\S")
+TOKENS = [TOKEN.findall(body) for body in BODIES]
+
+
+def mutated(random):
+    tokens = list(random.choice(TOKENS))
+    place = random.randrange(len(tokens))
+    # Another name or number in the place of one is far likelier to leave the body valid.
+    alike = [token for token in tokens + random.choice(TOKENS) + ["NULL"] if token[0].isalnum() and not token.isupper()]
+    tokens[place:place + 1] = random.choice([[], [random.choice(tokens)], [random.choice(alike or tokens)]])
+    return re.sub(r"(?<=\d) \. (?=\d)", ".", " ".join(tokens))
+
+
+def generated(random, depth):
+    if depth == 0:
+        return random.choice(BODIES) if random.random() < 0.5 else mutated(random)
+    first, second = generated(random, depth - 1), generated(random, depth - 1)
+    quiet = first.replace("RETURN ", "PERFORM ")
+    return random.choice([f"BEGIN {quiet}; {second}; END",
+                          f"BEGIN {first}; EXCEPTION WHEN OTHERS THEN {second}; END",
+                          f"BEGIN {quiet}; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN {second}; END",
+                          f"BEGIN FOR round IN 1..2 LOOP {quiet}; END LOOP; {second}; END"])
+
+
+def test_a_body_that_both_servers_run_gives_the_same_result(twins, seed):
+    random, compared, differences = Random(seed), 0, []
+    for line in SCRIPT.split("\n\n")[0].splitlines()[1:]:
+        twins.check(line)
+    twins.check("SET statement_timeout = 200")  # A change may make a loop endless.
+    for _ in range(2500):
+        body = generated(random, random.choice([0, 0, 1, 1, 2]))
+        statement = Statement(f"BEGIN; CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $${body}$$; SELECT f()")
+        ours, theirs = twins.run(statement)
+        twins.run(Statement("ROLLBACK"))
+        if not ours.sqlstate and not theirs.sqlstate and "sqlerrm" not in body:
+            compared += 1
+            if ours != theirs:
+                differences.append(difference(statement, ours, theirs))
+    assert compared > 200
+    assert not differences, "\n".join(differences)
