@@ -71,12 +71,14 @@ PAY = script("../yardstick/pay")
 PAY_WITH_FEE = PAY.replace("COMMIT;", "UPDATE merchant SET profile = :memo WHERE id = 0;\nCOMMIT;")
 PAY_IF_COVERED = PAY.replace("WHERE id = :wallet", "WHERE id = :wallet AND balance >= :amount")
 PAY_CHANGING_LENGTH = PAY.replace("WHERE id = :wallet", ", profile = repeat('p', 350 + :amount::int % 100) WHERE id = :wallet")
+PAY_BY_FUNCTION = PAY.partition("\\startpipeline")[0] + "SELECT pay(:wallet, :id, :merchant, :amount, :memo);\n"
 CHECKED_TRANSFER = script("bank/checked_transfer")
 
 WORKLOADS = [
     Workload("pay", PAYMENTS, only(PAY)),
     Workload("pay-if-covered", PAYMENTS, only(PAY_IF_COVERED)),
     Workload("pay-changing-length", PAYMENTS, only(PAY_CHANGING_LENGTH)),
+    Workload("pay-by-function", PAYMENTS, only(PAY_BY_FUNCTION)),
     Workload("interactive", PAYMENTS, only(interactive(PAY))),
     Workload("extended", PAYMENTS, only(PAY), "extended"),
     Workload("unprepared", PAYMENTS, only(with_literals(interactive(PAY))), "simple"),

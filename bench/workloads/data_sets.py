@@ -1,4 +1,5 @@
 """The tables that the workloads run on. At any scale, each set is some 24 times the local cache."""
+import contextlib
 import json
 import math
 import subprocess
@@ -28,7 +29,10 @@ class Payments:
                     opening=OPENING_BALANCE, regular_percent=0, regulars=1, regulars_from=0, memo="1" * 49, step=0)
 
     def load(self, dsn, scale):
-        return 5 * self._yardstick("load", dsn, scale)["wallets"]
+        wallets = self._yardstick("load", dsn, scale)["wallets"]
+        with contextlib.suppress(RuntimeError):  # A version without functions still runs the other workloads.
+            psql(dsn, (HERE / "payments" / "function.sql").read_text())
+        return 5 * wallets
 
     def audit(self, dsn, scale):
         return self._yardstick("audit", dsn, scale)["wrong"]
