@@ -48,6 +48,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What if two stores are lost at once?](losing-two-stores.md) | Their shards are copied from the third holder, through room that the log keeps spare |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How do payments outlive the primary's zone?](warm-standby.md) | A standby follows the log, with a pool in its own zone |
+| [How does a standby know that a read is not stale?](standby-reads.md) | It asks the primary, once for all waiting reads |
 | [What if a machine is slow, and not dead?](slow-machines.md) | A primary that crawls hands over, and a memory node that flaps is left out |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |
 | [How does a restore find a time?](time-in-the-log.md) | By ticks that the primary writes into the log, from the median of the clocks |

@@ -27,8 +27,9 @@ namespace spillway {
 
 class Database;
 namespace txn {
+class ReadReplica;
 class Session;
-}
+}  // namespace txn
 
 enum class Isolation : uint8_t {
   read_committed,  // Each get, scan and view takes a new snapshot.
@@ -302,6 +303,8 @@ class Transaction {
   std::vector<TransactionTag> blockers() const;
 
  private:
+  friend class txn::ReadReplica;
+
   std::unique_ptr<txn::Session> session_;
 };
 

@@ -213,6 +213,13 @@ Result<uint64_t> Forest::count_pages(RootId root, io::Deadline deadline, size_t 
 
 uint64_t Forest::allocated_pages() const { return parts_->workshop.allocator.used_pages(); }
 
+uint64_t Forest::read_allocated_pages() {
+  const Result<pool::SharedPage> page = parts_->workshop.navigator.latch(
+      Allocator::totals_page, pool::Need::whole(), io::after(std::chrono::seconds(1)));
+  const Result<Allocator::Totals> totals = page.ok() ? Allocator::totals_in(**page) : page.status();
+  return totals.ok() ? totals->used_pages : allocated_pages();
+}
+
 void Forest::report(MetricsVisitor& visitor) const {
   visitor.counter("node_splits_total", "B+tree nodes that were split", parts_->splitter.splits());
   visitor.counter("node_merges_total", "B+tree nodes that were merged", parts_->merger.merges());

@@ -120,6 +120,8 @@ class Forest {
   // As btree/tree_size.h says.
   Result<uint64_t> count_pages(RootId root, io::Deadline deadline, size_t sample_nodes = usual_sample_nodes);
   uint64_t allocated_pages() const;
+  // For a standby, where that is as of open(). It may wait for a page, and gives the old number if it must.
+  uint64_t read_allocated_pages();
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -56,6 +56,8 @@ constexpr Grant grant_of(Right right) {
       return {"take, check or remove backups", {administrator, backup}};
     case Right::use_witness:
       return {"read or replace the signed head", {database}};
+    case Right::serve_reads:
+      return {"ask the primary for the end of its log", {database}};
     case Right::offer_tunnel:
       return {"offer a way to other storage nodes", {database}};
     case Right::ask_status:
@@ -94,6 +96,8 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{database, Right::use_witness}};
     case Service::witness_in_storage:
       return {{storage, Right::use_witness}};
+    case Service::read_barrier:
+      return {{database, Right::serve_reads}};
     case Service::tunnel:
       return {{storage, Right::offer_tunnel}};
     case Service::status_of_database:

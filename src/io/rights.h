@@ -35,6 +35,7 @@ enum class Service : uint16_t {
   status_of_memory = 22,
   witness_in_database = 23,
   witness_in_storage = 24,
+  read_barrier = 25,
   tunnel = 30,
 };
 
@@ -58,6 +59,7 @@ enum class Right : uint8_t {
   manage_backups,
   ask_status,
   use_witness,
+  serve_reads,
   offer_tunnel,
 };
 

@@ -1,30 +1,38 @@
-// FollowedTail is the end of the log in a standby's memory. One task fills it with what the keepers know to
-// be durable. Its durable() is how far that redo has been applied, since only so much may be acted on.
+// FollowedTail is the end of the log in a standby's memory. One task at a time fills it with durable redo.
+//   FT1. Its end() and durable() are how far that redo has been applied, since only so much may be acted on.
+//        What is being applied can be read already, so that a reader can undo it.
+//   FT2. It reserves nothing, so nobody commits on a standby.
+//   FT3. Its lease never ends. A standby's reader makes sure that it is not stale before it reads, not
+//        afterwards.
 #pragma once
 
-#include "log/tail_view.h"
+#include "log/tail.h"
 
 namespace spillway::log {
 
-class FollowedTail final : public TailView {
+class FollowedTail final : public Tail {
  public:
-  FollowedTail(Lsn start, size_t capacity_bytes) : TailView(start, capacity_bytes) {}
+  FollowedTail(Lsn start, size_t capacity_bytes) : Tail(start, capacity_bytes), appended_(start) {
+    refuse_commits({Code::read_only, "a standby cannot write"});
+    extend_lease(io::Instant::max());
+  }
 
-  void append(Bytes groups) {
-    ring_.write(end(), groups);
-    end_.raise_to(raw(end() + groups.size()));
-    end_.wake_waiters();
+  void append_unapplied(Bytes groups) {
+    ring_.write(appended_, groups);
+    appended_ += groups.size();
   }
   void mark_applied() {
-    durable_.raise_to(raw(end()));
-    durable_.wake_waiters();
+    for (Watermark* const mark : {&end_, &durable_}) mark->raise_to(raw(appended_));
+    for (Watermark* const mark : {&end_, &durable_}) mark->wake_waiters();
   }
-  void fail(const Status& reason) { set_failure(reason); }
 
   // Nothing in a standby's cache waits for the keepers.
   bool is_cut_off() const override { return false; }
   bool lacks_majority() const override { return false; }
   Status explain_silence() const override { return error(Code::unavailable, "no keeper sends the log"); }
+
+ private:
+  Lsn appended_;
 };
 
 }  // namespace spillway::log

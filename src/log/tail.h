@@ -26,7 +26,7 @@
 
 namespace spillway::log {
 
-class Tail final : public TailView {
+class Tail : public TailView {
  public:
   static constexpr size_t default_capacity_bytes = 128 * MiB;
 
@@ -51,6 +51,7 @@ class Tail final : public TailView {
 
   // Everything before `start` is durable. `capacity_bytes` is a power of two. There is no lease yet.
   explicit Tail(Lsn start, size_t capacity_bytes = default_capacity_bytes);
+  virtual ~Tail() = default;
 
   io::Instant lease_expiry() const { return io::Instant(io::Duration(lease_expiry_ns_.value())); }
   // When the lease ends, or when the log stopped becoming durable, if that was some seconds ago.
@@ -105,6 +106,9 @@ class Tail final : public TailView {
   void fail(const Status& reason);
 
   void report(MetricsVisitor& visitor) const;
+
+ protected:
+  void refuse_commits(const Status& reason) { admission_.refuse_for_ever(reason); }
 
  private:
   // T5. How many bytes to acquire for a tick, and what to do with them then.

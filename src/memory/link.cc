@@ -134,7 +134,8 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
   std::string lineage;
   Encoder out(lineage);
   log::encoding::write(out, context_.lineage);
-  RETURN_IF_ERROR(channel.send({io::type_of(MessageKind::hello), bytes_of(hello), lineage}, deadline));
+  const MessageKind kind = context_.tenure == Tenure::guest ? MessageKind::guest_hello : MessageKind::hello;
+  RETURN_IF_ERROR(channel.send({io::type_of(kind), bytes_of(hello), lineage}, deadline));
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
   RETURN_IF_ERROR(refusal_in(message));
   ASSIGN_OR_RETURN(const Welcome welcome, read_greeting<Welcome>(message, MessageKind::welcome));

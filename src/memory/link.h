@@ -21,6 +21,9 @@
 
 namespace spillway::memory {
 
+// A guest reads the copies that the owner of the nodes keeps there (S7 in service.h).
+enum class Tenure : uint8_t { owner, guest };
+
 // What all the links of one primary have in common.
 struct LinkContext {
   io::Environment& environment;
@@ -28,6 +31,7 @@ struct LinkContext {
   const ClusterId cluster;
   const Epoch epoch;
   const log::Lineage lineage;
+  const Tenure tenure;
 
   std::atomic<io::Duration> typical_round_trip{};
   // A link sends at most once in this time, because a message costs far more than its bytes.

@@ -68,12 +68,19 @@ void Node::serve_primary(io::Channel& channel) {
 
 Result<Node::Primary> Node::greet(io::Channel& channel) {
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(idle_limit)));
-  ASSIGN_OR_RETURN(const Hello hello, read_greeting<Hello>(message, MessageKind::hello));
+  const bool is_guest = message.type == io::type_of(MessageKind::guest_hello);
+  ASSIGN_OR_RETURN(const Hello hello,
+                   read_greeting<Hello>(message, is_guest ? MessageKind::guest_hello : MessageKind::hello));
   log::Lineage lineage;
   Decoder attached(message.attachment);
   if (!attached.at_end()) log::encoding::read(attached, lineage);
   RETURN_IF_ERROR(attached.finish("lineage of a primary"));
   const std::lock_guard lock(latch_);
+  if (is_guest) {
+    ASSIGN_OR_RETURN(const Welcome welcome, service_.greet_guest(hello));
+    channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});
+    return Primary{hello.epoch, lineage.current(), is_guest};
+  }
   if (io::now() - last_served_ > fence_time_limit) service_.forget_epoch();
   ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello, lineage));
   last_served_ = io::now();
@@ -83,7 +90,7 @@ Result<Node::Primary> Node::greet(io::Channel& channel) {
 
 Status Node::serve_requests(io::Channel& channel) {
   ASSIGN_OR_RETURN(const Primary primary, greet(channel));
-  primaries_.push_back(&channel);
+  if (!primary.is_guest) primaries_.push_back(&channel);
   const absl::Cleanup leave = [&] { std::erase(primaries_, &channel); };
   if (primaries_.size() > most_primaries) primaries_[primaries_.size() - most_primaries - 1]->close();
   Reply reply;
@@ -93,8 +100,9 @@ Status Node::serve_requests(io::Channel& channel) {
     if (message.type != io::type_of(MessageKind::request)) {
       return error(Code::invalid_argument, "a memory node takes no message of type {}", message.type);
     }
-    {
-      const std::lock_guard lock(latch_);
+    if (const std::lock_guard lock(latch_); primary.is_guest) {
+      RETURN_IF_ERROR(service_.serve_guest(message.payload, reply, primary.timeline));
+    } else {
       RETURN_IF_ERROR(service_.serve(primary.epoch, message.payload, reply, primary.timeline));
       last_served_ = io::now();
     }

@@ -35,6 +35,7 @@ class Node {
   struct Primary {
     Epoch epoch;
     log::TimelineId timeline;
+    bool is_guest = false;
   };
 
   Node(io::Environment& environment, const NodeOptions& options, std::unique_ptr<io::ChannelServer> server);

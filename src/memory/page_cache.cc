@@ -30,6 +30,11 @@ CheckedPage* PageCache::find(PageId id) {
   return &found->second->page;
 }
 
+CheckedPage* PageCache::peek(PageId id) {
+  const auto found = index_.find(id);
+  return found == index_.end() ? nullptr : &found->second->page;
+}
+
 CheckedPage& PageCache::find_or_insert(PageId id) {
   if (CheckedPage* page = find(id)) return *page;
   Slot& taken = take_slot();

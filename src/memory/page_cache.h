@@ -24,6 +24,7 @@ class PageCache {
 
   // Null if absent. Finding a page counts as using it.
   CheckedPage* find(PageId id);
+  CheckedPage* peek(PageId id);  // That does not.
   // The page's slot, or a new one whose content is for the caller to fill.
   CheckedPage& find_or_insert(PageId id);
   void erase(PageId id);

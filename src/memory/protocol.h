@@ -34,6 +34,7 @@ enum class MessageKind : io::MessageType {
   refusal,  // The reason, as text. The node then hangs up.
   request,
   reply,
+  guest_hello,  // From a standby that only fetches, from a pool that is not its own.
 };
 
 // Random, and new at each start of a node (R3).

@@ -27,8 +27,8 @@ T lower_median(std::vector<T> values) {
 }  // namespace
 
 RemoteTier::RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, log::Lineage lineage,
-                       Listener& listener, const Seating& seating)
-    : context_{environment, listener, cluster, epoch, std::move(lineage)}, tasks_(environment) {
+                       Listener& listener, const Seating& seating, Tenure tenure)
+    : context_{environment, listener, cluster, epoch, std::move(lineage), tenure}, tasks_(environment) {
   for (const SeatedNode& node : seating) add_seat(node);
   tasks_.spawn([this] { keep_watch(); });
 }

@@ -24,7 +24,7 @@ namespace spillway::memory {
 class RemoteTier {
  public:
   RemoteTier(io::Environment& environment, ClusterId cluster, Epoch epoch, log::Lineage lineage,
-             Listener& listener, const Seating& seating = {});
+             Listener& listener, const Seating& seating = {}, Tenure tenure = Tenure::owner);
   ~RemoteTier() { stop(); }
 
   // Afterwards the listener hears no more, and all nodes are down.
@@ -33,6 +33,7 @@ class RemoteTier {
 
   void set_members(const std::vector<Member>& members);
   std::vector<MemberStatus> members() const;
+  bool is_guest() const { return context_.tenure == Tenure::guest; }
   bool has_members() const { return member_count_ > 0; }
   // Rises whenever a page's home may have changed.
   uint64_t changes() const { return context_.health_changes.value(); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "io/epoch_ceiling.h"
 
 namespace spillway::memory {
@@ -38,11 +40,16 @@ Outcome fetch(CheckedPage& copy, const Operation& operation, std::string& copies
 
 }  // namespace
 
-Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) {
+Result<Welcome> Service::greet_guest(const Hello& hello) const {
   if (hello.version != protocol_version) {
     return error(Code::invalid_argument, "the primary speaks version {} of the memory protocol; expected {}",
                  hello.version, protocol_version);
   }
+  return Welcome{incarnation_, occupancy()};
+}
+
+Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) {
+  RETURN_IF_ERROR(greet_guest(hello).status());
   RETURN_IF_ERROR(io::check_epoch_ceiling(hello.epoch));
   RETURN_IF_ERROR(check_epoch(hello.epoch));
   newest_epoch_ = hello.epoch;
@@ -67,6 +74,29 @@ Status Service::serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId 
   RETURN_IF_ERROR(check_epoch(epoch));
   if (timeline != point_.timeline) return error(Code::fenced, "a primary of another history has come since");
   RETURN_IF_ERROR(decode(request));
+  answer_all(reply, [&](const Operation& operation) {
+    if (operation.action == Action::park || operation.action == Action::apply)
+      note_version(operation.version);
+    const Outcome outcome = perform(operation, reply.copies);
+    if (outcome == Outcome::damaged) cache_.erase(operation.page);
+    return outcome;
+  });
+  return {};
+}
+
+Status Service::serve_guest(Bytes request, Reply& reply, log::TimelineId timeline) {
+  RETURN_IF_ERROR(decode(request));
+  if (std::ranges::any_of(operations_, [](const Operation& each) { return each.action != Action::fetch; }))
+    return error(Code::not_permitted, "a guest may only fetch");
+  answer_all(reply, [&](const Operation& operation) {
+    CheckedPage* const copy = timeline == point_.timeline ? cache_.peek(operation.page) : nullptr;  // S6.
+    return copy != nullptr && copy->version() ? fetch(*copy, operation, reply.copies) : Outcome::absent;
+  });
+  return {};
+}
+
+template <typename Perform>
+void Service::answer_all(Reply& reply, Perform perform_one) {
   ++requests_;
   reply.payload.assign(sizeof(Occupancy), '\0');
   reply.copies.clear();
@@ -74,10 +104,15 @@ Status Service::serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId 
     const auto some =
         std::span(operations_).subspan(first, std::min(operations_at_once, operations_.size() - first));
     prefetch(some);
-    for (const Operation& operation : some) answer(operation, reply);
+    for (const Operation& operation : some) {
+      const size_t copies_before = reply.copies.size();
+      const Outcome outcome = perform_one(operation);
+      ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
+      const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
+      Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
+    }
   }
   store(reply.payload.data(), occupancy());
-  return {};
 }
 
 Status Service::decode(Bytes request) {
@@ -106,16 +141,6 @@ void Service::prefetch(std::span<const Operation> operations) const {
   for (size_t i = 0; i < operations.size(); ++i) {
     if (copies[i] != nullptr) copies[i]->preload_entries(keys[i]->key, keys[i]->is_inserted);
   }
-}
-
-void Service::answer(const Operation& operation, Reply& reply) {
-  if (operation.action == Action::park || operation.action == Action::apply) note_version(operation.version);
-  const size_t copies_before = reply.copies.size();
-  const Outcome outcome = perform(operation, reply.copies);
-  if (outcome == Outcome::damaged) cache_.erase(operation.page);
-  ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
-  const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
-  Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
 }
 
 Outcome Service::perform(const Operation& operation, std::string& copies) {

@@ -8,6 +8,7 @@
 //       So S1 and S2 hold for them too.
 //   S6. All its copies are of the log of the primary that it met last (LI3). In another history the same
 //       version is another page, so it gives up everything for a primary whose log does not include them.
+//   S7. A guest can only fetch, and changes nothing: no copy, no epoch, and not which pages count as used.
 #pragma once
 
 #include <string>
@@ -33,6 +34,8 @@ class Service {
 
   Result<Welcome> greet(const Hello& hello, const log::Lineage& lineage = {});
   Status serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline = {});
+  Result<Welcome> greet_guest(const Hello& hello) const;
+  Status serve_guest(Bytes request, Reply& reply, log::TimelineId timeline = {});
   void announce_leaving() { is_leaving_ = true; }
   void forget_epoch() { newest_epoch_ = {}; }
 
@@ -53,7 +56,8 @@ class Service {
   void note_version(Lsn version) { point_.position = std::max(point_.position, version + 1); }
   Status decode(Bytes request);
   void prefetch(std::span<const Operation> operations) const;
-  void answer(const Operation& operation, Reply& reply);
+  template <typename Perform>
+  void answer_all(Reply& reply, Perform perform_one);
   Outcome perform(const Operation& operation, std::string& copies);
   Outcome perform_without_copy(const Operation& operation, std::string& copies);
   Outcome await(const Operation& operation);

@@ -63,6 +63,22 @@ class MemoryService : public testing::Test {
   Reply reply_;
 };
 
+TEST_F(MemoryService, AGuestGetsWhateverCopyThereIsAndChangesNothing) {
+  const auto as_guest = [&](Action action, log::TimelineId timeline = {}) {
+    std::string request;
+    write_operation(request, {action, PageId{7}, Lsn{200}});
+    return service_.serve_guest(request, reply_, timeline);
+  };
+  ASSERT_EQ(park(7, 100), Outcome::done);
+  must(service_.greet_guest({.epoch = next(epoch)}));
+  EXPECT_TRUE(as_guest(Action::fetch).ok());
+  EXPECT_TRUE(reply_.copies == sealed_page(PageId{7}, Lsn{100})->bytes());
+  EXPECT_TRUE(as_guest(Action::fetch, log::TimelineId{9}).ok());
+  EXPECT_EQ(reply_.copies, "");
+  EXPECT_TRUE(as_guest(Action::drop).is(Code::not_permitted));
+  EXPECT_EQ(held_version(7), Lsn{100});
+}
+
 TEST_F(MemoryService, GivesBackOnlyTheVersionThatWasAskedFor) {
   EXPECT_EQ(fetch(7, 100), Outcome::absent);
   ASSERT_EQ(park(7, 100), Outcome::done);

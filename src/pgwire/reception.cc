@@ -146,7 +146,10 @@ sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<
     io::end_tls(link.socket(), deadline).ignore();  // Otherwise libpq takes the request to have failed.
     return nullptr;
   }
-  if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "this node is a standby");
+  if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "{}", options_.reason_when_closed);
+  // Before the watch, which would take an earlier change of the user for a new one.
+  if (const Status fresh = engine->catch_up(); !fresh.ok())
+    return failure(sqlstate::cannot_connect_now, "{}", fresh.message());
 
   login.emplace(std::get<Startup>(std::move(*greeting)), link, *engine);
   // It has grown by what it has said. An ordinary client must not do this, since it may be the oldest itself.

@@ -29,6 +29,13 @@ size_t most_clients(const io::Environment& environment) {
   return sockets - std::min(spare_sockets, sockets / 8);
 }
 
+constexpr auto patience_for_an_engine = std::chrono::seconds(1);
+
+struct Caller {
+  std::unique_ptr<io::Socket> socket;
+  io::Instant accepted_at;
+};
+
 // The time for which this node leads.
 struct Term {
   sql::Engine& engine;
@@ -54,7 +61,7 @@ struct Server::Parts {
       // Unbounded: it waits for callers, until it is cancelled.
       Result<std::unique_ptr<io::Socket>> socket = listener->accept(io::no_deadline);
       if (socket.ok()) {
-        waiting.push_back(*std::move(socket));
+        waiting.push_back({*std::move(socket), io::now()});
         line_has_changed.notify();
       } else if (io::sleep_for(accept_retry_delay).ok()) {
         spdlog::warn("cannot accept a client: {}", socket.status());
@@ -66,10 +73,21 @@ struct Server::Parts {
     // Unbounded: it waits for callers, until it is cancelled.
     while (line_has_changed.wait_until(io::no_deadline, [this] { return !waiting.empty(); }).ok() &&
            !io::is_cancelled()) {
+      await_engine(waiting.front().accepted_at + patience_for_an_engine);
       const bool has_place = reception.wait_for_place([this] { return open_sockets() >= max_sockets; });
-      if (has_place) hand_over(std::move(waiting.front()));
+      if (has_place) hand_over(std::move(waiting.front().socket));
       waiting.pop_front();
       line_has_changed.notify();
+    }
+  }
+
+  void await_engine(io::Deadline deadline) {
+    const auto has_engine = [this] {
+      const std::scoped_lock lock(term_mutex);
+      return term != nullptr;
+    };
+    while (expects_engine && !has_engine() && io::now() < deadline) {
+      if (!io::sleep_for(std::chrono::milliseconds(10)).ok()) return;
     }
   }
 
@@ -104,7 +122,8 @@ struct Server::Parts {
   std::vector<std::atomic<size_t>> sockets_of_worker;
   // Accepted, and without a task yet. The kernel's own queue is too short for a storm, and what it drops
   // comes again only after a second.
-  std::deque<std::unique_ptr<io::Socket>> waiting;
+  std::deque<Caller> waiting;
+  std::atomic<bool> expects_engine = false;
   io::Signal line_has_changed;
   std::mutex term_mutex;
   std::unique_ptr<Term> term;
@@ -152,6 +171,8 @@ void Server::stand_by(const std::function<void()>& before_waiting) {
   if (before_waiting) before_waiting();
   if (ended) ended->clients.join();
 }
+
+void Server::expect_engine(bool is_expected) { parts_->expects_engine = is_expected; }
 
 io::Address Server::address() const { return parts_->listener->address(); }
 

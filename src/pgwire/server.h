@@ -31,6 +31,10 @@ class Server {
   // `before_waiting`, and returns when no session uses the engine any more.
   void stand_by(const std::function<void()>& before_waiting = {});
 
+  // While an engine is expected, a client that finds none waits a second before it is turned away. From any
+  // thread.
+  void expect_engine(bool is_expected);
+
   io::Address address() const;
   void report(MetricsVisitor& visitor) const;  // From any thread.
 

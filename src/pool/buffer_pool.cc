@@ -46,8 +46,14 @@ struct BufferPool::Parts {
         shared{directory, frames, evictor, versions, remote, tail, storage, counters},
         blind_writes(directory, leeways, digests, tail),
         screen(directory, digests, tail, options.holds_trees),
-        loader(environment, shared, screen),
-        receiver(environment, shared, screen, loader),
+        standbys_fetches(options.role == PoolRole::primary ? nullptr : std::make_unique<OpenFetches>()),
+        primarys_nodes(options.role != PoolRole::guest_standby
+                           ? nullptr
+                           : std::make_unique<memory::RemoteTier>(environment, options.cluster, options.epoch,
+                                                                  options.lineage, receiver,
+                                                                  memory::Seating(), memory::Tenure::guest)),
+        loader(environment, parts_for_misses(), screen),
+        receiver(environment, parts_for_misses(), screen, loader),
         remote(environment, options.cluster, options.epoch, options.lineage, receiver, state->seating),
         refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}) {
     if (state->end != PageId{0}) versions.note_in_use(PageId{raw(state->end) - 1});
@@ -61,8 +67,26 @@ struct BufferPool::Parts {
     receiver.stop();
     loader.stop();
     remote.stop();
+    if (primarys_nodes) primarys_nodes->stop();
+    if (standbys_fetches) {
+      receiver.stop();  // The links may have given it more to do.
+      standbys_fetches->abandon_all(directory);
+    }
     state->end = versions.end();
     state->seating = remote.seating();
+  }
+
+  // Only misses know of the primary's nodes, so nothing is ever parked, forwarded or refilled there.
+  Loader::Parts parts_for_misses() {
+    return {directory,
+            frames,
+            evictor,
+            versions,
+            primarys_nodes ? *primarys_nodes : remote,
+            shared.tail,
+            shared.storage,
+            counters,
+            standbys_fetches.get()};
   }
 
   const uint64_t cache_bytes;
@@ -83,6 +107,8 @@ struct BufferPool::Parts {
   const Loader::Parts shared;
   BlindWrites blind_writes;
   Screen screen;
+  const std::unique_ptr<OpenFetches> standbys_fetches;
+  const std::unique_ptr<memory::RemoteTier> primarys_nodes;
   Loader loader;
   Receiver receiver;
   memory::RemoteTier remote;
@@ -105,6 +131,17 @@ Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline dea
   parts_->counters.miss_waits.record(io::now() - start);
   note_use(parts_->frames, *pinned.shared(), need);
   return pinned;
+}
+
+Result<SharedPage> BufferPool::await_shared(PageId id, const Need& need, io::Deadline deadline) {
+  while (true) {
+    ASSIGN_OR_RETURN(const PinnedPage pinned, pin(id, need, deadline));
+    if (SharedPage page = pinned.shared(); satisfies(parts_->directory[id], need)) return page;
+  }
+}
+
+Status BufferPool::await_whole_group(Lsn record, io::Deadline deadline) {
+  return parts_->standbys_fetches ? parts_->shared.tail.wait_durable(record, deadline) : Status();
 }
 
 SharedPage BufferPool::try_shared(PageId id, const Need& need) {
@@ -231,6 +268,10 @@ page::PageSource& BufferPool::storage() { return parts_->shared.storage; }
 
 void BufferPool::set_memory_nodes(const std::vector<memory::Member>& members) {
   parts_->remote.set_members(members);
+}
+
+void BufferPool::set_primarys_nodes(const std::vector<memory::Member>& members) {
+  parts_->primarys_nodes->set_members(members);
 }
 
 void BufferPool::set_other_pool(const std::vector<memory::Member>& members) {

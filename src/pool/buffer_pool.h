@@ -36,6 +36,12 @@ namespace spillway::pool {
 struct Internals;
 struct PoolState;
 
+enum class PoolRole : uint8_t {
+  primary,
+  standby,        // Its pages change by replay, and it owns its memory nodes.
+  guest_standby,  // It has none, and fetches from the primary's.
+};
+
 struct PoolOptions {
   static constexpr uint64_t min_cache_bytes = 16 * page::page_bytes;
 
@@ -48,6 +54,7 @@ struct PoolOptions {
   uint64_t refill_pages_per_second = 40'000;
   bool holds_trees = true;  // Only a test of the pool by itself has pages that no parent can vouch for.
   std::shared_ptr<PoolState> inherited;  // Of a pool of the same size that has been destroyed.
+  PoolRole role = PoolRole::primary;
 };
 
 // The counters of `spillway status`.
@@ -79,6 +86,11 @@ class BufferPool {
   // Suspends on a miss. A page that was never written is not_found.
   Result<PinnedPage> pin(PageId id, const Need& need, io::Deadline deadline);
 
+  // The same for a reader. On a standby only this may be asked for a slice, since replay drops one even if it
+  // is pinned.
+  Result<SharedPage> await_shared(PageId id, const Need& need, io::Deadline deadline);
+  // A standby applies a group page by page. This returns when all pages show the group of that record.
+  Status await_whole_group(Lsn record, io::Deadline deadline);
   // The cheap way to a resident page: no pin, and no suspension. Empty if pin() would have to wait.
   SharedPage try_shared(PageId id, const Need& need = Need::whole());
   // The same for a writer. It is also empty if the latch stays taken for some microseconds, so the caller may
@@ -155,6 +167,9 @@ class BufferPool {
   std::vector<memory::MemberStatus> memory_nodes() const;
   // The nodes of another zone that should have copies of the same pages. The refill asks them before storage.
   void set_other_pool(const std::vector<memory::Member>& members);
+
+  // For a guest_standby.
+  void set_primarys_nodes(const std::vector<memory::Member>& members);
 
   // For a standby, and for the primary that briefs it.
   Internals internals();

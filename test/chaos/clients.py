@@ -41,6 +41,7 @@ class Client:
         if style != "alone":
             statements = [Statement(_BEGIN), *statements, Statement(ending)]
         record = Transaction(time.monotonic(), server=self._dsns[0].split()[0].removeprefix("host="), style=style)
+        record.is_on_standby = self._connection.is_on_standby() or None
         batches = [[statement] for statement in statements] if style == "dialogue" else [statements]
         for batch in batches:
             if not self._send(batch, record, may_commit=batch is batches[-1] and ending == "COMMIT"):
@@ -82,10 +83,14 @@ class Client:
         return Statement.scan(key) if kind < 0.2 else Statement.read(key, locking=kind > 0.9 and self._write_share > 0)
 
 
-def make_clients(dsns, seed, large_commits):
+def make_clients(dsns, seed, large_commits, read_dsns=()):
     # The impatient find a new primary soon. The patient hear what a frozen one says when it wakes. The idle
     # send it their question only after its successor has committed something.
     kinds = 6 * [(2, 0.01, 0.5)] + 4 * [(40, 0.01, 0.5)] + 2 * [(40, 0.01, 0)] + 12 * [(40, 2, 0)] + 4 * [(40, 2, 0.5)]
     kinds += large_commits * [(40, 1.5, 0.8, 0.5), (40, 0.5, 0, 0.4)]
     elements = itertools.count(1)
-    return [Client(dsns, f"{seed}/{number}", elements, *kind).transactions for number, kind in enumerate(kinds)]
+    places = len(kinds) * [dsns]
+    if read_dsns:  # What these read from the standbys goes into the same record, and is held to the same promises (N3).
+        readers = [(2, 0.01, 0), (40, 0.01, 0), (40, 0.01, 0)] + 3 * [(40, 2, 0)] + large_commits * [(40, 0.5, 0, 0.4)]
+        kinds, places = kinds + readers, places + len(readers) * [read_dsns]
+    return [Client(place, f"{seed}/{number}", elements, *kind).transactions for number, (place, kind) in enumerate(zip(places, kinds))]

@@ -44,6 +44,9 @@ class Connection:
     def is_open(self):
         return self._link.status == pq.ConnStatus.OK
 
+    def is_on_standby(self):
+        return self._link.parameter_status(b"in_hot_standby") == b"on"
+
     def close(self):
         self._link.finish()
 

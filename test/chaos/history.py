@@ -18,6 +18,7 @@ class Transaction:
     style: str = None
     sqlstate: str = None
     message: str = None
+    is_on_standby: bool = None
     was_silent: bool = None  # The client gave up on a connection that was still open.
 
     def note_failure(self, failure, may_commit):

@@ -122,7 +122,7 @@ def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workl
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
-        trial = Trial(rig.dsns, shape.scale, directory, workloads, patience_s)
+        trial = Trial(rig.dsns, shape.scale, directory, workloads, patience_s, rig.read_dsns)
         trial.load()
         archive = shape.archives and Archive(rig, trial)
         faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()

@@ -23,6 +23,7 @@ def run_faults(output, faults, *flags):
     summary = json.loads(done.stdout)
     assert set(summary["faults"]) == set(faults)
     assert summary["outcomes"]["acknowledged"] > 0 and summary["payments"] > 0 and summary["remote_reads_total"] > 0
+    assert summary["standby_reads"] > 0
     return summary
 
 

@@ -22,9 +22,9 @@ _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called)
 
 
 class Trial:
-    def __init__(self, dsns, scale, directory, workloads=(), patience_s=None):
+    def __init__(self, dsns, scale, directory, workloads=(), patience_s=None, read_dsns=()):
         """With `patience_s`, the workloads' clients wait that long for each answer, and it is a breach if none comes."""
-        self._patience_s = patience_s
+        self._patience_s, self._read_dsns = patience_s, read_dsns
         self.directory, self.violations, self.history = directory, [], []
         self.ledger = Ledger(dsns, scale, directory)
         self._dsns, self._record, self._backups = dsns, directory / "history.jsonl", []
@@ -41,7 +41,7 @@ class Trial:
     def recording(self, seed, large_commits=True):
         """The workloads stop one by one, the last first. So a change of the schema must end while the others still write."""
         with contextlib.ExitStack() as recordings:
-            recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits), self._record))
+            recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits, self._read_dsns), self._record))
             for name in self._workloads:
                 storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S)
                 recordings.enter_context(recorder.recording(storytellers, self.directory / f"{name}.jsonl"))
@@ -112,6 +112,7 @@ class Trial:
     def summary(self):
         return {"outcomes": collections.Counter(transaction.outcome for transaction in self.history),
                 "errors": collections.Counter(transaction.sqlstate for transaction in self.history if transaction.sqlstate),
+                "standby_reads": sum(bool(each.is_on_standby) for each in self.history if each.outcome == ACKNOWLEDGED),
                 **self._workloads, "payments": self.ledger.acknowledged,
                 "violations": collections.Counter(kind for kind, _ in self.violations)}
 

@@ -59,9 +59,9 @@ Status before_retry(io::Deadline deadline) {
 
 Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io::Deadline deadline) {
   if (pool::SharedPage page = pool_.try_shared(id, need)) return page;
-  ASSIGN_OR_RETURN(const pool::PinnedPage pinned, pool_.pin(id, need, deadline));
+  Result<pool::SharedPage> page = pool_.await_shared(id, need, deadline);
   io::UnitOfWork::preload_again();
-  return pinned.shared();
+  return page;
 }
 
 // Returns no_hint if the node has no child for the key.
@@ -98,8 +98,11 @@ Result<pool::SharedPage> Navigator::descend(const Destination& destination, Wron
     if (child == no_hint) return error(Code::corrupt, "page {} lacks its first child", parent);
     --level;
     Result<pool::SharedPage> latched = latch(child, level == 0 ? destination.need : whole, deadline);
-    // Even a stale pointer leads to a page that was once written.
-    if (latched.status().is(Code::not_found)) return misfit_error(child, parent);
+    // Even a stale pointer leads to a page that was once written, or that a standby is about to format.
+    if (latched.status().is(Code::not_found)) {
+      wrong_turn = {parent, parent_version, child, no_lsn};
+      return pool::SharedPage();
+    }
     ASSIGN_OR_RETURN(page, std::move(latched));
     if (!leads_to(*page, level, destination)) {
       wrong_turn = {parent, parent_version, child, page->lsn()};
@@ -135,6 +138,7 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
       misfits_.add();
       return misfit_error(turn.child, turn.parent);
     }
+    RETURN_IF_ERROR(pool_.await_whole_group(std::max(turn.parent_version, turn.child_version), deadline));
     RETURN_IF_ERROR(before_retry(deadline));
   }
 }

@@ -36,6 +36,18 @@ Use use_in(const page::Page& map, PageId id) {
   return Use{static_cast<uint8_t>(map.value(chunk_of(id)).at(byte_of(id)) >> shift_of(id) & 3)};
 }
 
+bool dooms_root(const page::Record& record, PageId root) {
+  if (!page::holds_edits(record.kind)) return false;
+  const auto chunk = static_cast<uint8_t>(chunk_of(root));
+  Decoder edits(record.payload);
+  while (const std::optional<page::Edit> edit = page::read_edit(edits)) {
+    const size_t index = byte_of(root) - edit->offset;  // It wraps if the edit begins later.
+    if (edit->key == bytes_of(chunk) && index < edit->after.size())
+      return (edit->after[index] >> shift_of(root) & 3) == raw(Use::doomed_root);
+  }
+  return false;
+}
+
 void format_region_map(PageId map_id, const std::vector<std::pair<PageId, Use>>& uses,
                        page::GroupBuilder& redo) {
   redo.begin_format(map_id, {.kind = page::Kind::allocator, .root = no_root});

@@ -23,6 +23,9 @@ Status check_region_map(const page::Page& map);
 // The functions below take only a map that has passed.
 Use use_in(const page::Page& map, PageId id);
 
+// Whether a record of the map of the root's region leaves it doomed.
+bool dooms_root(const page::Record& record, PageId root);
+
 // Each adds one record to `redo`. In a new map, the pages that are not named are free.
 void format_region_map(PageId map_id, const std::vector<std::pair<PageId, Use>>& uses,
                        page::GroupBuilder& redo);

@@ -168,6 +168,7 @@ Status print_status_as_json(Target& target) {
   Json json = describe(survey);
   if (const Manifest* manifest = target.local()) {
     ASSIGN_OR_RETURN(json["dsn"], manifest->connection_string());
+    ASSIGN_OR_RETURN(json["read_dsn"], manifest->read_connection_string());
     for (Json& node : json["nodes"]) {
       if (node["role"] == "storage" || node["role"] == "etcd") {
         node["data_dir"] = manifest->path(node["name"].get<std::string>());
@@ -179,6 +180,7 @@ Status print_status_as_json(Target& target) {
       if (node.record.kind == NodeKind::database) databases.push_back(node.record);
     }
     json["dsn"] = cluster::connection_string(databases);
+    json["read_dsn"] = cluster::read_connection_string(databases);
   }
   fmt::print("{}\n", cluster::to_text(json, 2));
   return {};

@@ -214,6 +214,10 @@ void add_database(Commands& commands) {
   add_process_flags(command, flags->process, NodeKind::database, io::MachineLimits::read().cores);
   add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
       ->required();
+  // Gains reads on a standby, at nearly the primary's rate. It is off because it opens a port that only the
+  // operator can choose. Give it to take reports and audits off the primary (journal/standby-reads.md).
+  add_address(command, "--readers", flags->process.self.readers,
+              "Where it serves reads while it is a standby");
   command
       .add_option("--dir", flags->process.directory,
                   "For temporary files and what it knows of the cluster; it holds no data")

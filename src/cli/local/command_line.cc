@@ -94,6 +94,7 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("dir", manifest.path(node.name))
       .add("clients", node.clients)
       .add("password-file", manifest.path("password"));
+  if (node.readers.port != 0) command.add("readers", node.readers);
   command.add("storage-nodes", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
   command.add("local-cache", manifest.local_cache_bytes())
       .add("workers", database_workers(manifest.settings()));

@@ -42,7 +42,7 @@ Status check_room_for_cluster(io::Environment& environment, const Manifest& mani
                  manifest.directory(), names.front());
   }
   for (const cluster::NodeRecord& node : manifest.nodes()) {
-    for (const io::Address& address : {node.clients, node.address, node.monitor}) {
+    for (const io::Address& address : {node.clients, node.readers, node.address, node.monitor}) {
       const Status free = address.port == 0 ? Status() : environment.network().listen(address).status();
       if (!free.ok()) return error(Code::unavailable, "{}; choose another --port", free.message());
     }

@@ -92,6 +92,7 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
         .kind = NodeKind::memory, .capacity_bytes = manifest.memory_node_bytes(), .zone = zone};
     for (size_t i = 0; i < settings.memory_nodes; ++i) RETURN_IF_ERROR(manifest.add_node(node).status());
   }
+  RETURN_IF_ERROR(manifest.give_read_ports());
   return manifest;
 }
 
@@ -109,7 +110,9 @@ Result<Manifest> Manifest::load(const std::string& directory) {
     return error(Code::invalid_argument, "{} has format {}; this version reads {}", path, contents.format,
                  Contents().format);
   }
-  return Manifest(directory, std::move(contents));
+  Manifest manifest(directory, std::move(contents));
+  manifest.give_read_ports().ignore();  // One that has used up its ports goes without.
+  return manifest;
 }
 
 Status Manifest::save(io::Disk& disk) const {
@@ -156,8 +159,25 @@ Access Manifest::access() const {
 }
 
 Result<std::string> Manifest::connection_string() const {
+  return with_credentials(cluster::connection_string(nodes(NodeKind::database)));
+}
+
+Result<std::string> Manifest::read_connection_string() const {
+  return with_credentials(cluster::read_connection_string(nodes(NodeKind::database)));
+}
+
+// They come after all others, so a cluster that was made without them gets them in the same way.
+Status Manifest::give_read_ports() {
+  for (NodeRecord& node : contents_.nodes) {
+    if (node.kind != NodeKind::database || node.readers.port != 0 || settings().standbys == 0) continue;
+    ASSIGN_OR_RETURN(node.readers, next_address(loopback));
+  }
+  return {};
+}
+
+Result<std::string> Manifest::with_credentials(std::string text) const {
   ASSIGN_OR_RETURN(const std::string password, read_password(path("password")));
-  std::string text = cluster::connection_string(nodes(NodeKind::database)) + " password=" + password;
+  text += " password=" + password;
   if (settings().tls) text += " sslmode=verify-full sslrootcert=" + quote_value(access().tls.authority);
   return text;
 }

@@ -67,6 +67,7 @@ class Manifest {
   uint64_t memory_node_bytes() const;
   Access access() const;  // With the master secret.
   Result<std::string> connection_string() const;
+  Result<std::string> read_connection_string() const;
 
   // The loopback addresses on which its nodes may listen: one for each zone, which is how a node tells that
   // another is far away, and a last one for all zones that are named later.
@@ -87,6 +88,8 @@ class Manifest {
 
  private:
   Manifest(const std::string& directory, Contents contents);
+  Result<std::string> with_credentials(std::string text) const;
+  Status give_read_ports();
   std::vector<std::string> zones() const;
   std::vector<std::string> zones_for(cluster::NodeKind kind) const;
   std::string emptiest_zone(cluster::NodeKind kind) const;

@@ -84,7 +84,7 @@ class RunningNode {
     return start_on(environment_, environment_.worker_count() - 1, [&]() -> Status {
       const cluster::NodeSettings settings{process.access.cluster, process.access.etcd, process.self};
       for (const io::Address& address :
-           {settings.self.address, settings.self.monitor, settings.self.clients}) {
+           {settings.self.address, settings.self.monitor, settings.self.clients, settings.self.readers}) {
         if (address.port != 0) RETURN_IF_ERROR(wait_until_free(environment_.network(), address));
       }
       if (!process.directory.empty()) RETURN_IF_ERROR(lock_directory(process.directory));

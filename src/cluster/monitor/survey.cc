@@ -348,6 +348,8 @@ Json describe(const Survey& survey) {
                      {"capacity_bytes", node.record.capacity_bytes}});
     if (node.record.kind == NodeKind::database) {
       nodes.back()["client_address"] = node.record.address_for_clients();
+      if (node.record.readers.port != 0)
+        nodes.back()["read_address"] = node.record.reachable(node.record.readers);
       if (!node.is_primary) nodes.back()["warm"] = node.status.is_warm;
     }
   }

@@ -8,6 +8,7 @@
 #include "cluster/node/crawl_guard.h"
 #include "cluster/node/primary.h"
 #include "cluster/node/standby.h"
+#include "cluster/reads/barrier_protocol.h"
 #include "cluster/witnesses/seals_upgrade.h"
 #include "io/channel/channel_server.h"
 #include "io/one_time_flag.h"
@@ -40,7 +41,7 @@ class DatabaseRole final : public Role {
  public:
   DatabaseRole(io::Environment& environment, const NodeSettings& node, const DatabaseSettings& settings,
                std::unique_ptr<pgwire::Server> clients, std::unique_ptr<io::ChannelServer> control,
-               std::string former_seals)
+               std::string former_seals, std::unique_ptr<ReadPort> read_port)
       : environment_(environment),
         node_(node),
         settings_(settings),
@@ -55,8 +56,13 @@ class DatabaseRole final : public Role {
             Witness::serve(environment, settings.directory, *control_, io::Service::witness_in_database)),
         former_seals_(std::move(former_seals)),
         bookmark_(environment, settings.directory),
-        standby_(environment, node_, {node.cluster, settings.local_cache_bytes, settings.log_tail_bytes},
-                 watcher_, bookmark_),
+        standby_(environment, node_,
+                 {.cluster = node.cluster,
+                  .local_cache_bytes = settings.local_cache_bytes,
+                  .log_tail_bytes = settings.log_tail_bytes,
+                  .temporary_directory = settings.directory,
+                  .limits = settings.limits},
+                 watcher_, bookmark_, std::move(read_port)),
         tasks_(environment),
         crawl_guard_(environment, node.cluster,
                      {[this] { return standbys(); },
@@ -64,6 +70,10 @@ class DatabaseRole final : public Role {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
                     [this](const ControlRequest& request) { return carry_out(request); });
+    });
+    control_->serve_on(io::worker_index(), io::Service::read_barrier, [this](io::Channel& channel) {
+      answer_barriers(channel, ++barrier_channels_,
+                      [this] { return primary_ ? &primary_->engine() : nullptr; });
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
@@ -139,6 +149,7 @@ class DatabaseRole final : public Role {
   Status take_over() {
     spdlog::info("taking over");
     const io::Instant start = io::now();
+    standby_.dismiss_readers();
     DatabaseOptions options{.cluster = node_.cluster,
                             .storage_nodes = election_.storage_nodes(),
                             .memory_nodes = watcher_.roster().memory_members(node_.self.zone),
@@ -322,6 +333,7 @@ class DatabaseRole final : public Role {
   std::unique_ptr<Primary> primary_;
   io::TaskGroup* term_ = nullptr;  // From when it leads until it has given the log back.
   uint64_t takeovers_ = 0;
+  uint64_t barrier_channels_ = 0;
   io::Signal changed_;
   io::TaskGroup tasks_;
   CrawlGuard crawl_guard_;  // It has a task that uses all the rest.
@@ -333,6 +345,20 @@ pgwire::ServerOptions with_decoy_secret(pgwire::ServerOptions options, const io:
   const io::Digest derived = credentials.keyring->secret_for("decoy salts");
   options.decoy_secret.assign(derived.data(), derived.size());
   return options;
+}
+
+// Null if the node has no address for readers.
+Result<std::unique_ptr<ReadPort>> open_read_port(io::Environment& environment, const NodeSettings& node,
+                                                 const DatabaseSettings& settings) {
+  if (node.self.readers.port == 0) return std::unique_ptr<ReadPort>();
+  pgwire::ServerOptions options = with_decoy_secret(settings.clients, environment.credentials());
+  options.listen = node.self.readers;
+  options.reason_when_closed = "this port serves reads only while its node follows a primary";
+  ASSIGN_OR_RETURN(auto server, pgwire::Server::start(environment, options));
+  return std::make_unique<ReadPort>(
+      environment, node.cluster, std::move(server),
+      sql::EngineOptions{.temporary_directory = settings.directory,
+                         .temporary_file_bytes = settings.temporary_file_bytes});
 }
 
 }  // namespace
@@ -348,11 +374,12 @@ Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, 
       pgwire::Server::start(environment, with_decoy_secret(settings.clients, environment.credentials())));
   ASSIGN_OR_RETURN(std::string former_seals,
                    load_former_seals(environment.disk(), settings.directory, node.cluster));
+  ASSIGN_OR_RETURN(auto read_port, open_read_port(environment, node, settings));
   DatabaseSettings of_this_start = settings;
   ASSIGN_OR_RETURN(of_this_start.adopts_users, io::use_once(environment.disk(), settings.directory,
                                                             "adopt-users", settings.adopts_users));
   return std::make_unique<DatabaseRole>(environment, node, of_this_start, std::move(clients),
-                                        std::move(control), std::move(former_seals));
+                                        std::move(control), std::move(former_seals), std::move(read_port));
 }
 
 }  // namespace spillway::cluster

@@ -19,6 +19,23 @@ constexpr io::Duration patience_with_cold = 5s;
 
 }  // namespace
 
+Standby::Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
+                 const Watcher& watcher, PoolBookmark& bookmark, std::unique_ptr<ReadPort> read_port)
+    : environment_(environment),
+      node_(node),
+      options_(options),
+      watcher_(watcher),
+      bookmark_(bookmark),
+      read_port_(std::move(read_port)) {
+  if (read_port_) options_.serve_reads = [this](txn::ReadReplica& replica) { read_port_->serve(replica); };
+}
+
+void Standby::dismiss_readers() {
+  if (!read_port_) return;
+  read_port_->set_standing_by(false);
+  if (follower() != nullptr) follower_->dismiss_readers();
+}
+
 txn::Follower* Standby::follower() {
   if (follower_ && follower_->is_spent()) reset();
   return follower_.get();
@@ -30,6 +47,7 @@ void Standby::reset() {
 }
 
 void Standby::follow() {
+  if (read_port_) read_port_->set_standing_by(true);
   briefed_at_ = warm_at_ = io::now();
   has_warm_rival_ = false;
   bool is_warming_up = false;
@@ -54,6 +72,7 @@ Result<txn::Briefing> Standby::ask_any_node() {
   for (const NodeRecord& node : nodes) {
     if (Result<txn::Briefing> briefing = ask(node); briefing.ok()) {
       primary_ = node.name;
+      if (read_port_) read_port_->set_primary(node.address);
       return briefing;
     }
   }
@@ -140,6 +159,9 @@ void Standby::report(MetricsVisitor& visitor) const {
                   seen_.pool.storage_reads);
   visitor.counter("standby_refilled_pages_total", "Pages that it has had sent to its memory nodes",
                   seen_.pool.refilled_pages);
+  visitor.counter("standby_remote_reads_total", "Its readers' misses that memory nodes served",
+                  seen_.pool.remote_reads);
+  if (read_port_) read_port_->report(visitor);
 }
 
 }  // namespace spillway::cluster

@@ -1,5 +1,6 @@
 // Standby is what a database node does while it does not lead: it finds the primary, has itself briefed, and
-// keeps a txn::Follower going for the takeover. Only tasks of the worker that made it may call it.
+// keeps a txn::Follower going for the takeover and for its readers. Only tasks of the worker that made it may
+// call it.
 #pragma once
 
 #include <memory>
@@ -7,6 +8,7 @@
 #include "cluster/node/control.h"
 #include "cluster/node/pool_bookmark.h"
 #include "cluster/node/role.h"
+#include "cluster/reads/read_port.h"
 #include "cluster/registry/watcher.h"
 #include "txn/api/follower.h"
 
@@ -15,13 +17,15 @@ namespace spillway::cluster {
 class Standby {
  public:
   Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
-          const Watcher& watcher, PoolBookmark& bookmark)
-      : environment_(environment), node_(node), options_(options), watcher_(watcher), bookmark_(bookmark) {}
+          const Watcher& watcher, PoolBookmark& bookmark,
+          std::unique_ptr<ReadPort> read_port);  // It may be null.
 
   // Returns when it is cancelled. The follower goes on reading the log.
   void follow();
   // Only while follow() is not running. Null if there is none.
   txn::Follower* follower();
+  // Before a takeover, so that they leave while the election goes on.
+  void dismiss_readers();
   // For a node that has taken over.
   void reset();
 
@@ -42,10 +46,11 @@ class Standby {
 
   io::Environment& environment_;
   const NodeSettings& node_;
-  const txn::FollowerOptions options_;
+  txn::FollowerOptions options_;
   const Watcher& watcher_;
   PoolBookmark& bookmark_;
 
+  const std::unique_ptr<ReadPort> read_port_;
   std::unique_ptr<txn::Follower> follower_;
   log::TimelineId timeline_{};
   txn::FollowerStatus seen_;  // Just before the last question.

@@ -6,6 +6,25 @@
 #include "io/tasks/clock.h"
 
 namespace spillway::cluster {
+namespace {
+
+// The databases' main ports come after `addresses`.
+std::string connection_string_for(std::vector<io::Address> addresses,
+                                  const std::vector<NodeRecord>& databases, std::string_view target) {
+  for (const NodeRecord& node : databases) addresses.push_back(node.address_for_clients());
+  std::vector<std::string> hosts;
+  std::vector<uint16_t> ports;
+  for (const io::Address& address : addresses) {
+    hosts.push_back(address.host);
+    ports.push_back(address.port);
+  }
+  // Without the timeout, a frozen node would keep a client from ever trying the next.
+  return fmt::format(
+      "host={} port={} dbname=spillway user=spillway target_session_attrs={} connect_timeout=2",
+      fmt::join(hosts, ","), fmt::join(ports, ","), target);
+}
+
+}  // namespace
 
 uint64_t announcement_time() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(io::wall_time().time_since_epoch()).count();
@@ -18,16 +37,16 @@ io::Principal principal_of(NodeKind kind) {
 }
 
 std::string connection_string(const std::vector<NodeRecord>& databases) {
-  std::vector<std::string> hosts;
-  std::vector<uint16_t> ports;
+  return connection_string_for({}, databases, "read-write");
+}
+
+// The primary's read port and the standbys' main ports turn clients away.
+std::string read_connection_string(const std::vector<NodeRecord>& databases) {
+  std::vector<io::Address> read_ports;
   for (const NodeRecord& node : databases) {
-    hosts.push_back(node.address_for_clients().host);
-    ports.push_back(node.clients.port);
+    if (node.readers.port != 0) read_ports.push_back(node.reachable(node.readers));
   }
-  // Without the timeout, a frozen node would keep a client from ever trying the next.
-  return fmt::format(
-      "host={} port={} dbname=spillway user=spillway target_session_attrs=read-write connect_timeout=2",
-      fmt::join(hosts, ","), fmt::join(ports, ","));
+  return connection_string_for(std::move(read_ports), databases, "any");
 }
 
 }  // namespace spillway::cluster

@@ -35,25 +35,29 @@ struct NodeRecord {
   NodeId id{};                  // Of its directory, once it has run.
   bool trusts_disk = false;     // It was started with --trust-disk.
   uint64_t announced_at = 0;    // When the node itself last had to write this to etcd.
+  io::Address readers;          // Of a database node that serves reads as a standby.
 
   bool is_page_store() const { return kind == NodeKind::storage && !keeps_log; }
   bool is_keeper() const { return kind == NodeKind::storage && keeps_log; }
   // A node that takes clients on every interface is reachable where the other nodes reach it.
-  io::Address address_for_clients() const {
-    return clients.is_wildcard() ? io::Address{address.host, clients.port} : clients;
+  io::Address reachable(const io::Address& port) const {
+    return port.is_wildcard() ? io::Address{address.host, port.port} : port;
   }
+  io::Address address_for_clients() const { return reachable(clients); }
   bool operator==(const NodeRecord&) const = default;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
                                                 capacity_bytes, keeps_log, zone, id, trusts_disk,
-                                                announced_at)
+                                                announced_at, readers)
 
 // Now, by this machine's clock.
 uint64_t announcement_time();
 
 // For libpq, without the password.
 std::string connection_string(const std::vector<NodeRecord>& databases);
+// It reaches a standby that serves reads, or else the primary.
+std::string read_connection_string(const std::vector<NodeRecord>& databases);
 
 // What the operator's orders have made of a node.
 enum class Intent : uint8_t { serve, remove };

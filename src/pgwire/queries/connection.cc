@@ -140,6 +140,7 @@ void Connection::note_arrival(const Status& received) {
   } else if (received.ok()) {
     work_.emplace([this] { preload(); });
     prefetcher_.note_arrival();
+    session_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (session_.has_only_prepared()) {

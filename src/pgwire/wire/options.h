@@ -12,6 +12,7 @@ namespace spillway::pgwire {
 
 struct ServerOptions {
   io::Address listen;
+  std::string reason_when_closed = "this node is a standby";
 
   // Of the administrator, "spillway". Without one, everyone is let in as an administrator, and the
   // server refuses to listen beyond loopback.

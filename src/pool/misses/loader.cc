@@ -54,6 +54,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       storage_(parts.storage),
       counters_(parts.counters),
       screen_(screen),
+      standbys_fetches_(parts.standbys_fetches),
       demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)) {
   arrival_tables_.reserve(environment.worker_count());
@@ -219,6 +220,7 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
   const auto& [id, need, sighting, arrivals, is_missing] = fetch;
   const Purpose purpose = purpose_of(need);
   entry.residence.begin_fetch(purpose);
+  if (standbys_fetches_ != nullptr) standbys_fetches_->add(id);
   if (purpose == Purpose::demand && !need.is_repeated) {
     entry.residence.warm();
     counters_.reuse.note_miss(id);
@@ -238,7 +240,10 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
   const Holder holder = remote_.resolve(id, entry.holder);
   const bool can_wait = purpose == Purpose::scan && keys.empty();
   const FetchTag tag = can_wait ? FetchTag() : tag_for_this_worker(sighted_in, arrivals);
-  const memory::Operation operation{Action::fetch, id, version, {keys.data(), keys.size()}, tag.packed()};
+  // A node gives up a copy that is older than a fetch says. So one that overtakes the page's redo names no
+  // version.
+  const Lsn least = standbys_fetches_ == nullptr || version < evictor_.forwarded() ? version : no_lsn;
+  const memory::Operation operation{Action::fetch, id, least, {keys.data(), keys.size()}, tag.packed()};
   const bool is_sent = can_wait ? remote_.defer(holder, operation) : remote_.submit(holder, operation);
   // If the node turns late after this, the link reports the fetch as overdue.
   if (is_sent && remote_.health_of(holder) == memory::Health::up) {
@@ -275,7 +280,12 @@ void Loader::ask_storage(PageId id, Entry& entry) {
   (entry.residence.purpose() == Purpose::demand ? demands_ : background_reads_).push(id);
 }
 
+void Loader::note_arrival(PageId id, Entry& entry) {
+  if (entry.residence.is_being_fetched()) end_fetch(id, entry, {});
+}
+
 void Loader::end_fetch(PageId id, Entry& entry, const Status& outcome) {
+  if (standbys_fetches_ != nullptr) standbys_fetches_->remove(id);
   entry.residence.end_fetch();
   // Whoever waits in load() has a pin.
   if (entry.pins.load(std::memory_order_relaxed) > 0) waiters_.wake_all(id, outcome);
@@ -337,6 +347,7 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
     RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
     read = storage_.read(id, versions.newest, *copy, priority, deadline);
   }
+  if (read.is(Code::conflict) && standbys_fetches_ != nullptr) return await_replay(id, versions, deadline);
   RETURN_IF_ERROR(read);
   storage_answered_at_ = io::now();
   counters_.storage_read_times.record(io::now() - start);
@@ -355,10 +366,33 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
 }
 
+// L6. It always fails, and the read is repeated if the page has changed by then.
+Status Loader::await_replay(PageId id, VersionRange versions, io::Deadline deadline) {
+  Entry& entry = directory_[id];
+  const auto has_changed = [&] {
+    const std::shared_lock lock(entry.latch);
+    return satisfies(entry, Need::whole()) || acceptable_versions(entry) != versions;
+  };
+  for (Lsn applied = tail_.durable(); !has_changed(); applied = tail_.durable()) {
+    if (io::now() >= deadline || !tail_.wait_durable(applied + 1, deadline).ok()) break;
+  }
+  return error(Code::unavailable, "this standby is too far behind the log");
+}
+
+// L6. Unlike install(), it also takes inner nodes and splits. What it fails on is left blank, and refused
+// there.
+void Loader::catch_up(const Entry& entry, page::Page& copy) const {
+  if (!entry.residence.is_being_fetched() || copy.is_slice()) return;
+  const Lsn wanted = acceptable_versions(entry).oldest;
+  if (copy.lsn() >= wanted || wanted >= tail_.durable()) return;
+  if (!roll_forward(tail_, copy, wanted) || !screen_.is_safe(copy)) copy.make_blank(copy.id());
+}
+
 Verdict Loader::install_and_wake(PageId id, Lsn asked, Frame& copy, Origin origin) {
   copy.origin.store(origin, std::memory_order_relaxed);
   Entry& entry = directory_[id];
   const std::lock_guard lock(entry.latch);
+  if (standbys_fetches_ != nullptr) catch_up(entry, copy.page);
   const Verdict verdict = install(id, entry, copy, frames_, asked, tail_);
   if (verdict == Verdict::outgrown && !entry.residence.is_storage_asked())
     begin_fetch(entry, {id, Need::whole()});

@@ -9,6 +9,8 @@
 //   L4. Every fetch ends, with a page or with storage's error.
 //   L5. Nobody keeps the page that they want pinned while they wait for a frame. It may be a resident slice,
 //       and a crowd that each want more of one would otherwise hold all frames, and wait for ever.
+//   L6. On a standby, replay changes pages that are absent, and so also those that are being fetched. A whole
+//       copy that it has overtaken is rolled forward, under the latch. One that is ahead of it waits.
 #pragma once
 
 #include <mutex>
@@ -20,6 +22,7 @@
 #include "pool/local/guards.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/install.h"
+#include "pool/misses/open_fetches.h"
 #include "pool/misses/page_fetch.h"
 #include "pool/misses/read_queue.h"
 #include "pool/misses/screen.h"
@@ -41,6 +44,7 @@ class Loader {
     log::TailView& tail;
     page::PageSource& storage;
     Counters& counters;
+    OpenFetches* standbys_fetches = nullptr;  // Null on a primary.
   };
 
   Loader(io::Environment& environment, const Parts& parts, const Screen& screen);
@@ -51,6 +55,8 @@ class Loader {
 
   void prefetch(std::span<PageFetch> fetches);
   void free(PageId id, Lsn lsn);
+  // Under the latch of an entry whose whole page has come by other means than a fetch.
+  void note_arrival(PageId id, Entry& entry);
 
   size_t queued_demands() const { return demands_.size(); }
 
@@ -81,6 +87,9 @@ class Loader {
   io::Deadline deadline_of_read(io::Instant queued_at) const;
   Status read_and_install(PageId id, VersionRange versions, Purpose purpose, io::Deadline deadline);
 
+  Status await_replay(PageId id, VersionRange versions, io::Deadline deadline);
+  void catch_up(const Entry& entry, page::Page& copy) const;
+
   Directory& directory_;
   Frames& frames_;
   Evictor& evictor_;
@@ -90,6 +99,7 @@ class Loader {
   page::PageSource& storage_;
   Counters& counters_;
   const Screen& screen_;
+  OpenFetches* const standbys_fetches_;
   Waiters waiters_;
   std::vector<ArrivalTable> arrival_tables_;  // One for each worker.
   std::atomic<io::Instant> storage_answered_at_{};

@@ -11,6 +11,8 @@ namespace {
 // A slice that outgrows this moves to a larger frame, which costs about as much as installing it.
 constexpr size_t room_for_a_new_row = 128;
 constexpr size_t room_for_a_longer_row = 16;
+// A keeper may learn only with the next heartbeat that the last commit is durable.
+constexpr io::Duration patience_with_replay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -20,7 +22,7 @@ using memory::Outcome;
 
 Receiver::Receiver(io::Environment& environment, const Loader::Parts& parts, const Screen& screen,
                    Loader& loader)
-    : parts_(parts), screen_(screen), loader_(loader) {
+    : parts_(parts), screen_(screen), loader_(loader), races_(environment) {
   const AnswerQueue::Take take = std::bind_front(&Receiver::take_answers, this);
   for (size_t worker = 0; worker < environment.worker_count(); ++worker) {
     queues_.emplace_back(environment, worker, take);
@@ -29,6 +31,7 @@ Receiver::Receiver(io::Environment& environment, const Loader::Parts& parts, con
 
 void Receiver::stop() {
   for (AnswerQueue& queue : queues_) queue.stop();
+  races_.cancel_and_join();
 }
 
 // Each queue was last touched by another core. Met one by one, they were most of what an answer cost the
@@ -113,7 +116,8 @@ void Receiver::take_answers(std::span<const FetchAnswer> answers) {
 void Receiver::take_copy(const FetchAnswer& answer) {
   const PageId id = answer.fetch.page;
   std::atomic<Holder>& believed = parts_.directory[id].holder;
-  if (Holder presumed = Holder::presumed(); believed.load(std::memory_order_relaxed) == presumed) {
+  if (Holder presumed = Holder::presumed();
+      believed.load(std::memory_order_relaxed) == presumed && !parts_.remote.is_guest()) {
     believed.compare_exchange_strong(presumed, answer.holder);
   }
   const std::optional<Verdict> verdict =
@@ -121,9 +125,42 @@ void Receiver::take_copy(const FetchAnswer& answer) {
   if (!verdict) return loader_.end_fetch_for_want_of_a_frame(id);
   if (verdict == Verdict::installed) parts_.counters.remote_reads.add();
   if (verdict != Verdict::wrong) return;
+  if (parts_.standbys_fetches != nullptr) return retry_after_race(answer);
+  reject(id, answer.holder);
+}
+
+void Receiver::reject(PageId id, Holder holder) {
   parts_.counters.rejected_copies.add();
-  disown(id, answer.holder);
+  disown(id, holder);
   loader_.ask_storage(id);
+}
+
+// RC3. Redo applies only to a whole page, so that is asked for in place of a slice.
+void Receiver::retry_after_race(const FetchAnswer& answer) {
+  const memory::Operation whole{Action::fetch, answer.fetch.page, no_lsn, {}, FetchTag().packed()};
+  const Holder holder = answer.holder;
+  if (answer.copy.size() != page::page_bytes && !answer.fetch.body.empty()) {
+    if (!parts_.remote.submit(holder, whole) || parts_.remote.health_of(holder) != memory::Health::up)
+      loader_.ask_storage(whole.page);
+    return;
+  }
+  auto copy = std::make_unique_for_overwrite<page::Page>();
+  if (!memory::read_copy(whole, answer.copy, *copy)) return reject(whole.page, holder);
+  races_.spawn([this, whole, holder, copy = std::move(copy)] {
+    if (!install_once_replayed(whole, *copy) && !io::is_cancelled()) reject(whole.page, holder);
+  });
+}
+
+bool Receiver::install_once_replayed(const memory::Operation& fetch, const page::Page& copy) {
+  const io::Deadline deadline = io::after(patience_with_replay);
+  if (io::is_cancelled() || !parts_.tail.wait_durable(copy.lsn(), deadline).ok()) return false;
+  if (screen_.credit_of(copy, fetch) != Credit::believed) return false;
+  const Result<Frame*> frame = parts_.evictor.take_frame(deadline);
+  if (!frame.ok()) return false;
+  (*frame)->page = copy;
+  const Verdict verdict = loader_.install_and_wake(fetch.page, fetch.version, **frame, Origin::memory_node);
+  if (verdict == Verdict::installed) parts_.counters.remote_reads.add();
+  return verdict != Verdict::wrong;
 }
 
 // Nothing if it is to be installed.
@@ -160,6 +197,7 @@ std::optional<Verdict> Receiver::take_slice(const FetchAnswer& answer) {
 }
 
 void Receiver::disown(PageId id, Holder holder) {
+  if (parts_.remote.is_guest()) return;  // RC4.
   std::atomic<Holder>& believed = parts_.directory[id].holder;
   Holder current = believed;
   if (current != holder && current != Holder::presumed()) return;

@@ -3,6 +3,10 @@
 //   RC1. A link passes a copy unopened to the worker that asked for it. Only a scan's pages does it install
 //        itself, which saves copying them, and checks them on as many cores as have links.
 //   RC2. A fetch that fails or is late goes to storage at once, without waiting for that worker (R4).
+//   RC3. On a standby, a copy of another version may only have lost a race with replay, and gets a second
+//        chance (L6).
+//   RC4. The holders are for the owner of the nodes to know. A guest goes on presuming that a copy is at its
+//        home.
 #pragma once
 
 #include <deque>
@@ -38,12 +42,16 @@ class Receiver : public memory::Listener {
   std::optional<Verdict> take_whole_page(const FetchAnswer& answer);
   std::optional<Verdict> take_slice(const FetchAnswer& answer);
 
+  void retry_after_race(const FetchAnswer& answer);
+  bool install_once_replayed(const memory::Operation& fetch, const page::Page& copy);
+  void reject(PageId id, memory::Holder holder);
   void disown(PageId id, memory::Holder holder);
 
   const Loader::Parts parts_;
   const Screen& screen_;
   Loader& loader_;
   std::deque<AnswerQueue> queues_;  // One for each worker.
+  io::TaskGroup races_;
 };
 
 }  // namespace spillway::pool

@@ -28,7 +28,34 @@ Replayer::Replayer(const Internals& pool, log::FollowedTail& tail)
       tail_(tail),
       lanes_(std::min(pool.transfers.environment.worker_count(), most_lanes)) {}
 
-Status Replayer::replay(Bytes groups) {
+Status Replayer::replay(Lsn from, Bytes groups) {
+  const std::lock_guard alone(turn_);
+  RETURN_IF_ERROR(tail_.failure());
+  CHECK(from <= tail_.end());
+  Status replayed = replay_all(groups.substr(std::min<size_t>(tail_.end() - from, groups.size())));
+  if (!replayed.ok() && !replayed.is(Code::cancelled)) tail_.fail(replayed);
+  return replayed;
+}
+
+Status Replayer::add_observer(ReplayObserver& observer, Lsn from) {
+  const std::lock_guard alone(turn_);
+  const bool is_kept = from >= tail_.oldest();
+  std::string groups(is_kept ? tail_.end() - from : 0, '\0');
+  if (!is_kept || !tail_.read(from, groups)) return error(Code::unavailable, "the log has moved on too far");
+  page::RecordReader reader(groups, from);
+  while (const std::optional<page::Record> record = reader.next()) {
+    if (raw(record->page) < Directory::max_pages) RETURN_IF_ERROR(observer.observe(*record));
+  }
+  observer_ = &observer;
+  return {};
+}
+
+void Replayer::remove_observer() {
+  const std::lock_guard alone(turn_);
+  observer_ = nullptr;
+}
+
+Status Replayer::replay_all(Bytes groups) {
   ASSIGN_OR_RETURN(const size_t checked, log::checked_groups_size(groups));
   if (checked != groups.size()) return error(Code::corrupt, "a keeper has sent part of a group");
   const size_t step_bytes = tail_.capacity_bytes() / 4;
@@ -44,18 +71,20 @@ Status Replayer::replay(Bytes groups) {
 }
 
 Status Replayer::replay_step(Bytes groups) {
+  if (observer_ != nullptr) observer_->before_step();
   const size_t lane_count = groups.size() < bytes_worth_sharing ? 1 : lanes_.size();
   for (std::vector<page::Record>& lane : lanes_) lane.clear();
   page::RecordReader reader(groups, tail_.end());
   while (const std::optional<page::Record> record = reader.next()) {
     if (raw(record->page) >= Directory::max_pages) continue;  // A note for storage.
     note_secrets(*record);
+    if (observer_ != nullptr) RETURN_IF_ERROR(observer_->observe(*record));
     last_change_ = record->lsn;
     // Neighbours share a cache line of the directory.
     lanes_[raw(record->page) / (cache_line_bytes / sizeof(Entry)) % lane_count].push_back(*record);
   }
   RETURN_IF_ERROR(reader.status());
-  tail_.append(groups);
+  tail_.append_unapplied(groups);
 
   std::vector<Status> outcomes(lane_count);
   io::TaskGroup others(pool_.transfers.environment);
@@ -119,9 +148,16 @@ Status Replayer::apply(const page::Record& record) {
   }
 
   if (residence.is_resident()) {
-    if (!is_format && apply_to(*residence.page(), record)) return {};
-    // What a record that does not apply makes of its page is for storage to say.
     Frame& outdated = Frame::of(*residence.page());
+    const bool was_slice = outdated.page.is_slice();
+    if (!is_format && is_whole(outdated.page) && apply_to(outdated.page, record)) return {};
+    // What a record that does not apply makes of its page is for storage to say.
+    if (formatted == nullptr && !was_slice && entry.pins.load(std::memory_order_relaxed) > 0) {  // U1.
+      outdated.page.make_blank(id);
+      outdated.base_version = record.lsn;
+      pool_.digests.forget(id);
+      return {};
+    }
     parts_.frames.vacate(outdated);
     parts_.frames.give_back(outdated);
   }
@@ -130,6 +166,7 @@ Status Replayer::apply(const page::Record& record) {
     residence.set_absent(record.lsn);
   } else {
     admit_whole(entry, *formatted, parts_.frames, /*is_hot=*/false);
+    pool_.loader.note_arrival(id, entry);
   }
   return {};
 }

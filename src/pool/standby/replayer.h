@@ -1,28 +1,48 @@
-// Replayer keeps a standby's pool current with the log. One task calls it. Nobody else changes a page there.
+// Replayer keeps a standby's pool current with the log. Tasks of one worker call it. Nobody else changes a
+// page there.
 //   RP1. After replay(), each page that is resident has all records before the tail's durable(), and each
 //        that is absent has the version of the last one.
 //   RP2. The pool's forwarder learns of a record only after that, and after its page has been withheld if it
 //        holds secrets. So the standby's memory nodes are sent just what a primary's would be (R1).
 //   RP3. A record that does not follow its page's version is an error. The pool must then be given up.
+//   RP4. It never waits for a reader. One may meet a group half applied, but only beyond its own snapshot.
 #pragma once
 
 #include <vector>
 
+#include "io/tasks/sync.h"
 #include "log/followed_tail.h"
 #include "pool/standby/internals.h"
 
 namespace spillway::pool {
 
+// Hears of all redo, in order, before any page shows it.
+class ReplayObserver {
+ public:
+  // Before up to a quarter of the tail is overwritten. It may wait.
+  virtual void before_step() = 0;
+  virtual Status observe(const page::Record& record) = 0;
+
+ protected:
+  ~ReplayObserver() = default;
+};
+
 class Replayer {
  public:
   Replayer(const Internals& pool, log::FollowedTail& tail);
 
-  // `groups` are durable, and follow the tail's end. If it is cancelled, it stops between two of them.
-  Status replay(Bytes groups);
+  // `groups` are durable, and begin at `from`, which is not beyond the tail's end. Those that it has applied
+  // already are skipped. If it is cancelled, it stops between two of them. Any other failure is also the
+  // tail's.
+  Status replay(Lsn from, Bytes groups);
+  // The observer first hears of what has been applied since `from`.
+  Status add_observer(ReplayObserver& observer, Lsn from);
+  void remove_observer();
   // The LSN of the last record that it has applied to a page.
   Lsn last_change() const { return last_change_; }
 
  private:
+  Status replay_all(Bytes groups);
   Status replay_step(Bytes groups);
   void note_secrets(const page::Record& record);
   Status apply_all(std::span<const page::Record> records);
@@ -33,6 +53,8 @@ class Replayer {
   const Internals pool_;
   const Loader::Parts& parts_;
   log::FollowedTail& tail_;
+  io::Mutex turn_;
+  ReplayObserver* observer_ = nullptr;
   Lsn last_change_ = no_lsn;
   // The records of a step, by their pages. Each lane has a worker.
   std::vector<std::vector<page::Record>> lanes_;

@@ -160,6 +160,7 @@ Status Warmer::load(PageId id) {
       pool_.screen.is_safe(frame->page)) {
     CHECK(frame->page.id() == id && frame->page.lsn() == entry.residence.version());  // R2.
     admit_whole(entry, *frame, parts_.frames, /*is_hot=*/true);
+    pool_.loader.note_arrival(id, entry);
   } else {
     parts_.frames.give_back(*frame);
   }

@@ -11,16 +11,22 @@
 
 namespace spillway::sql {
 
-Catalog::Catalog(Database& database, const io::Credentials& credentials)
-    : database_(database), seal_(database, credentials) {
-  const LoadedCatalog loaded = load_catalog(database);
+void Catalog::load() {
+  const LoadedCatalog loaded = load_catalog(database_);
   ids_ = loaded.ids;
   is_stored_ = loaded.is_stored;
-  for (const auto& [id, object] : loaded.objects) {
+  publish_loaded(loaded.objects, LogPosition{});
+}
+
+void Catalog::publish_loaded(const ObjectChanges& changes, LogPosition position) {
+  const std::lock_guard held(mutex_);
+  for (const auto& [id, object] : changes) {
+    bytes_of_loaded_.erase(id);
+    if (!object) continue;
     const auto* table = object->as<Table>();
     bytes_of_loaded_[id] = table != nullptr ? table->bytes_held() : object->bytes();
   }
-  make_current(loaded.objects, LogPosition{});
+  make_current(changes, position);
 }
 
 uint64_t Catalog::begin_ddl() {

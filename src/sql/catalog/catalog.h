@@ -26,10 +26,16 @@ namespace spillway::sql {
 
 inline constexpr size_t max_schema_bytes = 96 * MiB;
 
+class CatalogFollower;
+
 class Catalog {
  public:
-  // Reads the stored catalog.
-  Catalog(Database& database, const io::Credentials& credentials);
+  // It is empty, until load() reads the stored catalog or, on a standby, a follower does.
+  Catalog(Database& database, const io::Credentials& credentials)
+      : database_(database), seal_(database, credentials) {}
+  void load();
+  void set_follower(CatalogFollower& follower) { follower_ = &follower; }
+  CatalogFollower* follower() const { return follower_; }  // Null on the primary.
 
   SchemaVersion version() const { return version_.load(std::memory_order_acquire); }
   // It may not be durable, so a session looks through its CatalogView instead.
@@ -42,6 +48,7 @@ class Catalog {
   // An overlay with further changes.
   std::shared_ptr<const Schema> extend(const Schema& overlay, const ObjectChanges& changes);
   void publish(const ObjectChanges& changes, LogPosition commit);
+  void publish_loaded(const ObjectChanges& changes, LogPosition position);  // G4.
   // G3. The committed schema draws on it, and so does each open transaction for what it adds.
   MemoryBudget& room() { return room_; }
 
@@ -65,6 +72,7 @@ class Catalog {
 
   Database& database_;
   Seal seal_;
+  CatalogFollower* follower_ = nullptr;
   std::shared_ptr<Counter> ids_;
   io::AttemptQueue storing_;
   std::atomic<bool> is_stored_ = false;  // See stored_catalog.h.

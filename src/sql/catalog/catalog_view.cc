@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/memory_account.h"
+#include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 #include "sql/catalog/user_type.h"
+#include "txn/api/read_replica.h"
 
 namespace spillway::sql {
 namespace {
@@ -45,6 +47,7 @@ struct LockSet {
 
 CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
     : catalog_(catalog), transaction_(transaction), room_(catalog.room(), 1) {
+  if (catalog.follower() != nullptr) on_standby_ = catalog.latest();
   rebuild();
 }
 
@@ -101,7 +104,7 @@ bool CatalogView::has_locked_table_of(const Sequence& sequence) const {
 // Unlike a tree's lock, that of another object does not tell the transaction which commit has released it.
 const Object* CatalogView::latest_version_of(ObjectId id) {
   const Object* known = schema_->holder_of(id);
-  if (catalog_.version() == committed_version_ || changes_.contains(id)) return known;
+  if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_) return known;
   const auto [committed, position] = catalog_.latest();
   if (committed->holder_of(id) == known) return known;
   transaction_.depend_on(position);
@@ -203,14 +206,25 @@ Status CatalogView::commit(const std::function<void(LogPosition)>& on_placed) {
   return committed;
 }
 
+CommittedSchema CatalogView::committed_schema() const {
+  return on_standby_ ? *on_standby_ : catalog_.as_of(transaction_.visible_position());
+}
+
+void CatalogView::advance_on_standby() {
+  std::optional<CommittedSchema> newer = catalog_.follower()->advance(transaction_, committed_version_);
+  if (!newer || txn::ReadReplica::has_snapshot(transaction_)) return;
+  on_standby_ = std::move(newer);
+  rebuild();
+}
+
 void CatalogView::follow_transaction() {
-  if (catalog_.as_of(transaction_.visible_position()).schema->version() != committed_version_) rebuild();
+  if (committed_schema().schema->version() != committed_version_) rebuild();
 }
 
 void CatalogView::rebuild() {
   // V5. Were it broken off, plans that lack a new index would count as current, and write rows past it.
   const auto refusal = MemoryRefusal::forbidden();
-  const auto [committed, position] = catalog_.as_of(transaction_.visible_position());
+  const auto [committed, position] = committed_schema();
   transaction_.depend_on(position);
   position_ = position;
   committed_version_ = committed->version();

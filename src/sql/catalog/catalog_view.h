@@ -65,6 +65,9 @@ class CatalogView final : public EnumCatalog {
   // The same, but it also goes back, as it must when the transaction has disowned what it had seen.
   void follow_transaction();
 
+  // On a standby, where refresh() takes in nothing: moves the transaction to the end of the applied log
+  // (CF1). One that has its snapshot keeps the schema of that.
+  void advance_on_standby();
   // Before any DDL statement.
   void begin_ddl();
 
@@ -117,6 +120,7 @@ class CatalogView final : public EnumCatalog {
   }
 
  private:
+  CommittedSchema committed_schema() const;
   void rebuild();
   void claim_room_for(const Object& object);
   std::vector<ObjectId> indexes_newer_than_snapshot(const Object& object) const;
@@ -137,6 +141,7 @@ class CatalogView final : public EnumCatalog {
   std::shared_ptr<const Object> newer_version_;  // What latest_version_of() gave, if schema_ lacks it.
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
+  std::optional<CommittedSchema> on_standby_;
 };
 
 }  // namespace spillway::sql

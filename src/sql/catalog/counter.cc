@@ -52,6 +52,11 @@ CounterPosition Counter::position() {
   return position_;
 }
 
+void Counter::follow(CounterPosition stored) {
+  const std::lock_guard held(latch_);
+  position_ = stored;
+}
+
 bool Counter::has_reserved(const CounterRange& range) const {
   return reserved_ > 0 && reserved_step_ == range.step && range.holds(position_.next(range.step));
 }

@@ -61,6 +61,8 @@ class Counter {
   // For ids.
   int64_t take();
   CounterPosition position();
+  // On a standby, where it stands at the end of the block that the primary has reserved.
+  void follow(CounterPosition stored);
   // Fails with 40001 if that goes back, and another session than the guard's has drawn since its time.
   void move_to(CounterPosition position, const CounterRange& range, std::optional<DrawStamp> guard = {});
   // For a counter that replaces `old`, which nobody is drawing from.

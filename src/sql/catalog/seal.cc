@@ -15,10 +15,6 @@
 namespace spillway::sql {
 namespace {
 
-// Each head has a key of its own. With one key for all, two changes of different users would conflict under
-// REPEATABLE READ, and a user who keeps changing its password could keep the administrator from dropping
-// others.
-constexpr KeyRange head_keys{"h", "i"};
 constexpr Bytes lock_on_heads = head_keys.begin;
 constexpr KeyRange mark_keys{"x", "y"};
 
@@ -68,6 +64,41 @@ Status Seal::settle(const Testimony& testimony) {
   Transaction transaction(database_);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
   ASSIGN_OR_RETURN(const View view, transaction.view());
+  return settle_on(view, testimony);
+}
+
+HeadCounter Seal::least_head() const {
+  const std::lock_guard lock(mutex_);
+  return is_settled_ ? std::max(inherited_, witnessed_) : HeadCounter{UINT64_MAX, UINT64_MAX};
+}
+
+Result<std::vector<Seal::RowChange>> Seal::follow(Transaction& transaction, HeadCounter least_head) {
+  ASSIGN_OR_RETURN(const View view, transaction.view());
+  ASSIGN_OR_RETURN(const std::optional<Head> chosen, choose_head(view, {}));
+  const Buckets before = buckets_;  // Only the caller changes them.
+  if (!keyring_ || (chosen && chosen->counter >= least_head)) {
+    RETURN_IF_ERROR(settle_on(view, {.newest = chosen}));
+  } else {
+    const std::lock_guard lock(mutex_);
+    is_settled_ = false;
+    for (auto& [id, bucket] : buckets_) bucket.clear();
+    ++version_;
+  }
+
+  std::vector<RowChange> changes;
+  for (const auto& [id, bucket] : before) {
+    for (const auto& [key, row] : bucket) {
+      std::optional<std::string> after = peek(key).first;
+      if (!row.counts || after == row.value) continue;
+      changes.push_back({key, row.value, std::move(after)});
+      const std::lock_guard lock(mutex_);
+      changed_at_[id] = transaction.visible_position();
+    }
+  }
+  return changes;
+}
+
+Status Seal::settle_on(const View& view, const Testimony& testimony) {
   ASSIGN_OR_RETURN(const std::optional<Head> chosen, choose_head(view, testimony));
   ASSIGN_OR_RETURN(Buckets buckets, read_rows(view));
 
@@ -97,6 +128,7 @@ Status Seal::settle(const Testimony& testimony) {
   next_counter_ = {generation + std::max<uint64_t>(raw(database_.epoch()), 1)};
   is_unsigned_ = !chosen || head.signer != signer_ || head.digests != chosen->digests;
   has_adopted_ = adopts;
+  inherited_ = head.counter;
   buckets_ = std::move(buckets);
   mismatched_ = std::move(mismatched);
   bytes_ = bytes;

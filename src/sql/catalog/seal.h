@@ -33,6 +33,10 @@
 namespace spillway::sql {
 
 inline constexpr KeyRange acl_keys{"g", "h"};
+// Each head has a key of its own. With one key for all, two changes of different users would conflict under
+// REPEATABLE READ, and a user who keeps changing its password could keep the administrator from dropping
+// others.
+inline constexpr KeyRange head_keys{"h", "i"};
 inline constexpr KeyRange order_keys{"orders", "orders!"};
 inline constexpr KeyRange account_keys{"u", "v"};
 // All that the head covers. A new kind of row that grants rights only has to be listed here.
@@ -60,6 +64,21 @@ class Seal {
   // Reads the rows, and decides which count. It writes nothing, so it works while the log is full.
   Status settle(const Testimony& testimony);
   bool is_settled() const;
+
+  // ---- Standbys
+
+  // On the primary: a durable head, which covers every revocation that has been acknowledged. Until it is
+  // settled, no head will do.
+  HeadCounter least_head() const;
+  struct RowChange {
+    std::string key;
+    std::string before;
+    std::optional<std::string> after;
+  };
+  // On a standby, in place of settle(), and again whenever the head has changed. Unless the pages have that
+  // head or a later one, it is unsettled afterwards. It gives the rows that counted, and that have changed or
+  // count no more.
+  Result<std::vector<RowChange>> follow(Transaction& transaction, HeadCounter least_head);
 
   // ---- Reading
 
@@ -116,6 +135,7 @@ class Seal {
   using Bucket = std::map<std::string, Row, std::less<>>;
   using Buckets = std::map<BucketId, Bucket>;
 
+  Status settle_on(const View& view, const Testimony& testimony);
   static Result<Buckets> read_rows(const View& view);
   static bool matches(const Head& head, BucketId id, const Bucket& bucket);
   static void set_digest(Head& head, BucketId id, const Bucket& bucket);
@@ -145,6 +165,7 @@ class Seal {
   HeadCounter next_counter_;
 
   HeadCounter witnessed_;
+  HeadCounter inherited_;
   io::WaitQueue waiters_;
   alignas(cache_line_bytes) std::atomic<uint64_t> version_ = 0;  // Every statement reads it.
 };

@@ -19,27 +19,8 @@ constexpr size_t batch_bytes = 256 * KiB;
 
 std::string version_key() { return record_key(RecordKind::version, {}); }
 
-bool has_version(Transaction& transaction) {
-  std::string record;
-  if (!or_fail(transaction.get(first_tree, version_key(), record))) return false;
-  require_catalog_format(record.empty() ? 0 : static_cast<uint8_t>(record.front()));
-  return true;
-}
-
-Objects read_objects(Transaction& transaction, bool is_stored, CounterSource counters) {
-  Objects objects;
-  for_each_record(transaction, is_stored ? RecordKind::object : RecordKind::old_table,
-                  [&](ObjectId id, Bytes record) {
-                    if (is_stored) {
-                      objects.push_back(decode_object(record, counters));
-                    } else {
-                      decode_old_table(record, main_public_id, counters, objects);
-                    }
-                    if (objects.back()->id != id)
-                      fail(sqlstate::data_corrupted, "an object's record lies under another's key");
-                  });
-  if (!is_stored) link_old_tables(objects);
-  return objects;
+void require_own_key(ObjectId id, const Object& object) {
+  if (object.id != id) fail(sqlstate::data_corrupted, "an object's record lies under another's key");
 }
 
 // One transaction for a whole catalog could be larger than the log.
@@ -58,15 +39,57 @@ Status in_batches(Database& database, std::span<const Object* const> objects,
 
 }  // namespace
 
+bool is_catalog_stored(Transaction& transaction) {
+  std::string record;
+  if (!or_fail(transaction.get(first_tree, version_key(), record))) return false;
+  require_catalog_format(record.empty() ? 0 : static_cast<uint8_t>(record.front()));
+  return true;
+}
+
+std::map<ObjectId, CounterPosition> read_counters(Transaction& transaction) {
+  std::map<ObjectId, CounterPosition> positions;
+  for_each_record(transaction, RecordKind::counter, [&](ObjectId id, Bytes record) {
+    const std::optional<CounterPosition> old = decode_old_counter(record);
+    positions[id] = old ? *old : decode_counter(record);
+  });
+  return positions;
+}
+
+std::shared_ptr<Object> decode_object_at(ObjectId id, Bytes record, CounterSource counters) {
+  std::shared_ptr<Object> object = decode_object(record, counters);
+  require_own_key(id, *object);
+  return object;
+}
+
+ObjectChanges implied_objects(Transaction& transaction, CounterSource counters) {
+  Objects old;
+  for_each_record(transaction, RecordKind::old_table, [&](ObjectId id, Bytes record) {
+    decode_old_table(record, main_public_id, counters, old);
+    require_own_key(id, *old.back());
+  });
+  link_old_tables(old);
+
+  ObjectChanges implied;
+  const auto add = [&](const auto& objects) {
+    for (const std::shared_ptr<Object>& object : objects) {
+      if (!implied.emplace(object->id, object).second)
+        fail(sqlstate::data_corrupted, "two objects have one id");
+    }
+  };
+  add(old);
+  const bool has_had_objects = read_counters(transaction).contains(id_counter);
+  add(new_database(main_database_id, main_database_name, main_public_id,
+                   has_had_objects ? CaseRules::ascii : CaseRules::unicode));
+  // Clients of an older cluster may have reached their tables by this name, and must not find it empty.
+  if (!has_had_objects) add(new_database(postgres_database_id, "postgres", postgres_public_id));
+  return implied;
+}
+
 LoadedCatalog load_catalog(Database& database) {
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
 
-  std::map<ObjectId, CounterPosition> unclaimed;
-  for_each_record(transaction, RecordKind::counter, [&](ObjectId id, Bytes record) {
-    const std::optional<CounterPosition> old = decode_old_counter(record);
-    unclaimed[id] = old ? *old : decode_counter(record);
-  });
+  std::map<ObjectId, CounterPosition> unclaimed = read_counters(transaction);
   const bool has_had_objects = unclaimed.contains(id_counter);
   const auto claim = [&](ObjectId id, int64_t first) {
     const auto stored = unclaimed.extract(id);
@@ -74,22 +97,17 @@ LoadedCatalog load_catalog(Database& database) {
                                      stored ? std::optional(stored.mapped()) : std::nullopt);
   };
 
-  LoadedCatalog loaded{.ids = claim(id_counter, first_user_oid), .is_stored = has_version(transaction)};
-  std::vector<const Object*> all;
-  const auto add = [&](const auto& objects) {
-    for (const std::shared_ptr<Object>& object : objects) {
-      if (!loaded.objects.emplace(object->id, object).second)
-        fail(sqlstate::data_corrupted, "two objects have one id");
-      all.push_back(object.get());
-    }
-  };
-  add(read_objects(transaction, loaded.is_stored, claim));
-  if (!loaded.is_stored) {
-    add(new_database(main_database_id, main_database_name, main_public_id,
-                     has_had_objects ? CaseRules::ascii : CaseRules::unicode));
-    // Clients of an older cluster may have reached their tables by this name, and must not find it empty.
-    if (!has_had_objects) add(new_database(postgres_database_id, "postgres", postgres_public_id));
+  LoadedCatalog loaded{.ids = claim(id_counter, first_user_oid), .is_stored = is_catalog_stored(transaction)};
+  if (loaded.is_stored) {
+    for_each_record(transaction, RecordKind::object, [&](ObjectId id, Bytes record) {
+      loaded.objects[id] = decode_object_at(id, record, claim);
+    });
+  } else {
+    loaded.objects = implied_objects(transaction, claim);
   }
+  std::vector<const Object*> all;
+  all.reserve(loaded.objects.size());
+  for (const auto& [id, object] : loaded.objects) all.push_back(object.get());
 
   // Counters are written outside transactions, so DROP and ROLLBACK leave theirs behind, and a crash may
   // leave old tables. Tidying them must not keep a database whose log is full from serving reads.

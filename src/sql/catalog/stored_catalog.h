@@ -5,7 +5,10 @@
 //   SC2. That record is written after all objects, and before any DDL. So a crash only repeats the work.
 #pragma once
 
+#include <map>
+
 #include "spillway/transaction.h"
+#include "sql/catalog/records.h"
 #include "sql/catalog/schema.h"
 
 namespace spillway::sql {
@@ -17,6 +20,14 @@ struct LoadedCatalog {
 };
 
 LoadedCatalog load_catalog(Database& database);
+
+// Its steps, which write nothing.
+bool is_catalog_stored(Transaction& transaction);
+std::map<ObjectId, CounterPosition> read_counters(Transaction& transaction);
+std::shared_ptr<Object> decode_object_at(ObjectId id, Bytes record, CounterSource counters);
+ObjectChanges implied_objects(Transaction& transaction,
+                              CounterSource counters);  // Unless it is stored (SC1).
+
 // In transactions of its own.
 Status store_catalog(Database& database, std::span<const Object* const> objects);
 

@@ -3,6 +3,7 @@
 #include "io/crypto.h"
 #include "io/tasks/clock.h"
 #include "sql/activity/audit_log.h"
+#include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
@@ -26,6 +27,10 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
       rights(catalog, transaction, block.sealed_changes(), settings),
       server_defaults_(shared_catalog.server_defaults()),
       activity(sessions, backend_id, settings, transaction, socket) {
+  if (const CatalogFollower* follower = shared_catalog.follower()) {
+    standby = std::make_unique<StandbySession>(follower->barrier(), catalog, transaction);
+    settings.enter_hot_standby();
+  }
   follow_server_defaults();
   if (const auto* entry = catalog.schema()->find<DatabaseEntry>(cluster_id, settings.database())) {
     database_entry_ = entry->id;
@@ -120,8 +125,11 @@ void SessionState::begin_statement(Message message) {
     follow_server_defaults();
     activity.begin_transaction();
   }
-  rights.follow(begins_transaction);
   start_timer();
+  if (standby && !block.has_failed()) [[unlikely]] {
+    standby->begin_statement();
+  }
+  rights.follow(begins_transaction);
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();
   }
@@ -148,7 +156,15 @@ bool SessionState::is_current(const Plan& plan) const {
   return plan.schema->version() == catalog.version() && plan.search_path == search_path();
 }
 
+void SessionState::require_fresh(const Plan& plan) const {
+  if (!standby) [[likely]] {
+    return;
+  }
+  if (const Status doubt = standby->take_doubt(); !plan.frees_memory) or_fail(doubt);
+}
+
 void SessionState::require_runnable(const Plan& plan) const {
+  require_fresh(plan);
   if (!plan.frees_memory && is_out_of_memory(grace_between_statements_bytes)) throw out_of_memory_error();
   if (!block.has_failed() || plan.ends_failed_block) return;
   fail(sqlstate::in_failed_sql_transaction,

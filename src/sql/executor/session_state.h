@@ -14,6 +14,7 @@
 #include "sql/executor/cursors.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/session_rights.h"
+#include "sql/executor/standby_session.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
 #include "sql/expression/context.h"
@@ -76,6 +77,8 @@ class SessionState final : public FunctionHost {
   // Fails with 25P02 in a failed block, unless the statement ends that. Fails with 53200 if earlier
   // statements have left the connection with more than its share of memory, unless this one frees some.
   void require_runnable(const Plan& plan) const;
+  // A part of that, for when begin_statement() comes later: SS2 in standby_session.h.
+  void require_fresh(const Plan& plan) const;
   // A query fixes the transaction's modes, also if it fails before it runs.
   void note_query_in(const Plan& plan);
   // `current_plan` gives a plan for the schema that the session has at that moment. It is asked again if that
@@ -119,7 +122,8 @@ class SessionState final : public FunctionHost {
   CatalogView catalog;
   Cursors cursors;
   TransactionBlock block;
-  mutable SessionRights rights;  // Asking it fills its caches.
+  mutable SessionRights rights;             // Asking it fills its caches.
+  std::unique_ptr<StandbySession> standby;  // Null on the primary.
   // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;

@@ -3,18 +3,23 @@
 #include "io/environment.h"
 #include "sql/activity/monitor.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
 #include "sql/procedural/function_plans.h"
 #include "sql/repair/repairs.h"
 #include "sql/session/plan_cache.h"
+#include "sql/users/accounts.h"
+#include "txn/api/read_replica.h"
 
 namespace spillway::sql {
 
 Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, Database& database,
                                              const EngineOptions& options) {
   try {
-    return std::unique_ptr<Engine>(new Engine(environment, database, options));
+    std::unique_ptr<Engine> engine(new Engine(environment, database, options));
+    engine->load(environment, options);
+    return engine;
   } catch (const SqlError& failure) {
     const Code code = failure.state == sqlstate::data_corrupted ? Code::corrupt : Code::unavailable;
     return error(code, "cannot read the catalog: {}", failure.message);
@@ -29,9 +34,38 @@ Engine::Engine(io::Environment& environment, Database& database, const EngineOpt
       workspace_(std::make_unique<Workspace>(environment, options.temporary_directory,
                                              options.temporary_file_bytes, options.total_memory_bytes)),
       sessions_(std::make_unique<ActivityRegistry>(environment.worker_count())),
-      monitor_(std::make_unique<ActivityMonitor>(environment, *sessions_, *catalog_)),
-      repairs_(std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_})) {
-  or_fail(catalog_->server_defaults().reload(database));
+      monitor_(std::make_unique<ActivityMonitor>(environment, *sessions_, *catalog_)) {}
+
+Engine::Engine(io::Environment& environment, txn::ReadReplica& replica, ReadBarrier& barrier,
+               const EngineOptions& options)
+    : Engine(environment, replica.database(), options) {
+  follower_ =
+      std::make_unique<CatalogFollower>(*catalog_, replica, barrier, [this](const Seal::RowChange& change) {
+        if (const std::optional<std::string> user = user_revoked_by(change)) revocations().announce(*user);
+      });
+}
+
+Status Engine::catch_up() const {
+  if (follower_) RETURN_IF_ERROR(follower_->barrier().await(follower_->barrier().request()));
+  return follow_replay();
+}
+
+Status Engine::follow_replay() const try {
+  if (!follower_) return {};
+  Transaction transaction(database_);
+  RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  follower_->advance(transaction, catalog_->version());
+  return {};
+} catch (const SqlError& failure) {
+  return error(Code::unavailable, "cannot read the catalog: {}", failure.message);
+} catch (const Interrupted& interrupted) {
+  return interrupted.reason;
+}
+
+void Engine::load(io::Environment& environment, const EngineOptions& options) {
+  catalog_->load();
+  repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_});
+  or_fail(catalog_->server_defaults().reload(database_));
   if (!options.has_witnesses || !environment.credentials().keyring) or_fail(seal().settle({}));
 }
 

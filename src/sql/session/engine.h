@@ -10,6 +10,9 @@
 
 namespace spillway {
 class Database;
+namespace txn {
+class ReadReplica;
+}
 namespace io {
 class Environment;
 }
@@ -20,7 +23,9 @@ namespace spillway::sql {
 class ActivityMonitor;
 class ActivityRegistry;
 class Catalog;
+class CatalogFollower;
 class PlanCache;
+class ReadBarrier;
 class Repairs;
 class Revocations;
 class Seal;
@@ -45,7 +50,15 @@ class Engine {
   // Reads the catalog, so it is called from a task.
   static Result<std::unique_ptr<Engine>> open(io::Environment& environment, Database& database,
                                               const EngineOptions& options = {});
+  // For a standby. Its sessions only read.
+  Engine(io::Environment& environment, txn::ReadReplica& replica, ReadBarrier& barrier,
+         const EngineOptions& options);
   ~Engine();
+
+  // On a standby it takes in the DDL and the changes of users: all that were acknowledged before the call, or
+  // only those that have been replayed. On the primary both do nothing.
+  Status catch_up() const;
+  Status follow_replay() const;
 
   Database& database() const { return database_; }
   Repairs& repairs() const { return *repairs_; }
@@ -63,6 +76,7 @@ class Engine {
   friend class Session;
 
   Engine(io::Environment& environment, Database& database, const EngineOptions& options);
+  void load(io::Environment& environment, const EngineOptions& options);
 
   Database& database_;
   std::unique_ptr<Catalog> catalog_;
@@ -72,6 +86,7 @@ class Engine {
   std::unique_ptr<ActivityRegistry> sessions_;
   std::unique_ptr<ActivityMonitor> monitor_;
   std::unique_ptr<Repairs> repairs_;
+  std::unique_ptr<CatalogFollower> follower_;
 };
 
 }  // namespace spillway::sql

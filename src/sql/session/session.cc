@@ -83,6 +83,8 @@ Failure Session::guarded(Action action) {
   } catch (const std::bad_alloc&) {
     has_run_out = true;
   }
+  if (const Status doubt = state_->standby ? state_->standby->take_doubt() : Status(); !doubt.ok())
+    failure = std::make_unique<SqlError>(to_sql_error(doubt));
   // The engine passes the failed check on as an error of its own.
   if (has_run_out && (!failure || failure->state == sqlstate::insufficient_resources)) {
     failure = std::make_unique<SqlError>(out_of_memory_error());
@@ -101,6 +103,7 @@ void Session::begin_step_of(const Statement& statement) {
   state_->require_runnable(plan);
   state_->activity.lend_query(statement.text());
   state_->begin_statement();
+  state_->require_fresh(plan);
   state_->activity.show_query_id(plan.fingerprint.id);
 }
 
@@ -330,7 +333,12 @@ void Session::cancel() { state_->activity.cancel(); }
 
 void Session::terminate() { state_->activity.terminate(); }
 
+void Session::note_arrival() {
+  if (state_->standby) state_->standby->note_arrival();
+}
+
 void Session::become_idle() {
+  if (state_->standby) state_->standby->become_idle();
   if (state_->block.is_open()) state_->transaction.note_idle();
   state_->activity.become_idle(state_->block.has_failed() ? ActivityState::idle_in_failed_transaction
                                : state_->block.is_open()  ? ActivityState::idle_in_transaction

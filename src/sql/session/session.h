@@ -104,6 +104,8 @@ class Session {
   // more.
   void disown_unconfirmed();
 
+  // Call it whenever bytes have come from the client, before any statement among them runs.
+  void note_arrival();
   // Call it when a request has arrived (base/preload.h).
   void preload() const;
   // Fetches the pages that the statements will need, and waits a moment for them. Only a hint. False if they

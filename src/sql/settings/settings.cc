@@ -50,6 +50,12 @@ void Settings::note_grants_to_user() {
   refresh();
 }
 
+void Settings::enter_hot_standby() {
+  is_in_hot_standby_ = true;
+  set_fact("in_hot_standby", "on");
+  refresh();
+}
+
 const Parameter* Settings::find(std::string_view name) const {
   if (!is_custom_name(name)) return find_parameter(name);
   const auto found = std::ranges::find_if(
@@ -162,6 +168,8 @@ std::string Settings::checked(const Parameter& parameter, std::string_view value
   if (parameter.name == "transaction_read_only" && canonical == "off" && user_.may_only_read()) {
     fail(sqlstate::insufficient_privilege, R"(user "{}" may only read)", user_.name);
   }
+  if (parameter.name == "transaction_read_only" && canonical == "off" && is_in_hot_standby_)
+    fail(sqlstate::feature_not_supported, "cannot set transaction read-write mode on a standby");
   return canonical;
 }
 
@@ -169,7 +177,8 @@ std::string_view Settings::value_of(const Parameter& parameter) const {
   if (const auto value = latest(changes_, parameter)) return *value;
   if (parameter.name == "is_superuser") return is_superuser() ? "on" : "off";
   if (!belongs_to_transaction(parameter)) return committed_value_of(parameter);
-  if (parameter.name == "transaction_read_only" && user_.may_only_read()) return "on";
+  if (parameter.name == "transaction_read_only" && (user_.may_only_read() || is_in_hot_standby_)) return "on";
+
   return committed_value_of(parameter_named(fmt::format("default_{}", parameter.name)));
 }
 

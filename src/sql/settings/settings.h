@@ -85,6 +85,8 @@ class Settings {
   void set_fact(std::string_view name, std::string_view value) {
     initial_.push_back({&parameter_named(name), std::string(value)});
   }
+  // From now on every transaction is read-only.
+  void enter_hot_standby();
   // As this user may store it as a default.
   SettingDefault checked_default(std::string_view name, std::optional<std::string_view> value) const;
 
@@ -136,6 +138,7 @@ class Settings {
 
   User user_;
   std::string database_;
+  bool is_in_hot_standby_ = false;
   // Each list overrides those before it.
   Assignments server_;
   Assignments initial_;

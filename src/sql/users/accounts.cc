@@ -31,6 +31,22 @@ Result<std::optional<Role>> find_account(Database& database, const Seal& seal, s
   return decode_account(name, row);
 }
 
+bool ends_sessions(const Role& before, const Role& after) {
+  return (before.can_log_in && !after.can_log_in) || (before.is_superuser && !after.is_superuser) ||
+         (after.is_basic && after.memberships != before.memberships);
+}
+
+// Another password counts too, since the row does not tell that from a drop and a new user of the same name.
+std::optional<std::string> user_revoked_by(const Seal::RowChange& change) {
+  if (!change.key.starts_with(account_keys.begin)) return std::nullopt;
+  const std::string name = change.key.substr(account_keys.begin.size());
+  const std::optional<Role> before = Role::decode(name, change.before);
+  const std::optional<Role> after = change.after ? Role::decode(name, *change.after) : std::nullopt;
+  const bool stays =
+      before && after && before->password == after->password && !ends_sessions(*before, *after);
+  return stays ? std::nullopt : std::optional(name);
+}
+
 std::vector<Role> list_roles(SessionState& session) {
   const View view = or_fail(session.transaction.view());
   Cursor cursor = or_fail(view.scan(first_tree, account_keys));

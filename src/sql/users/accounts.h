@@ -19,6 +19,10 @@ class SessionState;
 // For a login, in a transaction of its own, which sees every commit that has its place in the log. The answer
 // is confirmed (R5, R6).
 Result<std::optional<Role>> find_account(Database& database, const Seal& seal, std::string_view name);
+// Whether a role's open sessions must end with this change of it.
+bool ends_sessions(const Role& before, const Role& after);
+// On a standby: the user whose sessions must end because of this change, if any.
+std::optional<std::string> user_revoked_by(const Seal::RowChange& change);
 // As of the statement's snapshot. The built-in ones come first.
 std::vector<Role> list_roles(SessionState& session);
 

@@ -138,8 +138,7 @@ void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
   set_attributes(role, statement.options, execution.time());
   if (role.is_superuser || role.creates_roles || role.creates_databases) end_basic_use(role, session);
   put_account(session, role, Revokes::yes);
-  if ((before->can_log_in && !role.can_log_in) || (before->is_superuser && !role.is_superuser))
-    session.block.note_revocation(role.name);
+  if (ends_sessions(*before, role)) session.block.note_revocation(role.name);
 }
 
 void require_nothing_left_to(const std::string& role, SessionState& session) {

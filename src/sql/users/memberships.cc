@@ -80,8 +80,7 @@ void change_members(const ast::GrantRoleStmt& statement, SessionState& session) 
         statement.is_grant && (statement.admin_option || !std::ranges::all_of(groups, is_predefined_role));
     const Revokes revokes = gains_own ? end_basic_use(member, session) : Revokes{!statement.is_grant};
     put_account(session, member, revokes);
-    if (member.is_basic && member.memberships.size() != before->memberships.size())
-      session.block.note_revocation(name);
+    if (ends_sessions(*before, member)) session.block.note_revocation(name);
   }
 }
 

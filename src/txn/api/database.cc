@@ -32,7 +32,7 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
                                      .guards_first_tree = options.guards_first_tree};
   ASSIGN_OR_RETURN(parts->engine, Engine::open(environment, tail, *parts->pool, engine_options, deadline));
   parts->pool->hold_refill(false);
-  return std::unique_ptr<Database>(new Database(std::move(parts)));
+  return database_of(std::move(parts));
 }
 
 txn::Briefing txn::DatabaseParts::brief(Database& database, io::Environment& environment, bool with_opening,
@@ -141,9 +141,12 @@ std::vector<AbandonedWait> Database::take_abandoned_waits() {
 
 Statistics Database::statistics() const {
   const pool::PoolStatistics pool = parts_->pool->statistics();
+  btree::Forest& forest = parts_->engine->forest();
+  const uint64_t pages =
+      parts_->engine->is_standby() ? forest.read_allocated_pages() : forest.allocated_pages();
   const Lsn checkpoint = parts_->backend->checkpoint();
   const uint64_t lag_bytes = std::max(parts_->backend->tail().end(), checkpoint) - checkpoint;
-  return {.data_bytes = parts_->engine->forest().allocated_pages() * page::page_bytes,
+  return {.data_bytes = pages * page::page_bytes,
           .local_cache_bytes = pool.local_cache_bytes,
           .commits = parts_->engine->counters().commits.value(),
           .local_hits = pool.local_hits,

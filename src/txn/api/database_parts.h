@@ -29,6 +29,9 @@ struct DatabaseParts {
   static Briefing brief(Database& database, io::Environment& environment, bool with_opening,
                         std::optional<PageId> heat_from);
 
+  static std::unique_ptr<Database> database_of(std::unique_ptr<DatabaseParts> parts) {
+    return std::unique_ptr<Database>(new Database(std::move(parts)));
+  }
   static void set_other_pool(Database& database, const std::vector<memory::Member>& nodes);
   static log::Lineage lineage_of(const Database& database);
   static Lsn durable_end_of(const Database& database);
@@ -39,7 +42,7 @@ struct DatabaseParts {
                                       bool is_proof_waived, io::Deadline deadline);
 
   std::unique_ptr<Backend> backend;
-  std::unique_ptr<pool::BufferPool> pool;
+  std::shared_ptr<pool::BufferPool> pool;  // On a standby, with its Follower.
   std::unique_ptr<Engine> engine;
 };
 

@@ -9,6 +9,8 @@
 #include "pool/standby/warmer.h"
 #include "storage/client/page_client.h"
 #include "storage/feed/log_reader.h"
+#include "txn/api/read_replica.h"
+#include "txn/engine/engine.h"
 
 namespace spillway::txn {
 namespace {
@@ -50,9 +52,12 @@ class Follower::Parts {
  public:
   Parts(io::Environment& environment, const FollowerOptions& options, const Briefing& first, Lsn from)
       : environment_(environment),
-        options_{.cluster = options.cluster,
-                 .lineage = first.opening.value().lineage,
-                 .cache_bytes = options.local_cache_bytes},
+        options_{
+            .cluster = options.cluster,
+            .lineage = first.opening.value().lineage,
+            .cache_bytes = options.local_cache_bytes,
+            .role = first.memory_nodes.empty() ? pool::PoolRole::guest_standby : pool::PoolRole::standby},
+        for_readers_(options),
         owns_pool_(!first.memory_nodes.empty()),
         tail_(from, options.log_tail_bytes),
         reader_(environment, options.cluster, first.timeline),
@@ -79,13 +84,25 @@ class Follower::Parts {
       options_.epoch = briefing.epoch;
       session_ = std::make_unique<Session>(*this, briefing);
     } else if (briefing.memory_nodes != members_) {
-      session_->pool.set_memory_nodes(briefing.memory_nodes);
+      session_->pool->set_memory_nodes(briefing.memory_nodes);
     }
-    if (owns_pool_) session_->pool.set_other_pool(briefing.primarys_nodes);
+    if (owns_pool_) session_->pool->set_other_pool(briefing.primarys_nodes);
     members_ = std::move(briefing.memory_nodes);
+    if (std::exchange(primarys_nodes_, briefing.primarys_nodes) != briefing.primarys_nodes && is_guest_)
+      session_->pool->set_primarys_nodes(primarys_nodes_);
+    if (for_readers_.serve_reads &&
+        (!session_->readers || std::exchange(session_->are_readers_dismissed, false))) {
+      session_->readers.emplace(environment_);
+      session_->readers->spawn([this, &session = *session_] { serve_reads(session); }, io::StackSize::large);
+    }
     if (briefing.heat) session_->warmer->take(*std::move(briefing.heat));
     measure_lag(briefing.durable);
     return {};
+  }
+
+  void dismiss_readers() {
+    session_->are_readers_dismissed = session_->readers.has_value();
+    if (session_->are_readers_dismissed) session_->readers->cancel();
   }
 
   Result<std::shared_ptr<pool::PoolState>> hand_over(log::TimelineId timeline, Lsn start) {
@@ -106,51 +123,73 @@ class Follower::Parts {
             .replayed_bytes = tail_.durable() - tail_.start(),
             .replay_time = replay_time_,
             .wanted_heat = session_->warmer->wanted_map(),
-            .memory_nodes = session_->pool.memory_nodes(),
-            .pool = session_->pool.statistics()};
+            .memory_nodes = session_->pool->memory_nodes(),
+            .pool = session_->pool->statistics()};
   }
 
  private:
   // A pool in one epoch, and the tasks that work on it.
   struct Session {
     Session(Parts& parts, const Briefing& briefing)
-        : pool(parts.environment_, parts.tail_, parts.pages_, parts.options_),
-          replayer(pool.internals(), parts.tail_),
+        : pool(std::make_shared<pool::BufferPool>(parts.environment_, parts.tail_, parts.pages_,
+                                                  parts.options_)),
+          replayer(pool->internals(), parts.tail_),
           task(parts.environment_) {
       if (briefing.opening) {
-        for (const auto& span : briefing.opening->withheld) pool.state()->directory.withheld().add(span);
+        for (const auto& span : briefing.opening->withheld) pool->state()->directory.withheld().add(span);
       }
-      if (parts.owns_pool_) pool.set_other_pool(briefing.primarys_nodes);
-      pool.set_memory_nodes(briefing.memory_nodes);
-      warmer.emplace(pool.internals());
+      if (parts.owns_pool_) pool->set_other_pool(briefing.primarys_nodes);
+      pool->set_memory_nodes(briefing.memory_nodes);
+      warmer.emplace(pool->internals());
       task.spawn([this, &parts] { parts.keep_replaying(replayer); }, io::StackSize::large);
     }
 
-    pool::BufferPool pool;
+    const std::shared_ptr<pool::BufferPool> pool;
     pool::Replayer replayer;
     std::optional<pool::Warmer> warmer;
     io::TaskGroup task;
+    bool are_readers_dismissed = false;
+    std::optional<io::TaskGroup> readers;
   };
 
+  void serve_reads(Session& session) {
+    const auto become_guest = [this, &session] {
+      if (!owns_pool_ && !std::exchange(is_guest_, true)) session.pool->set_primarys_nodes(primarys_nodes_);
+    };
+    const EngineOptions options{.epoch = options_.epoch,
+                                .temporary_directory = for_readers_.temporary_directory,
+                                .limits = for_readers_.limits,
+                                .guards_first_tree = true};
+    retry_until_done("serve reads", [&]() -> Status {
+      ASSIGN_OR_RETURN(const std::unique_ptr<ReadReplica> replica,
+                       ReadReplica::open(
+                           environment_,
+                           {session.pool, session.replayer, tail_, options_.lineage, become_guest}, options));
+      for_readers_.serve_reads(*replica);
+      return {};
+    }).ignore();
+  }
+
   std::shared_ptr<pool::PoolState> end_session() {
+    session_->readers.reset();
     session_->task.cancel_and_join();
     session_->warmer.reset();
     last_change_ = std::max(last_change_, session_->replayer.last_change());
     // A page whose redo goes unanswered only loses its copy.
-    if (owns_pool_) session_->pool.flush(io::after(longest_flush)).ignore();
-    std::shared_ptr<pool::PoolState> state = session_->pool.state();
+    if (owns_pool_) session_->pool->flush(io::after(longest_flush)).ignore();
+    std::shared_ptr<pool::PoolState> state = session_->pool->state();
     session_.reset();
     return state;
   }
 
   void keep_replaying(pool::Replayer& replayer) {
     while (!io::is_cancelled()) {
-      const Result<std::string> groups = reader_.read(tail_.end());
-      if (groups.status().is(Code::not_found)) return tail_.fail(groups.status());
+      const Lsn from = tail_.end();
+      const Result<std::string> groups = reader_.read(from);
+      if (groups.status().is(Code::not_found) && from == tail_.end()) return tail_.fail(groups.status());
       if (groups.ok()) {
         const io::Instant began = io::now();
-        const Status replayed = replayer.replay(*groups);
-        if (!replayed.ok() && !replayed.is(Code::cancelled)) return tail_.fail(replayed);
+        if (!replayer.replay(from, *groups).ok()) return;
         replay_time_ += io::now() - began;
       }
       if (!groups.ok() || groups->size() < log::batch_bytes / 2) io::sleep_for(pause_between_reads).ignore();
@@ -188,10 +227,10 @@ class Follower::Parts {
     if (is_lagging_) return "it is behind the log";
     if (!session_->warmer->knows_directory()) return "it is learning the versions of the pages";
     if (!session_->warmer->has_swept()) return "it is reading the inner nodes of the trees";
-    const std::vector<memory::MemberStatus> nodes = session_->pool.memory_nodes();
+    const std::vector<memory::MemberStatus> nodes = session_->pool->memory_nodes();
     const auto is_down = [](const memory::MemberStatus& node) { return node.health == memory::Health::down; };
     if (owns_pool_ && std::ranges::all_of(nodes, is_down)) return "none of its memory nodes answers";
-    const pool::PoolStatistics pool = session_->pool.statistics();
+    const pool::PoolStatistics pool = session_->pool->statistics();
     if (pool.pages_to_refill > 0) {
       return fmt::format("{} pages have yet to reach its memory nodes, which will take about {}",
                          pool.pages_to_refill, format_seconds(pool.refill_seconds_left));
@@ -201,6 +240,7 @@ class Follower::Parts {
 
   io::Environment& environment_;
   pool::PoolOptions options_;
+  const FollowerOptions for_readers_;
   const bool owns_pool_;
   log::FollowedTail tail_;
   storage::LogReader reader_;
@@ -208,6 +248,8 @@ class Follower::Parts {
   PagesAsApplied pages_{stores_, tail_};
   storage::SharedPlacement placement_;
   std::vector<memory::Member> members_;
+  std::vector<memory::Member> primarys_nodes_;
+  bool is_guest_ = false;  // Of those.
 
   Lsn last_change_ = no_lsn;  // By the sessions that have ended.
   io::Duration replay_time_{};
@@ -243,6 +285,10 @@ std::shared_ptr<pool::PoolState> Follower::hand_over(log::TimelineId timeline, L
     spdlog::warn("this takeover starts cold: {}", state.status());
     return nullptr;
   });
+}
+
+void Follower::dismiss_readers() {
+  io::run_task(environment_, worker_, [this] { parts_->dismiss_readers(); });
 }
 
 FollowerStatus Follower::status() const {

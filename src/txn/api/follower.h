@@ -2,23 +2,31 @@
 // that a takeover starts warm. docs/internals/standby.md explains it. One task at a time may call it.
 //   FO1. It hands its pool's state over only to a writer of the same timeline, and only once it has applied
 //        exactly the redo that lies before that writer's start. In any doubt the writer starts cold.
-//   FO2. It answers no client, and neither the primary nor the keepers wait for it or keep log for it.
+//   FO2. Neither the primary nor the keepers wait for it or keep log for it.
 //   FO3. After a failure it does nothing more. Make a new one.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "pool/buffer_pool.h"
 #include "txn/api/briefing.h"
+#include "txn/common/limits.h"
 
 namespace spillway::txn {
+
+class ReadReplica;
 
 struct FollowerOptions {
   ClusterId cluster{};
   uint64_t local_cache_bytes = 0;
   uint64_t log_tail_bytes = 0;
+  // If it is set, it runs as a task whenever there is a replica to read. It returns when it is cancelled.
+  std::function<void(ReadReplica&)> serve_reads;
+  std::string temporary_directory;
+  Limits limits;
 };
 
 struct FollowerStatus {
@@ -41,6 +49,8 @@ class Follower {
 
   // Fails if this one is of no more use.
   Status heed(Briefing briefing);
+  // Tells the readers to leave, and does not wait for them. The next briefing lets them in again.
+  void dismiss_readers();
   // FO1. Null if there is nothing to hand over. Either way this one is spent, and takes no more calls.
   std::shared_ptr<pool::PoolState> hand_over(log::TimelineId timeline, Lsn start);
   bool is_spent() const { return parts_ == nullptr; }

@@ -180,7 +180,13 @@ Result<uint64_t> Transaction::tree_bytes(TreeId tree) {
   ASSIGN_OR_RETURN(const View guard, view());
   txn::Context& context = session_->context();
   const txn::Tree* found = context.find_tree(tree);
-  const RootId root = found == nullptr ? no_root : found->base();
+  RootId root = found == nullptr ? no_root : found->base();
+  if (found != nullptr &&
+      context.engine().is_standby()) {  // Its base may be one that has yet to be replayed.
+    ASSIGN_OR_RETURN(const txn::Layout layout,
+                     session_->reader().layout_at(*found, context.tail().durable()));
+    root = layout.base;
+  }
   if (root == no_root) return answer(*session_, Result<uint64_t>(0));
   ASSIGN_OR_RETURN(const uint64_t pages, context.engine().forest().count_pages(root, context.deadline()));
   return answer(*session_, Result<uint64_t>(pages * page::page_bytes));

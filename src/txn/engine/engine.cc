@@ -23,18 +23,31 @@ Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::
                                              pool::BufferPool& pool, const EngineOptions& options,
                                              io::Deadline deadline) {
   std::unique_ptr<Engine> engine(new Engine(environment, tail, pool, options));
-  ASSIGN_OR_RETURN(engine->forest_, btree::Forest::open(environment, pool, tail, engine->history_, deadline));
-  engine->catalog_ = std::make_unique<Catalog>(*engine->forest_, options.epoch, options.guards_first_tree);
+  RETURN_IF_ERROR(engine->open_parts(environment, options, deadline));
   ASSIGN_OR_RETURN(Catalog::Recovered recovered, engine->catalog_->recover(deadline));
   // A new database's first pages must precede every snapshot.
   RETURN_IF_ERROR(tail.wait_durable(tail.end(), deadline));
 
-  engine->store_ =
-      std::make_unique<TreeStore>(environment, *engine->forest_, tail, engine->history_, engine->snapshots_);
-  engine->folder_ = std::make_unique<OverlayFolder>(environment, *engine->store_);
   engine->store_->start_reclaiming(std::move(recovered.roots_in_use));
   for (Overlay& overlay : recovered.overlays) engine->folder_->start(std::move(overlay));
   return engine;
+}
+
+Result<std::unique_ptr<Engine>> Engine::open_to_read(io::Environment& environment, log::Tail& tail,
+                                                     pool::BufferPool& pool, const EngineOptions& options,
+                                                     io::Deadline deadline) {
+  std::unique_ptr<Engine> engine(new Engine(environment, tail, pool, options));
+  engine->is_standby_ = true;
+  RETURN_IF_ERROR(engine->open_parts(environment, options, deadline));
+  return engine;
+}
+
+Status Engine::open_parts(io::Environment& environment, const EngineOptions& options, io::Deadline deadline) {
+  ASSIGN_OR_RETURN(forest_, btree::Forest::open(environment, pool_, tail_, history_, deadline));
+  catalog_ = std::make_unique<Catalog>(*forest_, options.epoch, options.guards_first_tree);
+  store_ = std::make_unique<TreeStore>(environment, *forest_, tail_, history_, snapshots_);
+  folder_ = std::make_unique<OverlayFolder>(environment, *store_);
+  return {};
 }
 
 void Engine::publish(Lsn position) { raise_to(published_, position); }

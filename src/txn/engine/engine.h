@@ -46,6 +46,12 @@ class Engine {
                                               pool::BufferPool& pool, const EngineOptions& options,
                                               io::Deadline deadline);
 
+  // For a standby. It starts nothing that writes, and its catalog stays empty until a CatalogMirror fills it.
+  static Result<std::unique_ptr<Engine>> open_to_read(io::Environment& environment, log::Tail& tail,
+                                                      pool::BufferPool& pool, const EngineOptions& options,
+                                                      io::Deadline deadline);
+
+  bool is_standby() const { return is_standby_; }
   const Limits& limits() const { return limits_; }
   log::Tail& tail() { return tail_; }
   pool::BufferPool& pool() { return pool_; }
@@ -54,7 +60,7 @@ class Engine {
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   RecentErasures& recent_erasures() { return recent_erasures_; }
-  btree::History& history() { return history_; }
+  SpilledHistory& history() { return history_; }
   CacheSpace& cache_space() { return cache_space_; }
   btree::Forest& forest() { return *forest_; }
   Catalog& catalog() { return *catalog_; }
@@ -78,9 +84,12 @@ class Engine {
  private:
   Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool, const EngineOptions& options);
 
+  Status open_parts(io::Environment& environment, const EngineOptions& options, io::Deadline deadline);
+
   const Limits limits_;
   log::Tail& tail_;
   pool::BufferPool& pool_;
+  bool is_standby_ = false;
   std::atomic<Lsn> published_ = no_lsn;
   std::atomic<Lsn> last_tree_change_ = no_lsn;
   std::atomic<Lsn> last_drop_ = no_lsn;

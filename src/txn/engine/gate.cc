@@ -37,6 +37,7 @@ void Gate::end_transaction() {
 }
 
 void Gate::disown_unconfirmed() {
+  if (slot_ != nullptr) slot_->take_revocation();
   if (has_unconfirmed_commit()) return;                 // G2.
   dependency_ = before_statement_ = excused_ = no_lsn;  // All that was confirmed is durable.
 }
@@ -70,6 +71,13 @@ Status Gate::await(Lsn seen, const Interrupt* interrupt) {
 }
 
 Status Gate::confirm_once(const Interrupt* interrupt) {
+  if (slot_ != nullptr) [[unlikely]] {
+    if (!engine_.tail().failure().ok())
+      return error(Code::fenced, "this standby begins to follow the log afresh");
+    if (slot_->take_revocation())
+      return error(Code::conflict,
+                   "the primary lost touch with this standby, and has freed pages of the snapshot");
+  }
   const Lsn seen = dependency_or(engine_.tail().durable());
   const Status status = await(seen, interrupt);
   const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);

@@ -37,6 +37,7 @@ class Gate {
   // Before the transaction first looks at the tree, which must last until end_transaction() (G5).
   void use_tree(const Tree& tree) { trees_.push_back(&tree); }
   void end_transaction();
+  void watch(SnapshotSlot& slot) { slot_ = &slot; }  // On a standby, for N2 in snapshots.h.
   // The end of all that has been seen, or `least` if that is later.
   Lsn dependency_or(Lsn least) const;
   // Between transactions. Nothing that was seen since the last confirmation will ever be shown.
@@ -89,6 +90,7 @@ class Gate {
 
   Engine& engine_;
   const bool is_automatic_;
+  SnapshotSlot* slot_ = nullptr;
   Lsn dependency_ = no_lsn;
   Lsn before_statement_ = no_lsn;
   Lsn excused_ = no_lsn;

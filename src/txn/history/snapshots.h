@@ -1,6 +1,8 @@
 // Snapshots knows the oldest log position at which anyone may still read. Any thread may call it.
 //   N1. A read at a position no earlier than what pin() returned is covered by horizon(), for as
 //       long as the slot holds that position or an earlier one.
+//   N2. A standby cannot keep a tree that its primary destroys. It revokes the snapshots that could read it
+//       first.
 #pragma once
 
 #include <algorithm>
@@ -24,11 +26,21 @@ class alignas(cache_line_bytes) SnapshotSlot {
 
   void advance(Lsn position) { position_.store(position, std::memory_order_release); }
   void unpin() { advance(max_lsn); }
+  // Whether what was read under it may be wrong (N2). It says so until it has been asked while it is
+  // unpinned.
+  bool take_revocation() {
+    if (!is_revoked_.load()) [[likely]] {
+      return false;
+    }
+    if (position_.load() == max_lsn) is_revoked_ = false;
+    return true;
+  }
 
  private:
   friend class Snapshots;
 
   std::atomic<Lsn> position_ = max_lsn;
+  std::atomic<bool> is_revoked_ = false;
 };
 
 class Snapshots {
@@ -37,7 +49,11 @@ class Snapshots {
 
   explicit Snapshots(const log::TailView& tail) : tail_(tail) {}
 
-  Loan new_slot() { return slots_.borrow(); }
+  Loan new_slot() {
+    Loan slot = slots_.borrow();
+    slot->is_revoked_ = false;
+    return slot;
+  }
 
   // For a position that another slot covers now, but may cease to. A horizon() that has passed the new slot
   // while it was empty must not come to the other only after that.
@@ -48,6 +64,13 @@ class Snapshots {
     return slot;
   }
 
+  // Lets `slot` cover a position that `other` does. False if that has been revoked (N2).
+  bool join(SnapshotSlot& slot, const SnapshotSlot& other, Lsn position) {
+    slot.advance(std::min(slot.position_.load(), position));
+    slots_.await_visitors();
+    return !other.is_revoked_;
+  }
+
   // Snapshots before `ignored_before` do not count.
   Lsn horizon(Lsn ignored_before = no_lsn) {
     Lsn oldest = tail_.durable();
@@ -56,6 +79,12 @@ class Snapshots {
       if (position >= ignored_before) oldest = std::min(oldest, position);
     });
     return oldest;
+  }
+
+  void revoke_before(Lsn position) {
+    slots_.for_each([&](SnapshotSlot& slot) {
+      if (slot.position_.load() < position) slot.is_revoked_ = true;
+    });
   }
 
  private:

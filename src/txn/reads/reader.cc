@@ -33,7 +33,9 @@ Reader::Caches::Caches(Engine& engine)
 Reader::Reader(Context& context)
     : context_(context),
       slot_(context.engine().snapshots().new_slot()),
-      caches_(std::make_unique<Caches>(context.engine())) {}
+      caches_(std::make_unique<Caches>(context.engine())) {
+  if (context.engine().is_standby()) context.gate().watch(*slot_);
+}
 
 Reader::~Reader() = default;
 
@@ -42,7 +44,14 @@ Reader::Caches& Reader::caches() {
   return *caches_;
 }
 
+Lsn Reader::fix_position(std::optional<Lsn> position) {
+  fixed_position_ = position ? *position : slot_->pin(context_.tail());
+  update_pin();
+  return fixed_position_;
+}
+
 Lsn Reader::new_snapshot(Lsn durable) const {
+  if (fixed_position_ != max_lsn) return fixed_position_;
   return context_.has_locked() || context_.gate().dependency_or(durable) > durable ? context_.tail().end()
                                                                                    : durable;
 }
@@ -60,7 +69,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   idle_views_.pop_back();
 
   const log::Tail& tail = context_.tail();
-  view->pinned_ = slot_->pin(tail);
+  view->pinned_ = std::min(slot_->pin(tail), fixed_position_);
   const bool is_read_committed = context_.options().isolation == Isolation::read_committed;
   view->position_ = is_read_committed ? new_snapshot(view->pinned_) : transaction_snapshot();
   if (freshness != Freshness::by_isolation) view->position_ = tail.end();
@@ -92,6 +101,8 @@ Status Reader::import_snapshot(Snapshot snapshot) {
   if (has_begun_reading_ || !context_.writes().empty())
     return error(Code::invalid_argument, "a snapshot cannot be imported after the first read or write");
   slot_->pin(context_.tail());
+  if (!context_.engine().snapshots().join(*slot_, *snapshot->slot, snapshot->position))
+    return context_.conflict("the primary has freed pages of the snapshot");
   snapshot_ = snapshot->position;
   imported_ = std::move(snapshot);
   has_begun_reading_ = true;
@@ -109,7 +120,7 @@ void Reader::release(ReadView* view) {
 }
 
 void Reader::update_pin() {
-  if (!snapshot_) slot_->advance(live_views_.empty() ? max_lsn : live_views_.front()->pinned_);
+  if (!snapshot_) slot_->advance(live_views_.empty() ? fixed_position_ : live_views_.front()->pinned_);
 }
 
 Result<Tree*> Reader::enter(const ReadView& view, TreeId tree) {
@@ -422,6 +433,7 @@ void Reader::end_transaction() {
   past_layouts_.clear();
   snapshot_.reset();
   imported_.reset();
+  fixed_position_ = max_lsn;
   has_begun_reading_ = false;
   slot_->unpin();
 }

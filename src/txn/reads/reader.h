@@ -75,6 +75,10 @@ class Reader {
   // The one snapshot of a transaction that is not read committed, taken by the first call.
   Lsn transaction_snapshot();
   std::optional<Lsn> transaction_snapshot_if_taken() const { return snapshot_; }
+  // On a standby. New snapshots are taken at this position, until the next call or the end of the
+  // transaction. By default it is the end of the log. Another must be covered by some snapshot already.
+  // max_lsn lets go of it.
+  Lsn fix_position(std::optional<Lsn> position = std::nullopt);
   bool has_begun_reading() const { return has_begun_reading_; }
   Result<Snapshot> export_snapshot(const ReadView& view);
   Status import_snapshot(Snapshot snapshot);
@@ -139,6 +143,7 @@ class Reader {
   Snapshots::Loan slot_;
   std::optional<Lsn> snapshot_;
   Snapshot imported_;
+  Lsn fixed_position_ = max_lsn;
   bool has_begun_reading_ = false;
   std::vector<TreeId> trees_read_;
   std::vector<ReadView*> live_views_;  // Oldest first.

@@ -96,9 +96,25 @@ Status TreeStore::discard_orphans(std::span<const RootId> in_use) {
   return {};
 }
 
+void TreeStore::keep_for_standby(uint64_t standby, Lsn horizon, io::Deadline until) {
+  const std::lock_guard guard(latch_);
+  std::erase_if(standbys_, [](const auto& each) { return each.second.second < io::recent_time(); });
+  standbys_[standby] = {horizon, until};
+}
+
+// In this order. A standby that has yet to name its horizon is then told to read beyond the one that we use.
+Lsn TreeStore::horizon_with_standbys() {
+  Lsn horizon = snapshots_.horizon();
+  const std::lock_guard guard(latch_);
+  for (const auto& [standby, hold] : standbys_) {
+    if (io::now() < hold.second) horizon = std::min(horizon, hold.first);
+  }
+  return horizon;
+}
+
 Status TreeStore::destroy_unused() {
   if (discarded_count() == 0) return {};
-  const Lsn horizon = snapshots_.horizon();
+  const Lsn horizon = horizon_with_standbys();
   Status damage;
   // Others only append, so an index stays valid while the latch is released.
   std::unique_lock guard(latch_);

@@ -5,6 +5,7 @@
 //       may fill a tree of its own without recording it anywhere.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <utility>
@@ -57,6 +58,9 @@ class TreeStore {
   void discard(RootId root, Lsn unused_from = no_lsn);
 
   size_t discarded_count() const;
+  // D1 also covers the snapshots of a standby, none of which is before `horizon`, until it has been silent
+  // for too long.
+  void keep_for_standby(uint64_t standby, Lsn horizon, io::Deadline until);
 
  private:
   static constexpr size_t mutations_of_a_small_append = 16;
@@ -68,6 +72,7 @@ class TreeStore {
 
   Status await_listing(io::Deadline deadline);
   Status discard_orphans(std::span<const RootId> in_use);
+  Lsn horizon_with_standbys();
   Status destroy_unused();
 
   btree::Forest& forest_;
@@ -80,6 +85,7 @@ class TreeStore {
   Status listing_failure_;  // Of the last of them.
   std::vector<Discarded> discarded_;
   std::multiset<RootId> pinned_;
+  std::map<uint64_t, std::pair<Lsn, io::Deadline>> standbys_;
   io::TaskGroup tasks_;
 };
 

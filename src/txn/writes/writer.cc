@@ -34,7 +34,8 @@ class LockScope {
 
 Status Writer::enter(Bytes key, Bytes value) {
   RETURN_IF_ERROR(context_.enter());
-  if (context_.options().read_only) return error(Code::read_only, "the transaction is read-only");
+  if (context_.options().read_only || context_.engine().is_standby())
+    return error(Code::read_only, "the transaction is read-only");
   if (key.size() > max_key_bytes) {
     return error(Code::too_large, "a key of {} bytes is over the limit of {}", key.size(), max_key_bytes);
   }

@@ -174,7 +174,8 @@ NodeMachine& Cluster::add_database_node() {
                                            setup_.when_sessions_end();
                                          }});
   };
-  return add_node({.kind = NodeKind::database}, 1 + simulation_.random().below(4), start);
+  return add_node({.kind = NodeKind::database, .readers = {"127.0.0.1", read_port}},
+                  1 + simulation_.random().below(4), start);
 }
 
 void Cluster::switch_off(NodeMachine& node) {

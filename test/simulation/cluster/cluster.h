@@ -19,6 +19,7 @@ class Cluster {
  public:
   using Nodes = std::vector<NodeMachine*>;
   static constexpr uint16_t client_port = 5432;
+  static constexpr uint16_t read_port = 5433;
 
   Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank);
   ~Cluster();

@@ -105,7 +105,8 @@ void Scenario::tally_repairs() {
   for (NodeMachine* node : cluster_.nodes(cluster::NodeKind::database)) {
     if (node->role() == nullptr) continue;
     Readings readings(*node->role());
-    for (const char* name : {"standby_storage_reads_total", "standby_refilled_pages_total"})
+    for (const char* name :
+         {"standby_storage_reads_total", "standby_remote_reads_total", "standby_refilled_pages_total"})
       tally_[name] += readings.level(name);
     if (readings.level("standby_bad_records_total") > 0)
       bank_.model().violate(

@@ -57,6 +57,7 @@ Status SqlClients::open() {
   RETURN_IF_ERROR(machine_.run([&] { return create_families(session); }));
   for (size_t count = 0; count < client_count; ++count) machine_.start([this] { work(); });
   for (size_t count = 0; count < 3; ++count) machine_.start([this] { change_families(); });
+  for (size_t count = 0; count < 2; ++count) machine_.start([this] { read_from_standbys(); });
   machine_.start([this] { migrate_now_and_then(); });
   for (size_t count = 0; count < 2; ++count) machine_.start([this] { write_during_migrations(); });
   return {};
@@ -68,6 +69,7 @@ Status SqlClients::close_and_audit() {
   Session session{io::Random(machine_.random())};
   RETURN_IF_ERROR(machine_.run([&] { return audit_entries(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit_families(session); }));
+  RETURN_IF_ERROR(machine_.run([&] { return audit_standbys(); }));
   return machine_.run([&] { return audit(session); });
 }
 
@@ -89,7 +91,8 @@ void SqlClients::work() {
 Status SqlClients::connect(Session& session) {
   const Cluster::Nodes nodes = cluster_.nodes(cluster::NodeKind::database);
   for (size_t tried = 0; tried < nodes.size(); ++tried) {
-    const io::Address address{nodes[session.node++ % nodes.size()]->name(), Cluster::client_port};
+    const io::Address address{nodes[session.node++ % nodes.size()]->name(),
+                              session.is_on_standby ? Cluster::read_port : Cluster::client_port};
     Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
     if (socket.ok() && session.connection.emplace(*std::move(socket)).log_in() == "ready") return {};
   }
@@ -124,7 +127,7 @@ std::string SqlClients::await_replies(Session& session, const std::string& state
 Result<std::string> SqlClients::run(Session& session, const std::string& statements, bool only_reads,
                                     std::string_view fair_error, Bytes messages) {
   if (!session.connection) RETURN_IF_ERROR(connect(session));
-  const bool must_be_served = bank_.must_keep_serving() && session.was_answered;
+  const bool must_be_served = bank_.must_keep_serving() && session.was_answered && !session.is_on_standby;
   session.connection->send(messages.empty() ? pgwire::query_message(statements) : std::string(messages));
   std::string replies = await_replies(session, statements);
   spdlog::debug("{:.200}: {:.200}", statements, replies);

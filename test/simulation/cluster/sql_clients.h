@@ -1,7 +1,8 @@
 // SqlClients work on a table of wallets from a machine of their own, through PostgreSQL's protocol. They find
 // the primary as libpq does, by trying each node. The Model judges what they are told, as it does for
 // tellers. In a second table, of entries, they change the schema beside their writes (migrations.cc). In two
-// more they add and remove parents and children (families.cc).
+// more they add and remove parents and children (families.cc). Some only read, from the standbys
+// (standby_readers.cc).
 #pragma once
 
 #include <map>
@@ -37,6 +38,7 @@ class SqlClients {
     std::optional<pgwire::TestClient> connection;
     bool is_bulk = false;       // Its present transaction: see throttling.h.
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
+    bool is_on_standby = false;
   };
   using Balances = std::map<uint32_t, int64_t>;
 
@@ -68,6 +70,10 @@ class SqlClients {
   Status create_families(Session& session);
   void change_families();
   Status audit_families(Session& session);
+
+  void read_from_standbys();
+  Status read_twice(Session& session);
+  Status audit_standbys();
 
   const Setup& setup_;
   Cluster& cluster_;

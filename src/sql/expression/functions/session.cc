@@ -56,8 +56,7 @@ Value current_schema(const Expression& /*node*/, EvaluationContext& context) {
   return schema ? Value::of_bytes(context.arena->copy(*schema)) : Value::null();
 }
 
-// A standby turns clients away, so whoever can ask is on the primary.
-bool is_in_recovery() { return false; }
+bool is_in_recovery(Call call) { return call.host().setting("in_hot_standby") == "on"; }
 
 }  // namespace
 

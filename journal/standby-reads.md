@@ -1,0 +1,26 @@
+# Reads on a standby
+
+## The problem
+
+A standby had a current pool and idle cores, and answered nobody. Reports and audits took the primary's cores and its cache. A ledger has no use for a replica that may lack
+the payment which was just acknowledged, so its reads must be as fresh as the primary's (N3).
+
+## Choices
+
+| Question | Chosen | Rejected, by reasoning alone |
+|---|---|---|
+| How does it know that it is fresh? | One question to the primary for all waiting reads, as in PolarDB-SCC and Raft's read index | A lease for the standby, which makes commits wait for it. Asking a majority of the keepers, who do not know what is durable |
+| Where does the missing redo come from? | With the answer, up to 512 KiB | From the keepers alone. After a lone commit they learn that it is durable only with the next message, and the standby reads them every 5 ms |
+| What keeps a reader from half a split? | Nothing. A page says which keys it has, so the reader notices, waits for that step of replay, and descends again | Latching whole groups, which would end parallel replay by page |
+| What replaces the locks between DDL and statements? | A statement gets a position and the schema of exactly that position | Replaying locks as PostgreSQL does, which must then delay replay or cancel the query |
+| How is the catalog refreshed? | Replay notes which ranges of the first tree have changed. The next statement reads those again, and decodes the records whose digests differ | A record in the log for each kind of DDL, which every new kind of object would have to write |
+| Who keeps dropped trees? | The primary, for 10 s after each question. If it frees one all the same, replay revokes the older snapshots first | Failing such readers at once. Every large commit leaves such a tree, so an audit would seldom end |
+| What if a fetched copy is of another version? | A whole page is rolled forward, or waits for replay. A slice is fetched again, whole | Going to storage. A hot page loses that race every time |
+| What does replay do to a resident slice? | Drops it | Applying the edits to it, for which replay would have to find it a larger frame |
+
+Without the revocation a reader could get a wrong answer and not only an error: once a freed root belongs to a new tree, undoing that tree's history gives an empty table.
+
+## Wrong guesses
+
+- We first ended a user's sessions on a standby only if its rights differed. A drop and a new user of the same name look like a new password there, so that ends them too.
+- A failed barrier first refused all but COMMIT and ROLLBACK. psycopg follows a ROLLBACK with DEALLOCATE ALL, and reported that as the ROLLBACK's failure.
