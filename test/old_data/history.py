@@ -74,6 +74,7 @@ def check_history(cluster: Cluster) -> None:
         with till.transaction(force_rollback=True):
             assert rows("INSERT INTO account (holder, balance) VALUES ('dee', 400) RETURNING id > 3") == [(True,)]
             assert rows("INSERT INTO remark DEFAULT VALUES RETURNING number > 5000000002") == [(True,)]
+            till.execute("CREATE TABLE tills_own (id serial); DROP TABLE tills_own, remark")
 
     for user, password in ("till", "former-password"), ("dismissed", "still-known"):
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):

@@ -185,6 +185,20 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     assert logs_in(cluster, "dropped")
 
 
+def test_nor_a_privilege_that_was_revoked(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
+    cluster.sql("CREATE ROLE clerk LOGIN PASSWORD 'a'; CREATE TABLE kept (); CREATE TABLE taken (); GRANT SELECT ON kept, taken TO clerk")
+    stop_and_replay = prepare_replay(cluster, tmp_path)
+    cluster.sql("REVOKE SELECT ON taken FROM clerk; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC")
+    stop_and_replay()
+    cluster.up()
+    with cluster.connect(user="clerk", password="a") as clerk:
+        clerk.execute("TABLE kept")
+        assert "permission denied" in failure_of(lambda: clerk.execute("TABLE taken"))
+        assert clerk.execute("SELECT has_database_privilege('postgres', 'CONNECT')").fetchall() == [(False,)]
+    eventually(lambda: "ignores the grants on" in str(cluster.status()))
+
+
 @pytest.mark.parametrize("away", [["etcd-0", "standby"], ["storage-2"]], ids=["etcd and the standby", "a keeper"])
 def test_nor_if_the_primary_dies_right_after_its_answer_while_others_are_away(start_cluster, tmp_path, away):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")

@@ -232,7 +232,9 @@ void HeadExchange::describe_trouble() {
   std::vector<std::string> keys = seal_.ignored_keys();
   std::string rows = std::erase(keys, sql::order_keys.begin) > 0 ? "the orders" : "";
   const size_t acls = std::erase_if(keys, [](Bytes key) { return key.starts_with(sql::acl_keys.begin); });
-  if (acls > 0) rows += fmt::format("{}the grants on {} objects", rows.empty() ? "" : " and ", acls);
+  if (acls > 0)
+    rows +=
+        fmt::format("{}the grants on {} object{}", rows.empty() ? "" : " and ", acls, acls == 1 ? "" : "s");
   if (!keys.empty()) {
     rows += fmt::format(R"({}user "{}")", rows.empty() ? "" : " and ",
                         absl::CHexEscape(keys.front().substr(1, longest_name_shown)));

@@ -144,7 +144,10 @@ void CatalogView::store(std::shared_ptr<const Object> object) {
   const ObjectId id = object->id;
   claim_room_for(*object);
   if (!first_ddl_) begin_ddl();  // SC2 in stored_catalog.h.
-  if (observer_ != nullptr && schema_->holder_of(id) == nullptr) observer_->on_created(*object);
+  if (observer_ != nullptr) {
+    const std::shared_ptr<const Object> old = schema_->object(id);
+    old ? observer_->on_changed(*old, *object) : observer_->on_created(*object);
+  }
   or_fail(transaction_.put(first_tree, record_key(RecordKind::object, id), encode_object(*object)));
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   const bool has_overlay = !changes_.empty();

@@ -31,12 +31,13 @@
 
 namespace spillway::sql {
 
-// Is told of each object before a session's DDL adds or removes it, and may refuse that.
+// Is told of each object before a session's DDL adds, changes or removes it, and may refuse that.
 class ObjectObserver {
  public:
   virtual ~ObjectObserver() = default;
 
   virtual void on_created(const Object& object) = 0;
+  virtual void on_changed(const Object& old, const Object& now) = 0;
   virtual void on_dropped(const Object& object) = 0;
 };
 

@@ -212,6 +212,19 @@ std::string SessionRights::owner_of_new(const Object& object) {
 
 void SessionRights::on_created(const Object& object) { set_first_owner(object, owner_of_new(object)); }
 
+void SessionRights::on_changed(const Object& old, const Object& now) {
+  const auto* before = old.as<Table>();
+  const auto* table = now.as<Table>();
+  if (before == nullptr || table == nullptr || before->dropped_numbers == table->dropped_numbers ||
+      !seal_.is_settled())
+    return;
+  const auto is_on_dropped_column = [&](const Grant& grant) {
+    return std::ranges::binary_search(table->dropped_numbers, grant.column);
+  };
+  std::optional<Acl> acl = lock(AclKey::of(now));
+  if (acl && std::erase_if(acl->grants, is_on_dropped_column) > 0) store(AclKey::of(now), acl, Revokes::no);
+}
+
 void SessionRights::on_dropped(const Object& object) {
   if (!seal_.is_settled()) return;  // Its id is never used again, and DROP ROLE tidies up.
   const AclKey key = AclKey::of(object);

@@ -91,6 +91,7 @@ class SessionRights final : private ObjectObserver {
 
  private:
   void on_created(const Object& object) override;
+  void on_changed(const Object& old, const Object& now) override;
   void on_dropped(const Object& object) override;
 
   void follow_user();

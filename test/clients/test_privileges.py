@@ -1,0 +1,239 @@
+"""Least privilege as clients and operators meet it (docs/guide/privileges.md). test/differential compares the rules themselves."""
+import base64
+import itertools
+import re
+import socket
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+from psycopg.conninfo import make_conninfo
+
+from harness import eventually
+from harness.wire import Wire
+
+from .raw import frame
+from .test_access import log_in, refusal
+from .test_dump import new_database
+from .tools import parts, psql, run
+
+LEDGER = """
+CREATE SCHEMA books AUTHORIZATION migrator;
+GRANT USAGE ON SCHEMA books TO posting;
+SET ROLE migrator;
+ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT INSERT ON TABLES TO posting;
+ALTER DEFAULT PRIVILEGES REVOKE USAGE ON TYPES FROM PUBLIC;
+CREATE TYPE books.rail AS ENUM ('card');
+CREATE TABLE books.wallet (id serial PRIMARY KEY, holder text, balance int);
+CREATE TABLE books.entry (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, wallet int REFERENCES books.wallet, amount int);
+CREATE VIEW books.total AS SELECT sum(entry.amount) AS sum FROM books.entry;
+INSERT INTO books.wallet VALUES (DEFAULT, 'Ada', 0);
+GRANT SELECT (id, balance), UPDATE (balance) ON books.wallet TO posting;
+GRANT USAGE ON SEQUENCE books.wallet_id_seq TO posting;
+GRANT SELECT ON books.total TO posting WITH GRANT OPTION;
+SET ROLE posting;
+GRANT SELECT ON books.total TO "the board";
+"""
+ROLES = """CREATE ROLE migrator CREATEDB; CREATE ROLE posting; CREATE ROLE "the board" NOINHERIT;
+CREATE ROLE cashier LOGIN PASSWORD 'x' IN ROLE posting CONNECTION LIMIT 50;"""
+POST = "INSERT INTO books.entry (wallet, amount) VALUES (1, 5)"
+
+
+def make_ledger(dsn, name="ledger", script=LEDGER):
+    if "cashier" not in psql(dsn, "TABLE pg_user"):
+        psql(dsn, ROLES)
+    ledger = new_database(dsn, name)
+    psql(ledger, script)
+    return ledger
+
+
+def test_insert_alone_makes_a_table_append_only(dsn):
+    with log_in(make_ledger(dsn), "cashier", "x") as cashier:
+        cashier.execute(f"{POST}; UPDATE books.wallet SET balance = balance + 5 WHERE id = 1")
+        with cashier.cursor().copy("COPY books.entry (wallet, amount) FROM STDIN") as copy:
+            copy.write_row((1, 2))
+        assert cashier.execute("TABLE books.total").fetchall() == [(7,)]
+        for statement in [
+                "TABLE books.entry", "UPDATE books.entry SET amount = 0", "DELETE FROM books.entry", "TRUNCATE books.entry",
+                "DROP TABLE books.entry", "DROP SCHEMA books CASCADE", "ALTER TABLE books.entry DROP amount", f"{POST} RETURNING id",
+                f"{POST} ON CONFLICT (id) DO UPDATE SET amount = 0", "COPY books.entry TO STDOUT", "COPY books.wallet (holder) TO STDOUT",
+                "EXPLAIN ANALYZE DELETE FROM books.entry", "DECLARE c CURSOR WITH HOLD FOR TABLE books.entry", "CREATE TABLE mine ()",
+                "SELECT FROM books.wallet a, books.wallet b WHERE a.ctid = b.ctid", "SELECT setval('books.wallet_id_seq', 1)",
+                "LOCK books.entry; SELECT", "ALTER TABLE books.entry OWNER TO cashier", "SET ROLE migrator", "GRANT migrator TO cashier",
+                "SELECT set_config('role', 'spillway', false)", "SET SESSION AUTHORIZATION spillway", "ALTER ROLE cashier SUPERUSER",
+                "TABLE pg_shadow", "TABLE pg_authid", "DROP DATABASE postgres", "ALTER DATABASE ledger SET search_path = books"]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                cashier.execute(statement)
+                pytest.fail(statement)
+
+
+def test_a_role_that_the_user_may_not_take_gives_nothing(dsn):
+    ledger = make_ledger(dsn)
+    for setting in "role=migrator", "session_authorization=spillway":
+        with log_in(ledger, "cashier", "x", options=f"-c {setting}") as cashier, pytest.raises(errors.InsufficientPrivilege):
+            cashier.execute("TABLE books.entry")
+    psql(ledger, "GRANT migrator TO posting")
+    with log_in(ledger, "cashier", "x") as cashier:
+        cashier.execute("SET ROLE migrator; TABLE books.entry")
+        psql(ledger, "REVOKE migrator FROM posting")
+        with pytest.raises(errors.InsufficientPrivilege):
+            cashier.execute("TABLE books.entry")
+        cashier.execute("DISCARD ALL")
+        cashier.execute(POST)
+
+
+def test_a_bound_statement_in_an_old_snapshot_notices_a_revoke(dsn):
+    ledger = make_ledger(dsn)
+    with log_in(ledger, "cashier", "x", sslmode="disable") as cashier:
+        wire = Wire(cashier)
+        wire.query("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert wire.parse(POST, "post").bind("", "post").execute().bind("later", "post").sync() == []
+        psql(ledger, "REVOKE INSERT ON books.entry FROM posting")
+        assert wire.execute("later").sync() == ["42501"]
+        wire.query("ROLLBACK")
+        psql(ledger, "GRANT INSERT ON books.entry TO posting")
+        assert wire.bind("", "post").execute().sync() == []
+        wire.close()
+
+
+def test_no_payment_begins_after_a_revoke_is_acknowledged_even_across_a_failover(start_cluster):
+    cluster = start_cluster()
+    cluster.sql(ROLES + LEDGER)
+    revoked, stop, outcomes = threading.Event(), threading.Event(), []
+
+    def keep_posting():
+        while not stop.is_set():
+            try:
+                with log_in(cluster.dsn, "cashier", "x") as cashier:
+                    while not stop.is_set():
+                        is_late = revoked.is_set()
+                        cashier.execute(POST, prepare=True)
+                        outcomes.append("late" if is_late else "posted")
+            except errors.InsufficientPrivilege:
+                outcomes.append("refused")
+            except psycopg.OperationalError:
+                stop.wait(0.05)
+
+    with ThreadPoolExecutor() as threads:
+        cashiers = [threads.submit(keep_posting) for _ in range(4)]
+        try:
+            eventually(lambda: outcomes.count("posted") > 100)
+            cluster.sql("REVOKE INSERT ON books.entry FROM posting")
+            revoked.set()
+            cluster.kill(cluster.primary()["name"])
+            refusals = outcomes.count("refused")
+            eventually(lambda: outcomes.count("refused") > refusals + 20)
+        finally:
+            stop.set()
+    assert [cashier.result() for cashier in cashiers] and "late" not in outcomes
+
+
+def test_a_basic_user_reads_everything_until_it_is_granted_something(dsn, connection):
+    connection.execute("CREATE TABLE secret (); CREATE TABLE inbox (); CREATE USER guest PASSWORD 'x';"
+                       "CREATE USER inspector PASSWORD 'x' IN ROLE pg_read_all_data")
+    with log_in(dsn, "guest", "x") as guest, log_in(dsn, "inspector", "x") as inspector:
+        guest.execute("TABLE secret")
+        connection.execute("GRANT INSERT ON inbox TO guest, inspector")
+        inspector.execute("INSERT INTO inbox TABLE secret")
+        guest.execute("INSERT INTO inbox DEFAULT VALUES")
+        with pytest.raises(errors.InsufficientPrivilege):
+            guest.execute("TABLE secret")
+
+
+def test_what_keeps_a_role_from_logging_in(dsn, connection):
+    private = new_database(dsn, "private")
+    connection.execute("CREATE ROLE visitor LOGIN PASSWORD 'x' CONNECTION LIMIT 1; REVOKE CONNECT ON DATABASE private FROM PUBLIC;"
+                       "CREATE DATABASE back_door ALIAS_OF private")
+    for database in private, make_conninfo(dsn, dbname="back_door"):
+        assert "permission denied for database" in refusal(database, "visitor", "x")
+    with log_in(dsn, "visitor", "x") as visitor:
+        assert "too many clients" in refusal(dsn, "visitor", "x")
+        connection.execute("ALTER ROLE visitor NOLOGIN CONNECTION LIMIT -1")
+        with pytest.raises(psycopg.OperationalError):
+            visitor.execute("SELECT")
+    assert "not permitted to log in" in refusal(dsn, "visitor", "x")
+    for change in "LOGIN VALID UNTIL '2020-01-01'", "VALID UNTIL 'infinity' PASSWORD NULL":
+        connection.execute(f"ALTER ROLE visitor {change}")
+        assert "password authentication failed" in refusal(dsn, "visitor", "x")
+    connection.execute("ALTER ROLE visitor PASSWORD 'x'; GRANT CONNECT ON DATABASE private TO visitor")
+    log_in(private, "visitor", "x").close()
+
+
+def test_changes_and_refusals_are_logged_without_their_constants(cluster, dsn):
+    ledger = make_ledger(dsn)
+    psql(ledger, "SET ROLE migrator; ALTER TABLE books.wallet /* hush */ ALTER holder SET DEFAULT $$hush$$")
+    with log_in(ledger, "cashier", "x") as cashier:
+        for _ in range(30):
+            with pytest.raises(errors.InsufficientPrivilege):
+                cashier.execute("UPDATE books.wallet SET holder = 'hush' WHERE holder = %s", ["hush"])
+    refusal(ledger, "cashier", "hush")
+    path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
+    eventually(lambda: re.search(r'audit: refusal 28P01, user "cashier", address 127', path.read_text()))
+    log, place = path.read_text(), r'database "ledger", address 127\.0\.0\.1:\d+, session \d+'
+    assert re.search(rf'audit: change, user "spillway", role "migrator", {place}: ALTER TABLE books.wallet ALTER holder SET DEFAULT', log)
+    assert re.search(r'audit: change, .*: GRANT SELECT ON books.total TO "the board"', log)
+    assert len(re.findall(rf'audit: refusal 42501, user "cashier", role "cashier", {place}: UPDATE books.wallet SET holder', log)) == 30
+    assert "hush" not in log
+
+
+def guess_from(address, dsn):
+    """Gives a wrong password for the administrator, and returns the SQLSTATE."""
+    server = parts(dsn)
+    with socket.create_connection((server["host"], server["port"]), 60, (address, 0)) as link, link.makefile("rb") as replies:
+        def ask(message):
+            link.sendall(message)
+            return replies.read(struct.unpack("!xI", replies.read(5))[0] - 4)
+
+        ask(frame(b"", struct.pack("!I", 3 << 16) + b"user\0spillway\0\0"))
+        nonce = ask(frame(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", 11) + b"n,,n=,r=abc"))[4:].split(b",")[0]
+        return re.search(rb"\0C(.{5})", ask(frame(b"p", b"c=biws," + nonce + b",p=" + base64.b64encode(bytes(32)))))[1].decode()
+
+
+def test_guessing_is_slow_and_keeps_no_other_address_out(dsn):
+    began, stop, states = time.monotonic(), threading.Event(), []
+
+    def keep_guessing():
+        while not stop.wait(0.05):
+            states.append(guess_from("127.0.0.9", dsn))
+
+    with ThreadPoolExecutor(30) as threads:
+        guessers = [threads.submit(keep_guessing) for _ in range(30)]
+        try:
+            eventually(lambda: "53300" in states)  # So its queue is full, and whoever shared that would be refused too.
+            for _ in range(20):
+                psycopg.connect(dsn).close()
+        finally:
+            stop.set()
+    assert [guesser.result() for guesser in guessers]
+    assert states.count("28P01") <= 11 + 4 * (time.monotonic() - began)
+
+
+def dump_of_rights(dsn):
+    lines = run("pg_dump", "--schema-only", dsn).replace("postgres", "spillway").splitlines()
+    return [line for line in lines if re.search("GRANT|REVOKE|OWNER TO|AUTHORIZATION", line)]
+
+
+def test_psql_and_pg_dump_show_rights_as_for_postgres(dsn, postgres_dsn):
+    ours, theirs = make_ledger(dsn), make_ledger(postgres_dsn)
+    assert dump_of_rights(ours) == dump_of_rights(theirs)
+    for command in r"\dp books.*", r"\ddp", r"\du (cashier|migrator|posting|the*)", r"\dn+", r"\dT+ books.*", r"\dt books.*":
+        assert psql(ours, command) == psql(theirs, command), command
+
+
+def test_a_dump_carries_roles_and_rights_both_ways(start_cluster, postgres_dsn):
+    dsn = start_cluster(standbys=0).dsn
+    source = make_ledger(postgres_dsn)
+    expected = dump_of_rights(source)
+    for origin, destination in itertools.pairwise([postgres_dsn, dsn, postgres_dsn]):
+        roles = run("pg_dumpall", "--roles-only", f"--dbname={origin}")
+        database = run("pg_dump", source)
+        psql(origin, 'DROP DATABASE ledger; DROP ROLE cashier, posting, migrator, "the board"')
+        psql(destination, re.sub(r"(?m)^(CREATE|ALTER) ROLE (postgres|spillway)\b.*| GRANTED BY \w+", "", roles))
+        source = make_ledger(destination, script=database)
+        assert dump_of_rights(source) == expected
+        with log_in(source, "cashier", "x") as cashier:
+            cashier.execute(POST)
