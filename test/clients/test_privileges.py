@@ -68,7 +68,6 @@ def test_insert_alone_makes_a_table_append_only(dsn):
                 "TABLE pg_shadow", "TABLE pg_authid", "DROP DATABASE postgres", "ALTER DATABASE ledger SET search_path = books"]:
             with pytest.raises(errors.InsufficientPrivilege):
                 cashier.execute(statement)
-                pytest.fail(statement)
 
 
 def test_a_role_that_the_user_may_not_take_gives_nothing(dsn):
