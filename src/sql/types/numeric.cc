@@ -209,6 +209,14 @@ Numeric modulo(const Numeric& left, const Numeric& right) {
   });
 }
 
+Numeric square_root_at_own_scale(const Numeric& number) {
+  if (number.is_long()) give_way_before_long_step();
+  const mpz_class with_one_more_digit =
+      sqrt(mpz_class(number.digits() + std::string(number.scale + 2, '0'), 10));
+  const mpz_class root = (with_one_more_digit + 5) / 10;
+  return root == 0 ? Numeric{0, number.scale} : Numeric::of_digits(false, root.get_str(), number.scale);
+}
+
 int compare(const Numeric& left, const Numeric& right) {
   const auto order = [](const auto& first, const auto& second, int) {
     return (first > second) - (first < second);

@@ -50,6 +50,8 @@ Numeric multiply(const Numeric& left, const Numeric& right);
 Numeric divide(const Numeric& left, const Numeric& right);
 Numeric divide_to_integer(const Numeric& left, const Numeric& right);
 Numeric modulo(const Numeric& left, const Numeric& right);
+// Rounded. The number is not negative.
+Numeric square_root_at_own_scale(const Numeric& number);
 int compare(const Numeric& left, const Numeric& right);
 
 // A negative scale rounds to tens, hundreds and so on.

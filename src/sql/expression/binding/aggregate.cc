@@ -5,6 +5,7 @@
 
 #include "sql/expression/binding/binder.h"
 #include "sql/expression/binding/routine.h"
+#include "sql/expression/binding/variance.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/tree.h"
 #include "sql/types/compare.h"
@@ -146,6 +147,9 @@ Routines overloads_of(std::string_view name) {
   } else if (name == "min" || name == "max") {
     add_overloads({int2, int4, int8, oid, numeric, float8, text, bpchar, date, timestamp, timestamp_tz,
                    interval, float4, time_of_day, inet});
+  } else if (is_variance_name(name)) {
+    add_overloads({int2, int4, int8, numeric}, numeric);
+    add_overloads({float4, float8}, float8);
   } else if (name != "count") {
     add_overloads({boolean});
   }
@@ -190,7 +194,7 @@ Accumulator read_accumulator(Decoder& in) {
 bool is_aggregate_name(std::string_view name) {
   constexpr std::array<std::string_view, 8> names = {"count", "sum",      "avg",     "min",
                                                      "max",   "bool_and", "bool_or", "every"};
-  return std::ranges::count(names, name) > 0;
+  return std::ranges::count(names, name) > 0 || is_variance_name(name);
 }
 
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder) {
@@ -220,6 +224,9 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
     if (call.step == add_floating || call.step == add_interval) call.combine = combine_kept;
     call.depends_on_order = call.step == add_floating;
     call.finish = name == "sum" ? finish_sum : finish_average;
+  } else if (is_variance_name(name)) {
+    call.argument = pass_as(call.argument, call.type, binder);
+    implement_variance(call);
   } else {
     // False sorts before true, so bool_or is a maximum and bool_and a minimum.
     call.step = name == "max" || name == "bool_or" ? add_extreme<1> : add_extreme<-1>;

@@ -26,6 +26,11 @@ std::optional<Type> conversion_named(std::string_view name) {
 const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
   const std::string_view name = call.name.name;
   if (call.over != nullptr) return bind_window_call(builtin_name(call.name), call);
+  reject(call.is_within_group && window_function_named(name), "a hypothetical-set aggregate");
+  if (call.is_within_group != is_ordered_set_aggregate(name))
+    fail(sqlstate::wrong_object_type, "{} {} WITHIN GROUP", name,
+         call.is_within_group ? "cannot have" : "requires");
+  if (call.is_within_group) return bind_aggregate(name, call);
   if (may_be_builtin(call.name) && call.is_positional()) {
     if (window_function_named(name)) return bind_window_call(name, call);
     if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
@@ -125,16 +130,18 @@ std::vector<OrderKey> NodeBinder::bind_order(ast::List<ast::SortItem> items) {
 
 const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::FunctionCall& call) {
   const bool collects = is_collecting_aggregate(name);
-  if (!call.order_by.empty() && !collects) unsupported(fmt::format("ORDER BY in {}", name));
+  if (!call.order_by.empty() && !collects && !call.is_within_group)
+    unsupported(fmt::format("ORDER BY in {}", name));
   NodeBinder inner(binder_, scope_);
   inner.inside_aggregate_ = true;
   const Operands arguments = inner.bind_arguments(name, call.arguments);
   const Expression* filter =
       call.filter == nullptr ? nullptr : binder_.require(inner.bind(*call.filter), boolean, "FILTER");
+  const std::vector<OrderKey> order = inner.bind_order(call.order_by);
   AggregateCall aggregate =
-      collects ? resolve_collecting_aggregate(name, arguments, inner.bind_order(call.order_by), call.distinct,
-                                              binder_)
-               : resolve_aggregate(name, arguments, binder_);
+      call.is_within_group ? resolve_ordered_set_aggregate(name, arguments, order, binder_)
+      : collects           ? resolve_collecting_aggregate(name, arguments, order, call.distinct, binder_)
+                           : resolve_aggregate(name, arguments, binder_);
   if (arguments.empty() && !call.star) {
     fail(sqlstate::wrong_object_type, "{}(*) must be used to call a parameterless aggregate function", name);
   }

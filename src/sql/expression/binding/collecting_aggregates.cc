@@ -1,6 +1,9 @@
 #include "sql/expression/binding/collecting_aggregates.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -157,6 +160,93 @@ Type settle_arguments(std::string_view name, std::vector<const Expression*>& arg
   return chosen->result;
 }
 
+// `parts` are the value and the delimiter.
+AggregateCall collecting_call(std::string_view name, Type type, std::vector<const Expression*> parts,
+                              std::span<const OrderKey> keys, Arena& arena) {
+  const auto flag = [&](bool truth) { return make_constant(boolean, Value::of_bool(truth), arena); };
+  for (const OrderKey& key : keys)
+    parts.insert(parts.end(), {key.value, flag(key.descending), flag(key.nulls_first)});
+  return {.name = arena.copy(name),
+          .type = type,
+          .argument = make_node(
+              {.kind = ExpressionKind::function, .type = bytea, .evaluator = pack_input, .name = "ROW"},
+              parts, arena),
+          .step = collect,
+          .combine = combine};
+}
+
+// A percentile's fraction, or its array of them, travels as the delimiter, which must have bytes.
+Value box_in_array(const Expression& node, EvaluationContext& context) {
+  return Array::pack(std::array{node.argument(0).evaluate(context)}, *context.arena);
+}
+
+// All rows have the same, and it is as large as the rest of an input.
+void collect_with_first_delimiter(const AggregateCall& call, Accumulator& accumulator, Value input) {
+  const size_t start = accumulator.value_bytes.size();
+  collect(call, accumulator, input);
+  if (start == 0) return;
+  auto header = load<InputHeader>(input.bytes().data());
+  accumulator.value_bytes.erase(start + sizeof header + header.key_bytes,
+                                std::exchange(header.delimiter_bytes, 0));
+  store(accumulator.value_bytes.data() + start, header);
+}
+
+Value percentile_of(const AggregateCall& call, std::span<const Input> sorted, Value given, Arena& arena) {
+  if (given.is_null()) return given;
+  const double fraction = given.floating();
+  if (std::isnan(fraction) || fraction < 0 || fraction > 1)
+    fail(sqlstate::numeric_value_out_of_range, "percentile value {} is not between 0 and 1", fraction);
+  const auto count = static_cast<double>(sorted.size());
+  const auto at = [&](double place) { return sorted[static_cast<size_t>(place)].value; };
+  if (call.name == "percentile_disc") return at(std::max(std::ceil(fraction * count) - 1, 0.0));
+
+  const double place = fraction * (count - 1);
+  const double share = place - std::floor(place);
+  const auto [low, high] = std::pair(at(std::floor(place)), at(std::ceil(place)));
+  if (share == 0) return low;
+  if (call.type.id == interval)
+    return Value::of_interval(add(multiply(subtract(high.interval(), low.interval()), share), low.interval()),
+                              arena);
+  const double step = share * (high.floating() - low.floating());
+  return Value::of_floating(low.floating() + step);
+}
+
+Value most_frequent_of(std::span<const Input> sorted) {
+  size_t best = 0;
+  size_t longest = 0;
+  for (size_t start = 0, end = 0; start < sorted.size(); start = end) {
+    while (end < sorted.size() && sorted[end].key == sorted[start].key) ++end;
+    if (end - start > longest) std::tie(best, longest) = std::pair(start, end - start);
+  }
+  return sorted[best].value;
+}
+
+Value finish_ordered_set(const AggregateCall& call, const Accumulator& accumulator, Arena& arena) {
+  if (accumulator.count == 0) return Value::null();
+  std::vector<Input> sorted = inputs_in_order(call, accumulator.value_bytes);
+  const std::string_view boxed = std::ranges::max(sorted, {}, &Input::delimiter).delimiter;
+  std::erase_if(sorted, [](const Input& input) { return input.value.is_null(); });
+  if (sorted.empty()) return Value::null();
+  if (call.name == "mode") return most_frequent_of(sorted).copy_to(arena);
+  const Value given = Array(Value::of_bytes(boxed))[0];
+  if (!given.has_bytes()) return percentile_of(call, sorted, given, arena).copy_to(arena);
+  const Array fractions(given);
+  std::vector<Value> results(fractions.size());
+  for (size_t i = 0; i < results.size(); ++i) results[i] = percentile_of(call, sorted, fractions[i], arena);
+  return Array::pack(results, arena);
+}
+
+Routines ordered_set_overloads(std::string_view name, Type sorted) {
+  if (name == "mode") return {{name, {sorted}, sorted, nullptr}};
+  Routines overloads;
+  for (const Type type :
+       name == "percentile_disc" ? std::vector{sorted} : std::vector<Type>{float8, interval}) {
+    overloads.push_back({name, {float8, type}, type, nullptr});
+    if (!type.is_array) overloads.push_back({name, {Type(float8).array(), type}, type.array(), nullptr});
+  }
+  return overloads;
+}
+
 }  // namespace
 
 bool is_collecting_aggregate(std::string_view name) {
@@ -182,20 +272,41 @@ AggregateCall resolve_collecting_aggregate(std::string_view name, Expressions ar
   // Sorting by all the arguments as well brings duplicates together, and gives PostgreSQL's order.
   for (size_t i = 0; distinct && i < arguments.size(); ++i) keys.push_back({parts[i]});
   if (is_json(type)) parts = json_inputs(parts, arena);
-  const auto flag = [&](bool truth) { return make_constant(boolean, Value::of_bool(truth), arena); };
-  for (const OrderKey& key : keys)
-    parts.insert(parts.end(), {key.value, flag(key.descending), flag(key.nulls_first)});
+  AggregateCall call = collecting_call(name, type, std::move(parts), keys, arena);
+  call.finish = !is_json(type)          ? (type.is_array ? finish_array : finish_string)
+                : arguments.size() == 2 ? finish_json<true>
+                                        : finish_json<false>;
+  return call;
+}
 
-  return {.name = arena.copy(name),
-          .type = type,
-          .argument = make_node(
-              {.kind = ExpressionKind::function, .type = bytea, .evaluator = pack_input, .name = "ROW"},
-              parts, arena),
-          .step = collect,
-          .combine = combine,
-          .finish = !is_json(type)          ? (type.is_array ? finish_array : finish_string)
-                    : arguments.size() == 2 ? finish_json<true>
-                                            : finish_json<false>};
+bool is_ordered_set_aggregate(std::string_view name) {
+  return name == "percentile_cont" || name == "percentile_disc" || name == "mode";
+}
+
+AggregateCall resolve_ordered_set_aggregate(std::string_view name, Expressions direct_arguments,
+                                            std::span<const OrderKey> order, Binder& binder) {
+  Arena& arena = binder.arena();
+  std::vector<const Expression*> arguments(direct_arguments.begin(), direct_arguments.end());
+  for (const OrderKey& key : order) arguments.push_back(key.value);
+  const std::optional<Routine> chosen =
+      choose_routine(ExpressionKind::function, name,
+                     ordered_set_overloads(name, arguments.back()->type.unmodified()), arguments);
+  if (!chosen || order.size() != 1) no_such_routine(ExpressionKind::function, name, arguments);
+
+  OrderKey key = order.front();
+  key.value = pass_as(key.value, chosen->parameters.back(), binder);
+  const Expression* fractions = make_constant(text, Value::null(), arena);
+  if (name != "mode") {
+    const Expression* given = pass_as(arguments.front(), chosen->parameters.front(), binder);
+    reject(given->depends_on.columns || given->depends_on.is_volatile, "a percentile whose fraction varies");
+    fractions = make_node(
+        {.kind = ExpressionKind::function, .type = bytea, .evaluator = box_in_array, .name = "ARRAY"},
+        {&given, 1}, arena);
+  }
+  AggregateCall call = collecting_call(name, chosen->result, {key.value, fractions}, {&key, 1}, arena);
+  call.step = collect_with_first_delimiter;
+  call.finish = finish_ordered_set;
+  return call;
 }
 
 }  // namespace spillway::sql

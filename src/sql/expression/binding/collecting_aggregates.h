@@ -1,4 +1,5 @@
-// array_agg and string_agg, which keep all their inputs, and whose result depends on their order.
+// array_agg, string_agg, the percentiles and their kin, which keep all their inputs, and whose result depends
+// on their order.
 #pragma once
 
 #include <span>
@@ -15,5 +16,10 @@ bool is_collecting_aggregate(std::string_view name);
 // delimiter in one string of bytes, and its state is those strings one after another.
 AggregateCall resolve_collecting_aggregate(std::string_view name, Expressions arguments,
                                            std::span<const OrderKey> order, bool distinct, Binder& binder);
+
+// For WITHIN GROUP.
+bool is_ordered_set_aggregate(std::string_view name);
+AggregateCall resolve_ordered_set_aggregate(std::string_view name, Expressions direct_arguments,
+                                            std::span<const OrderKey> order, Binder& binder);
 
 }  // namespace spillway::sql

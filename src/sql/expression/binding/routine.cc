@@ -199,26 +199,27 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
   for (const Expression* argument : arguments) {
     passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
   }
+  const Evaluator evaluator =
+      binder.case_rules() == CaseRules::unicode && routine.unicode_evaluator != nullptr
+          ? routine.unicode_evaluator
+          : routine.evaluator;
   if (routine.evaluator != nullptr && routine.generator != nullptr) {
     const Expression* whole = make_node({.kind = kind,
                                          .stability = routine.stability,
                                          .is_strict = true,
                                          .type = routine.result.array(),
-                                         .evaluator = routine.evaluator,
+                                         .evaluator = evaluator,
                                          .name = routine.name},
                                         passed, binder.arena());
     return make_node({.kind = kind, .type = routine.result, .name = "unnest"}, {&whole, 1}, binder.arena());
   }
-  return make_node(
-      {.kind = kind,
-       .stability = routine.stability,
-       .is_strict = routine.stability != Stability::volatile_call && !routine.accepts_nulls,
-       .type = routine.result,
-       .evaluator = binder.case_rules() == CaseRules::unicode && routine.unicode_evaluator != nullptr
-                        ? routine.unicode_evaluator
-                        : routine.evaluator,
-       .name = routine.name},
-      passed, binder.arena());
+  return make_node({.kind = kind,
+                    .stability = routine.stability,
+                    .is_strict = routine.stability != Stability::volatile_call && !routine.accepts_nulls,
+                    .type = routine.result,
+                    .evaluator = evaluator,
+                    .name = routine.name},
+                   passed, binder.arena());
 }
 
 }  // namespace spillway::sql

@@ -181,13 +181,26 @@ Value first_group(Call call, std::span<const Text> texts, CaseRules rules) {
   return search.next() ? search.group(std::min<size_t>(search.groups(), 1)) : Value::null();
 }
 
-Value all_groups(Call call, std::span<const Text> texts, CaseRules rules) {
-  RegexSearch search(call, texts[0], texts[1], mode_with_flags(texts[2], rules, false));
-  if (!search.next()) return Value::null();
+Value groups_of_match(const RegexSearch& search, Arena& arena) {
   std::vector<Value> groups;
   for (size_t number = search.groups() == 0 ? 0 : 1; number <= search.groups(); ++number)
     groups.push_back(search.group(number));
-  return Array::pack(groups, call.arena());
+  return Array::pack(groups, arena);
+}
+
+Value all_groups(Call call, std::span<const Text> texts, CaseRules rules) {
+  RegexSearch search(call, texts[0], texts[1], mode_with_flags(texts[2], rules, false));
+  return search.next() ? groups_of_match(search, call.arena()) : Value::null();
+}
+
+// An array with one such array for each match.
+Value all_matches(Call call, std::span<const Text> texts, CaseRules rules) {
+  RegexSearch search(call, texts[0], texts[1], mode_with_flags(texts[2], rules, true));
+  const bool is_global = texts[2].find('g') != Text::npos;
+  std::vector<Value> found;
+  for (size_t bytes = 0; (is_global || found.empty()) && search.next(); check_value_size(bytes))
+    bytes += found.emplace_back(groups_of_match(search, call.arena())).bytes().size();
+  return Array::pack(found, call.arena());
 }
 
 Value with_matches_replaced(Call call, std::span<const Text> texts, CaseRules rules) {
@@ -292,6 +305,8 @@ Routines regular_expression_routines() {
                   {"regexp_replace", {text, text, text, int4}, text, nullptr}};
   for (const size_t flags : {0, 1}) {
     all.push_back(regex_function<all_groups>("regexp_match", 2 + flags, Type(text).array()));
+    all.push_back(regex_function<all_matches>("regexp_matches", 2 + flags, Type(text).array()));
+    all.back().generator = array_elements;
     all.push_back(regex_function<with_matches_replaced>("regexp_replace", 3 + flags, text));
     all.push_back(regex_function<split_at_matches>("regexp_split_to_array", 2 + flags, Type(text).array()));
   }

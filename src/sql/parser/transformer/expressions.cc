@@ -192,7 +192,7 @@ Expr Transformer::case_expression(const PgQuery__CaseExpr& choice) {
 }
 
 Expr Transformer::call(const PgQuery__FuncCall& raw) {
-  reject(raw.agg_within_group, "WITHIN GROUP");
+  reject(raw.agg_within_group && raw.over != nullptr, "OVER for an ordered-set aggregate");
   const RawNodes arguments = nodes(raw.args, raw.n_args);
   const auto is_named = [](const RawNode* node) {
     return node->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
@@ -218,7 +218,8 @@ Expr Transformer::call(const PgQuery__FuncCall& raw) {
                         .has_sql_syntax = raw.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX,
                         .argument_names = each(named, name_of),
                         .is_variadic = raw.func_variadic != 0,
-                        .is_in_stored_text = is_stored_text_});
+                        .is_in_stored_text = is_stored_text_,
+                        .is_within_group = raw.agg_within_group != 0});
 }
 
 ast::List<ast::SortItem> Transformer::sort_items(RawNodes list) {
