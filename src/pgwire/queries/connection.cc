@@ -46,11 +46,13 @@ void Connection::serve(io::StackPool& stacks) {
       serve_arrivals();
     };
     if (!stacks.try_run(work)) work_on_own_stack(work);
-    if (has_left_) return;
-    if (responder_.has_ended()) break;
+    if (has_left_ || responder_.has_ended()) break;
   }
-  session_.fail();  // Lets go of its locks before a write that may block.
-  responder_.send_farewell();
+  if (!has_left_) {
+    session_.fail();  // Lets go of its locks before a write that may block.
+    responder_.send_farewell();
+  }
+  if (session_.has_temporary_tables()) work_on_own_stack([this] { session_.close(); });
 }
 
 // Not inlined, or the frame that waits would grow by all that a request needs.

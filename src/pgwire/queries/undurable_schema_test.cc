@@ -35,13 +35,15 @@ void beside(std::string_view change, Story story) {
 }
 
 TEST(UndurableSchema, NobodyIsShownARowOnTheStrengthOfAGrantThatMayBeLost) {
-  beside("CREATE ROLE ann; COMMIT; BEGIN; GRANT SELECT ON t TO ann", [](TestServer& server, TestClient&, const std::string&) {
-    for (int client = 0; client < 3; ++client) {
-      TestClient reader = server.log_in();
-      EXPECT_EQ(reader.query("SET ROLE ann"), "C(SET) S(is_superuser=off) Z(I)");
-      for (int round = 0; round < 3; ++round) EXPECT_EQ(answer(reader, query_message("TABLE t")), refusal);
-    }
-  });
+  beside("CREATE ROLE ann; COMMIT; BEGIN; GRANT SELECT ON t TO ann",
+         [](TestServer& server, TestClient&, const std::string&) {
+           for (int client = 0; client < 3; ++client) {
+             TestClient reader = server.log_in();
+             EXPECT_EQ(reader.query("SET ROLE ann"), "C(SET) S(is_superuser=off) Z(I)");
+             for (int round = 0; round < 3; ++round)
+               EXPECT_EQ(answer(reader, query_message("TABLE t")), refusal);
+           }
+         });
 }
 
 TEST(UndurableSchema, ItHoldsUpOnlyThoseWhoUseWhatHasChanged) {

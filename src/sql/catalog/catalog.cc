@@ -77,8 +77,9 @@ ObjectId Catalog::new_id() {
   return static_cast<ObjectId>(id);
 }
 
-std::shared_ptr<Counter> Catalog::new_counter(int64_t first) {
-  return std::make_shared<Counter>(database_, new_id(), first);
+std::shared_ptr<Counter> Catalog::new_counter(const Object& holder, int64_t first) {
+  return std::make_shared<Counter>(database_, is_temporary(holder.parent) ? temporary_namespace_id : new_id(),
+                                   first);
 }
 
 void Catalog::make_current(const ObjectChanges& changes, LogPosition commit) {

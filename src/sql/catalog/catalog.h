@@ -57,7 +57,7 @@ class Catalog {
   uint64_t ddl_clock() const { return ddl_clock_.load(std::memory_order_relaxed); }
 
   ObjectId new_id();
-  std::shared_ptr<Counter> new_counter(int64_t first);
+  std::shared_ptr<Counter> new_counter(const Object& holder, int64_t first);
 
   BuildRegistry& builds() { return builds_; }
   Revocations& revocations() { return revocations_; }

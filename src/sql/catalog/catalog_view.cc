@@ -7,6 +7,7 @@
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
+#include "sql/catalog/temporaries.h"
 #include "sql/catalog/user_type.h"
 #include "txn/api/read_replica.h"
 
@@ -104,7 +105,7 @@ bool CatalogView::has_locked_table_of(const Sequence& sequence) const {
 // Unlike a tree's lock, that of another object does not tell the transaction which commit has released it.
 const Object* CatalogView::latest_version_of(ObjectId id) {
   const Object* known = schema_->holder_of(id);
-  if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_) return known;
+  if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_ || is_temporary(id)) return known;
   const auto [committed, position] = catalog_.latest();
   if (committed->holder_of(id) == known) return known;
   transaction_.depend_on(position);
@@ -140,15 +141,33 @@ void CatalogView::keep_past_savepoints(const Sequence& sequence) {
     transaction_.keep_tree_locked(table->lock_tree());
 }
 
+ObjectId CatalogView::new_id(ObjectId parent) {
+  if (!is_temporary(parent)) return catalog_.new_id();
+  if (last_temporary_id_ == UINT32_MAX)
+    fail(sqlstate::program_limit_exceeded, "the session has run out of object ids");
+  return ObjectId{++last_temporary_id_};
+}
+
+void CatalogView::drop_temporaries() {
+  drop_temporary_trees(catalog_.database(), std::exchange(temporaries_, {}));
+  rebuild();
+}
+
+Status CatalogView::write_record(ObjectId id, const Object* old, const Object* now) {
+  if (is_temporary(id)) return record_temporary_trees(transaction_, old, now);
+  const std::string key = record_key(RecordKind::object, id);
+  return now != nullptr ? transaction_.put(first_tree, key, encode_object(*now))
+                        : transaction_.erase(first_tree, key);
+}
+
 void CatalogView::store(std::shared_ptr<const Object> object) {
   const ObjectId id = object->id;
+  check_temporary_or_not(*object);
   claim_room_for(*object);
   if (!first_ddl_) begin_ddl();  // SC2 in stored_catalog.h.
-  if (observer_ != nullptr) {
-    const std::shared_ptr<const Object> old = schema_->object(id);
-    old ? observer_->on_changed(*old, *object) : observer_->on_created(*object);
-  }
-  or_fail(transaction_.put(first_tree, record_key(RecordKind::object, id), encode_object(*object)));
+  const std::shared_ptr<const Object> old = schema_->object(id);
+  if (observer_ != nullptr) old ? observer_->on_changed(*old, *object) : observer_->on_created(*object);
+  or_fail(write_record(id, old.get(), object.get()));
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   const bool has_overlay = !changes_.empty();
   changes_[id] = object;
@@ -162,7 +181,7 @@ void CatalogView::remove(std::span<const ObjectId> objects) {
   for (const ObjectId id : objects) {
     const std::shared_ptr<const Object> object = schema_->object(id);
     if (observer_ != nullptr && object) observer_->on_dropped(*object);
-    or_fail(transaction_.erase(first_tree, record_key(RecordKind::object, id)));
+    or_fail(write_record(id, object.get(), nullptr));
   }
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   for (const ObjectId id : objects) changes_[id] = nullptr;
@@ -201,8 +220,14 @@ void CatalogView::roll_back_to(ObjectChanges changes) {
 
 Status CatalogView::commit(const std::function<void(LogPosition)>& on_placed) {
   if (changes_.empty()) return on_placed ? transaction_.commit_version(on_placed) : transaction_.commit();
+  const auto first_temporary = changes_.lower_bound(temporary_namespace_id);
+  const ObjectChanges shared(changes_.begin(), first_temporary);
   Status committed = transaction_.commit_version([&](LogPosition end) {
-    catalog_.publish(changes_, end);
+    if (!shared.empty()) catalog_.publish(shared, end);
+    for (auto own = first_temporary; own != changes_.end(); ++own) {
+      temporaries_.erase(own->first);
+      if (own->second) temporaries_.insert(*own);
+    }
     if (on_placed) on_placed(end);
   });
   roll_back_to({});
@@ -232,12 +257,14 @@ void CatalogView::rebuild() {
   position_ = position;
   committed_version_ = committed->version();
   committed_bytes_ = committed->bytes();
-  schema_ = changes_.empty() ? committed : catalog_.overlay(committed, changes_);
+  ObjectChanges own = changes_;
+  own.insert(temporaries_.begin(), temporaries_.end());
+  schema_ = own.empty() ? committed : catalog_.overlay(committed, own);
   std::vector<ObjectId> hidden;
   for (const Object* object : schema_->objects())
     std::ranges::copy(indexes_newer_than_snapshot(*object), std::back_inserter(hidden));
   hides_indexes_ = !hidden.empty();
-  if (hides_indexes_) schema_ = catalog_.overlay(committed, changes_, std::move(hidden));
+  if (hides_indexes_) schema_ = catalog_.overlay(committed, own, std::move(hidden));
   version_ = schema_->version();
 }
 

@@ -1,5 +1,5 @@
-// CatalogView is the schema as one session sees it: the committed one, and over it the DDL of the
-// session's open transaction.
+// CatalogView is the schema as one session sees it: the committed one, and over it its temporary objects and
+// the DDL of the session's open transaction.
 //   V1. It changes only when the session calls it, so a statement sees one schema.
 //   V2. DDL is an ordinary write of the transaction, so it is atomic and durable with the rest.
 //   V3. An index that is newer than the transaction's snapshot is hidden from the planner. So a report that
@@ -52,7 +52,7 @@ class CatalogView final : public EnumCatalog {
   Catalog& catalog() const { return catalog_; }
   const std::shared_ptr<const Schema>& schema() const { return schema_; }
   SchemaVersion version() const { return version_; }
-  // Whether it differs from the committed schema, by V2 or V3.
+  // Whether it differs from the committed schema, by V2, V3 or a temporary object.
   bool is_private() const { return version_ != committed_version_; }
 
   LogPosition position() const { return position_; }  // V8.
@@ -93,6 +93,12 @@ class CatalogView final : public EnumCatalog {
   DrawStamp draw_stamp() const { return {reinterpret_cast<uintptr_t>(this), catalog_.ddl_clock()}; }
   const std::optional<DrawStamp>& first_ddl() const { return first_ddl_; }
 
+  // For an object, or a part of one, that lies in `parent`.
+  ObjectId new_id(ObjectId parent);
+  bool has_temporaries() const { return !temporaries_.empty(); }
+  // At the end of the session, outside a transaction.
+  void drop_temporaries();
+
   // The caller has locked the object and any new names. A schema that grows too large fails with 54000.
   void store(std::shared_ptr<const Object> object);
   template <std::derived_from<Object> Kind>
@@ -123,6 +129,7 @@ class CatalogView final : public EnumCatalog {
  private:
   CommittedSchema committed_schema() const;
   void rebuild();
+  Status write_record(ObjectId id, const Object* old, const Object* now);
   void claim_room_for(const Object& object);
   std::vector<ObjectId> indexes_newer_than_snapshot(const Object& object) const;
   const Object* latest_version_of(ObjectId id);
@@ -143,6 +150,8 @@ class CatalogView final : public EnumCatalog {
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
   std::optional<CommittedSchema> on_standby_;
+  ObjectChanges temporaries_;  // The committed ones.
+  uint32_t last_temporary_id_ = static_cast<uint32_t>(temporary_namespace_id);
 };
 
 }  // namespace spillway::sql

@@ -125,6 +125,7 @@ void Counter::inherit_draws(Counter& old) {
 }
 
 Status Counter::store(CounterPosition after_crash, Commit commit) {
+  if (is_temporary(id_)) return {};
   Transaction transaction(database_);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
   const Status written =

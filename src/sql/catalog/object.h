@@ -28,6 +28,11 @@ inline constexpr ObjectId main_database_id{1};
 inline constexpr ObjectId pg_catalog_id{11};
 inline constexpr ObjectId information_schema_id{13000};
 
+// A session's temporary objects have the ids from this one on (temporaries.h).
+inline constexpr ObjectId temporary_namespace_id{0x8000'0000};
+inline constexpr std::string_view temporary_namespace_name = "pg_temp";
+constexpr bool is_temporary(ObjectId id) { return id >= temporary_namespace_id; }
+
 // The numbers are stored.
 enum class ObjectKind : uint8_t { database = 1, name_space, table, sequence, view, type, function };
 

@@ -212,6 +212,7 @@ struct Reader {
 };
 
 bool is_sound(const Object& object) {
+  if (is_temporary(object.id)) return false;
   if (const auto* table = object.as<Table>())
     return has_sound_columns(*table) && has_sound_fields(*table) && has_sound_partitioning(*table);
   if (const auto* sequence = object.as<Sequence>()) {

@@ -22,6 +22,7 @@ enum class RecordKind : char {
   server_defaults = 's',
   old_table = 't',  // See catalog_upgrade.h.
   version = 'v',
+  temporary_tree = 'w',  // With a TreeId in place of an ObjectId.
 };
 
 // Formats 1 to 4 were those of the old tables.

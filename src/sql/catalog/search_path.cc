@@ -31,7 +31,7 @@ std::string qualified_name(const Schema& schema, ObjectId name_space, std::strin
 
 SearchPath::SearchPath(const Schema& schema, std::optional<ObjectId> database,
                        std::span<const std::string> names)
-    : database_(database) {
+    : database_(database), has_temporaries_(schema.holder_of(temporary_namespace_id) != nullptr) {
   std::set<ObjectId> seen;
   for (const std::string& name : names) {
     const std::optional<ObjectId> id = find_namespace(schema, name);
@@ -42,6 +42,8 @@ SearchPath::SearchPath(const Schema& schema, std::optional<ObjectId> database,
 std::vector<ObjectId> SearchPath::searched() const {
   std::vector<ObjectId> order(listed_.begin(), listed_.end());
   if (std::ranges::count(order, pg_catalog_id) == 0) order.insert(order.begin(), pg_catalog_id);
+  if (has_temporaries_ && std::ranges::count(order, temporary_namespace_id) == 0)
+    order.insert(order.begin(), temporary_namespace_id);
   return order;
 }
 

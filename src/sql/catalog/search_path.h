@@ -33,7 +33,7 @@ class SearchPath {
   std::optional<ObjectId> database() const { return database_; }
   // As the setting lists them. The first is the current schema, in which relations are created.
   std::span<const ObjectId> listed() const { return listed_; }
-  // With pg_catalog in front, unless the setting gives it a place.
+  // With pg_temp and pg_catalog in front, unless the setting gives them a place.
   std::vector<ObjectId> searched() const;
 
   // Any of the database's, whether or not it is listed. The second fails with 3F000.
@@ -47,6 +47,7 @@ class SearchPath {
 
  private:
   std::optional<ObjectId> database_;
+  bool has_temporaries_ = false;             // Then the schema is private, and no plan is shared.
   absl::InlinedVector<ObjectId, 4> listed_;  // Every statement compares it, so it needs no other cache line.
 };
 

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "sql/catalog/catalog_upgrade.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/temporaries.h"
 
 namespace spillway::sql {
 
@@ -120,6 +121,8 @@ LoadedCatalog load_catalog(Database& database) {
   }
   for (const std::string& key : leftovers) transaction.erase(first_tree, key).ignore();
   transaction.commit().ignore();
+
+  drop_abandoned_temporary_trees(database);
 
   // Left to the first DDL, these writes would conflict with it, if it had taken its snapshot before them.
   if (!loaded.is_stored && has_had_objects) loaded.is_stored = store_catalog(database, all).ok();

@@ -165,6 +165,8 @@ struct PartitionBound {
   std::vector<BoundValue> listed;
 };
 
+enum class OnCommit : uint8_t { preserve_rows, delete_rows, drop };
+
 struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<std::string_view> names() const override;
   std::vector<ObjectId> ids() const override;
@@ -197,7 +199,8 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<Trigger> triggers;  // By name, the order in which they fire.
   PartitionKey partition_key;
   PartitionBound partition_of;
-  std::shared_ptr<Counter> row_ids;  // Gives the keys of a table without a primary key.
+  OnCommit on_commit = OnCommit::preserve_rows;  // Only of a temporary one, so it is not stored.
+  std::shared_ptr<Counter> row_ids;              // Gives the keys of a table without a primary key.
   // Whether this process has changed the primary key of any row (operators/row_lock.h).
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
   // Whether this process has ever run FOR SHARE or FOR KEY SHARE on it (executor/row_shares.h).

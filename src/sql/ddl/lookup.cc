@@ -9,6 +9,7 @@
 #include "sql/ddl/functions.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/tree.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
 
@@ -192,6 +193,10 @@ std::string_view name_of(ObjectType type) {
 }
 
 ObjectId lock_target_namespace(SessionState& session, std::string_view qualifier) {
+  if (creates_temporary(session, qualifier)) {
+    prepare_temporary_namespace(session);
+    return temporary_namespace_id;
+  }
   const auto find = [&] {
     const std::optional<std::string_view> name = qualifier.empty() ? session.current_schema() : qualifier;
     if (!name) fail(sqlstate::invalid_schema_name, "no schema has been selected to create in");
@@ -261,7 +266,7 @@ bool claim_schema_name(SessionState& session, std::string_view name, bool if_not
 }
 
 void initialize(Object& object, SessionState& session, ObjectId parent, std::string_view name) {
-  object.id = session.catalog.catalog().new_id();
+  object.id = session.catalog.new_id(parent);
   object.parent = parent;
   object.name = name;
 }

@@ -24,7 +24,7 @@ void settle_row_ids(Execution& execution, Table& table) {
   if (table.primary_key() != nullptr) {
     table.row_ids = nullptr;
   } else if (!table.row_ids) {
-    table.row_ids = execution.session().catalog.catalog().new_counter(1);
+    table.row_ids = execution.session().catalog.catalog().new_counter(table, 1);
   }
 }
 

@@ -81,7 +81,7 @@ CounterPosition SequenceOptions::apply(Sequence& sequence) const {
 }
 
 void SequenceOptions::define(Sequence& sequence, Catalog& catalog) const {
-  sequence.counter = catalog.new_counter(apply(sequence).value);
+  sequence.counter = catalog.new_counter(sequence, apply(sequence).value);
 }
 
 // Where it can, the sequence keeps its counter, so that no rollback takes back a number that was drawn.

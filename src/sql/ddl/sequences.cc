@@ -3,6 +3,7 @@
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/sequence_options.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -49,6 +50,7 @@ void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execut
 
   const SequenceOptions options(statement.options);
   Sequence sequence;
+  if (creates_temporary(session, schema)) sequence.parent = temporary_namespace_id;  // For its counter.
   options.define(sequence, session.catalog.catalog());
   initialize(sequence, session, lock_target_namespace(session, schema), name);
   claim_name(session, sequence.parent, name);

@@ -93,6 +93,13 @@ void TableDraft::require_unused_column_name(std::string_view name) const {
   fail(sqlstate::duplicate_column, R"(column "{}" of relation "{}" already exists)", name, table_.name);
 }
 
+void TableDraft::set_on_commit(std::optional<ast::OnCommit> action) {
+  if (!action) return;
+  if (!is_temporary(table_.id))
+    fail(sqlstate::invalid_table_definition, "ON COMMIT can only be used on temporary tables");
+  table_.on_commit = static_cast<OnCommit>(*action);
+}
+
 void TableDraft::create() {
   for (const auto& [position, value] : defaults_) {
     table_.columns[position].default_text = text_of_default(*value, table_.columns[position]);
@@ -163,7 +170,7 @@ void TableDraft::add_check(const ast::ConstraintDef& constraint) {
   std::string name(constraint.name);
   if (name.empty()) name = choose_name(columns.size() == 1 ? *columns.begin() : "", "check", false);
   if (has_constraint(name)) fail_duplicate_constraint(name);
-  table_.checks.push_back({execution_.session().catalog.catalog().new_id(), name,
+  table_.checks.push_back({execution_.session().catalog.new_id(table_.parent), name,
                            stored_text(*constraint.condition, bound, table_, execution_),
                            !constraint.not_valid || !old_});
 }

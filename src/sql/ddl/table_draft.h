@@ -24,6 +24,7 @@ class TableDraft {
   TableDraft(Execution& execution, std::shared_ptr<const Table> old);
 
   const Table& table() const { return table_; }
+  void set_on_commit(std::optional<ast::OnCommit> action);
 
   void add_column(const ast::ColumnDef& definition);
   void add_plain_column(std::string_view name, Type type, ObjectId domain);  // To a new table.

@@ -77,7 +77,7 @@ void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
          "a foreign key that has a column twice");
 
   ForeignKey key{
-      .id = execution_.session().catalog.catalog().new_id(),
+      .id = execution_.session().catalog.new_id(table_.parent),
       .name = constraint.name.empty()
                   ? choose_name(fmt::format("{}", fmt::join(constraint.columns, "_")), "fkey", false)
                   : std::string(constraint.name),
@@ -101,8 +101,8 @@ std::shared_ptr<const Table> TableDraft::lock_parent(const ast::ObjectName& name
   SessionState& session = execution_.session();
   if (!old_ && name.name == table_.name) {
     const std::string_view own_schema = name_of_namespace(execution_.schema(), table_.parent);
-    const bool is_found_first =
-        session.current_schema() == own_schema || !session.namespace_of({}, name.name);
+    const bool is_found_first = is_temporary(table_.id) || session.current_schema() == own_schema ||
+                                !session.namespace_of({}, name.name);
     if (name.schema.empty() ? is_found_first : name.schema == own_schema) return nullptr;
   }
   std::shared_ptr<const Table> parent =

@@ -120,7 +120,7 @@ void TableDraft::insert_index(Index index, std::vector<std::string> part_names) 
   settle_key_types(index);
   require_partition_key_in(index);
   index.is_valid = are_new_indexes_valid_;
-  index.id = execution_.session().catalog.catalog().new_id();
+  index.id = execution_.session().catalog.new_id(table_.parent);
   for (const IndexColumn& part : index.columns) {
     if (index.is_primary()) table_.columns[part.column].not_null = true;
   }

@@ -46,6 +46,7 @@ void add_label(UserType& type, std::string_view text, size_t place, bool is_afte
 UserType new_type(SessionState& session, const ast::ObjectName& name) {
   UserType made;
   const ObjectId name_space = lock_target_namespace(session, name.schema);
+  reject(is_temporary(name_space), "a temporary type");
   claim_type_name(session, name_space, name.name);
   initialize(made, session, name_space, name.name);
   return made;

@@ -196,7 +196,7 @@ Value sequence_of_column(SessionState& session, std::string_view table_text, std
 }  // namespace
 
 void replace_counter(Sequence& sequence, CounterPosition position, Catalog& catalog) {
-  std::shared_ptr<Counter> counter = catalog.new_counter(position.value);
+  std::shared_ptr<Counter> counter = catalog.new_counter(sequence, position.value);
   if (position.is_spent) counter->move_to(position, sequence.range);
   counter->inherit_draws(*sequence.counter);
   sequence.counter = std::move(counter);

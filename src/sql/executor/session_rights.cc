@@ -84,6 +84,21 @@ void SessionRights::require_role_of_settings(std::string_view changed_setting) {
     fail(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")", name);
 }
 
+Acl SessionRights::acl_of(const Object& object, Rights& rights) const {
+  if (!is_temporary(object.id)) return rights.acl_of(object);
+  const auto owner = owners_of_temporaries_.find(object.id);
+  Acl acl = Acl::initial(securable_of(object),
+                         owner == owners_of_temporaries_.end() ? administrator_name : owner->second);
+  if (object.id == temporary_namespace_id)
+    acl.merge({std::string(every_role), acl.owner, privileges_on(Securable::name_space)});
+  return acl;
+}
+
+Acl SessionRights::acl_of(const Object& object) const {
+  Rights rights = stored();
+  return acl_of(object, rights);
+}
+
 bool SessionRights::meets(const Requirement& requirement, Rights& rights) {
   check_for_interrupts();
   const std::optional<Authority> of_view =
@@ -92,7 +107,7 @@ bool SessionRights::meets(const Requirement& requirement, Rights& rights) {
           : std::optional(rights.authority_of(rights.acl_of(*requirement.view).owner, database()));
   const Authority& actor = of_view ? *of_view : authority();
   if (actor.is_superuser) return true;
-  const Acl acl = rights.acl_of(*requirement.object);
+  const Acl acl = acl_of(*requirement.object, rights);
   const auto holds_on = [&](int16_t column) {
     check_for_interrupts(static_cast<int32_t>(acl.grants.size()));
     return overlap(actor.privileges(acl, securable_of(*requirement.object), column), requirement.privilege);
@@ -139,7 +154,8 @@ void SessionRights::require(const Object& object, Privileges privileges) {
 void SessionRights::require_as_helper(const Object& object, Privileges privileges) const {
   const Authority& own = adopted_->authority;
   if (own.is_superuser) return;
-  const Acl acl = Rights(seal_, changes_, nullptr).acl_of(object);
+  Rights rights(seal_, changes_, nullptr);
+  const Acl acl = acl_of(object, rights);
   if (!overlap(own.privileges(acl, securable_of(object)), privileges)) fail_permission_denied(object);
 }
 
@@ -171,6 +187,7 @@ std::optional<Acl> SessionRights::lock(const AclKey& key) {
 
 // The object itself is not locked, or a user could keep its rights for as long as it held the table.
 Acl SessionRights::lock_acl_of(const Object& object) {
+  reject(is_temporary(object.id), "changing the owner or the privileges of a temporary object");
   lock(AclKey::of(object));
   const auto [latest, position] = catalog_.catalog().latest();
   if (latest->holder_of(object.id) != nullptr || catalog_.changes().contains(object.id))
@@ -200,6 +217,7 @@ void SessionRights::set_first_owner(const Object& object, std::string_view owner
 }
 
 std::string SessionRights::owner_of_new(const Object& object) {
+  if (is_temporary(object.id)) return authority().name;
   const auto* sequence = object.as<Sequence>();
   if (const auto* table =
           sequence == nullptr ? nullptr : catalog_.schema()->find<Table>(sequence->owning_column().id))
@@ -210,13 +228,20 @@ std::string SessionRights::owner_of_new(const Object& object) {
                                                                       : authority().name;
 }
 
-void SessionRights::on_created(const Object& object) { set_first_owner(object, owner_of_new(object)); }
+void SessionRights::on_created(const Object& object) {
+  if (!is_temporary(object.id)) return set_first_owner(object, owner_of_new(object));
+  // Only now can no rollback bring a dropped one back.
+  if (catalog_.changes().empty())
+    std::erase_if(owners_of_temporaries_,
+                  [&](const auto& entry) { return !catalog_.schema()->object(entry.first); });
+  if (object.id != temporary_namespace_id) owners_of_temporaries_[object.id] = owner_of_new(object);
+}
 
 void SessionRights::on_changed(const Object& old, const Object& now) {
   const auto* before = old.as<Table>();
   const auto* table = now.as<Table>();
-  if (before == nullptr || table == nullptr || before->dropped_numbers == table->dropped_numbers ||
-      !seal_.is_settled())
+  if (before == nullptr || table == nullptr || is_temporary(now.id) ||
+      before->dropped_numbers == table->dropped_numbers || !seal_.is_settled())
     return;
   const auto is_on_dropped_column = [&](const Grant& grant) {
     return std::ranges::binary_search(table->dropped_numbers, grant.column);
@@ -226,6 +251,7 @@ void SessionRights::on_changed(const Object& old, const Object& now) {
 }
 
 void SessionRights::on_dropped(const Object& object) {
+  if (is_temporary(object.id)) return;
   if (!seal_.is_settled()) return;  // Its id is never used again, and DROP ROLE tidies up.
   const AclKey key = AclKey::of(object);
   or_fail(transaction_.lock_key(first_tree, key.encode()));

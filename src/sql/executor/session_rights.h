@@ -6,6 +6,7 @@
 //        rights change. If it may not, the session may do nothing until it takes another role.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -47,7 +48,7 @@ class SessionRights final : private ObjectObserver {
   std::string_view session_user() const;
 
   Rights stored() const { return {seal_, changes_, &transaction_}; }
-  Acl acl_of(const Object& object) const { return stored().acl_of(object); }
+  Acl acl_of(const Object& object) const;
   std::string owner_of(const Object& object) const { return acl_of(object).owner; }
   // Null if it was dropped while the session logged in.
   const Object* database() const { return catalog_.schema()->find<DatabaseEntry>(database_); }
@@ -98,6 +99,7 @@ class SessionRights final : private ObjectObserver {
   void adopt();
   std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
   bool may_use_role_of_settings();
+  Acl acl_of(const Object& object, Rights& rights) const;
   bool meets(const Requirement& requirement, Rights& rights);
   void check_and_approve(const std::vector<Requirement>& requirements, Approvals& approvals);
 
@@ -114,6 +116,7 @@ class SessionRights final : private ObjectObserver {
   CatalogView& catalog_;
   Transaction& transaction_;
   ObjectId database_{};
+  std::map<ObjectId, std::string> owners_of_temporaries_;
 };
 
 [[noreturn]] void fail_permission_denied(const Object& object);

@@ -77,6 +77,10 @@ void TransactionBlock::check_deferred() try {
   const auto refusal = MemoryRefusal::allowed();
   sharing_->triggers.fire_deferred(/*all=*/true);
   sharing_->checks.check_before_commit();
+  if (!sharing_->last_step) return;
+  cursors_.close_unheld();
+  portals_.end_all();
+  sharing_->last_step();
 } catch (...) {
   rollback();
   throw;

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <forward_list>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -103,6 +104,8 @@ class TransactionBlock {
   void make_implicit_block();
   void make_explicit() { state_ = State::explicit_block; }
   void commit();
+  // It runs before each later commit, once no query is open. If it fails, the transaction is rolled back.
+  void set_last_step(std::function<void()> step) { sharing().last_step = std::move(step); }
   void commit_if_implicit() {
     if (is_open() && !is_explicit()) commit();
   }
@@ -162,7 +165,7 @@ class TransactionBlock {
     TriggerQueue::Mark triggers = {};
   };
 
-  // A session that uses no foreign key, no trigger and no FOR SHARE goes without.
+  // A session that uses no foreign key, trigger, FOR SHARE or temporary table goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.share_table_, block.transaction_),
@@ -171,6 +174,7 @@ class TransactionBlock {
     RowShares shares;
     ForeignKeyChecks checks;
     TriggerQueue triggers{checks.modes()};
+    std::function<void()> last_step;
   };
 
   Sharing& sharing() {

@@ -274,6 +274,13 @@ Failure Session::sync() {
   });
 }
 
+void Session::close() {
+  state_->block.rollback();
+  state_->catalog.drop_temporaries();
+}
+
+bool Session::has_temporary_tables() const { return state_->catalog.has_temporaries(); }
+
 void Session::fail() { state_->block.fail(); }
 
 void Session::end_preparation() {

@@ -96,6 +96,9 @@ class Session {
                             absl::FunctionRef<void()> on_bound, Completion& completion);
   // Commits the implicit transaction, if there is one.
   [[nodiscard]] Failure sync();
+  // Drops its temporary tables, which may wait for the log. Without this, the next primary does.
+  void close();
+  bool has_temporary_tables() const;
   // For an error that arose outside the session, such as a malformed message.
   void fail();
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()

@@ -1,6 +1,7 @@
 #include "sql/statements/housekeeping.h"
 
 #include "base/check.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
@@ -24,6 +25,7 @@ void discard_all(Execution& execution) {
   execution.session().prepared_queries.clear();
   execution.session().block.advisory_locks().unlock_all();
   forget_sequence_values(execution);
+  discard_temporaries(execution.session());
 }
 
 void forget_statistics(Execution& execution) {
@@ -66,7 +68,8 @@ std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
     case ast::DiscardStmt::Kind::plans:
       return make_action("DISCARD PLANS", do_nothing);
     case ast::DiscardStmt::Kind::temporary:
-      return make_action("DISCARD TEMP", do_nothing);
+      return make_action("DISCARD TEMP",
+                         [](Execution& execution) { discard_temporaries(execution.session()); });
   }
   UNREACHABLE();
 }

@@ -14,7 +14,6 @@ std::optional<Value> no_rows(const Expression& /*call*/, std::span<const Value> 
 }
 
 bool never_so(Value /*object*/) { return false; }
-int64_t no_temporary_schema() { return 0; }
 std::string_view in_data_directory(Value /*tablespace*/) { return ""; }
 
 // As "name=value".
@@ -38,7 +37,6 @@ Routines absent_feature_routines() {
   Routines all = {
       {"pg_get_ruledef", {oid, boolean}, text, no_such_object, stable},
       {"pg_is_other_temp_schema", {oid}, boolean, strict<never_so>, stable},
-      {"pg_my_temp_schema", {}, oid, strict<no_temporary_schema>, stable},
       {.name = "pg_options_to_table",
        .parameters = {texts},
        .result = record,

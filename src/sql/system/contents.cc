@@ -261,6 +261,7 @@ void fill_classes(RowWriter& writer) {
     add_class(writer, {"oid", id}, name, kind, columns);
     writer.amend({{"relnamespace", holder.parent}});
     writer.amend_rights(holder, "relowner", "relacl");
+    if (is_temporary(id)) writer.amend({{"relpersistence", "t"}});
     if (id != holder.id) writer.amend({{"relacl", Value::null()}});
   };
   for (const Table* table : writer.tables()) {

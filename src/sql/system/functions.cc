@@ -142,7 +142,7 @@ Value current_schemas(Call call, bool with_implicit) {
   const SearchPath& path = execution_of(call).session().search_path();
   std::vector<Value> schemas;
   for (const ObjectId space : path.searched()) {
-    if (space == pg_catalog_id && !with_implicit && std::ranges::count(path.listed(), space) == 0) continue;
+    if (!with_implicit && std::ranges::count(path.listed(), space) == 0) continue;
     schemas.push_back(Value::of_bytes(name_of_namespace(execution_of(call).schema(), space)));
   }
   return Array::pack(schemas, call.arena());
@@ -150,6 +150,11 @@ Value current_schemas(Call call, bool with_implicit) {
 
 std::string user_name(Call call, int64_t oid) {
   return name_of_role(call.context, oid).value_or(fmt::format("unknown (OID={})", oid));
+}
+
+int64_t own_temporary_schema(Call call) {
+  const Object* space = execution_of(call).schema().holder_of(temporary_namespace_id);
+  return space == nullptr ? 0 : static_cast<int64_t>(space->id);
 }
 
 bool is_publishable(Value /*relation*/) { return false; }
@@ -168,6 +173,7 @@ Routines description_routines() {
       {"pg_get_indexdef", {oid}, text, strict<plain_index_definition>, stable},
       {"pg_get_indexdef", {oid, int4, boolean}, text, strict<index_definition>, stable},
       {"pg_get_userbyid", {oid}, name, strict<user_name>, stable},
+      {"pg_my_temp_schema", {}, oid, strict<own_temporary_schema>, stable},
       {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, stable},
       {"pg_table_is_visible", {oid}, boolean, strict<table_is_visible>, stable},
       {"pg_type_is_visible", {oid}, boolean, strict<type_is_visible>, stable},

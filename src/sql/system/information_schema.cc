@@ -227,7 +227,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         WHERE attnotnull AND relkind IN ('r', 'p'))"},
     {"tables", R"(
       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, CASE
-        relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END::varchar AS table_type, NULL::name AS
+        WHEN relkind = 'v' THEN 'VIEW' WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE'
+        END::varchar AS table_type, NULL::name AS
         self_referencing_column_name, NULL::varchar AS reference_generation, NULL::name AS
         user_defined_type_catalog, NULL::name AS user_defined_type_schema, NULL::name AS
         user_defined_type_name, CASE WHEN relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS

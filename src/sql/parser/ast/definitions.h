@@ -66,6 +66,9 @@ struct PartitionClause {
   bool concurrently = false;
 };
 
+enum class OnCommit : uint8_t { preserve_rows, delete_rows, drop };
+
+// TEMPORARY arrives as the schema pg_temp, here and in the other statements that make a relation.
 struct CreateTableStmt {
   ObjectName table;
   List<TableElement> elements;
@@ -73,6 +76,7 @@ struct CreateTableStmt {
   bool if_not_exists;
   const PartitionKeyDef* partition_key = nullptr;
   const PartitionClause* partition_of = nullptr;  // Then its columns have no types.
+  std::optional<OnCommit> on_commit = {};
 };
 
 struct IndexItem {
@@ -235,6 +239,7 @@ struct CreateTableAsStmt {
   const SelectStmt* query;
   bool with_data;
   bool if_not_exists;
+  std::optional<OnCommit> on_commit = {};
 };
 
 struct CreateEnumStmt {

@@ -45,9 +45,7 @@ ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
   reject(raw.n_inh_relations > 0 && raw.partbound == nullptr, "inheritance");
   reject(raw.partspec != nullptr && raw.partbound != nullptr, "a partition that is itself partitioned");
   reject(raw.of_typename != nullptr, "a typed table");
-  reject(raw.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   reject(is_given(raw.tablespacename) || is_given(raw.access_method), "TABLESPACE or USING");
-  reject(*raw.relation->relpersistence != 'p', "a temporary or unlogged table");
   const auto element = [&](const RawNode& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
       return make<ast::TableElement>(constraint(*node.constraint));
@@ -55,14 +53,15 @@ ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
     reject(node.node_case != PG_QUERY__NODE__NODE_COLUMN_DEF, "CREATE TABLE ... LIKE");
     return make<ast::TableElement>(column_definition(*node.column_def));
   };
-  return {table_name(*raw.relation),
+  return {new_relation_name(*raw.relation),
           each(nodes(raw.table_elts, raw.n_table_elts), element),
           options(nodes(raw.options, raw.n_options)),
           raw.if_not_exists != 0,
           raw.partspec == nullptr ? nullptr : arena_.make(partition_key(*raw.partspec)),
           raw.partbound == nullptr
               ? nullptr
-              : arena_.make(partition_clause(*raw.inh_relations[0]->range_var, raw.partbound))};
+              : arena_.make(partition_clause(*raw.inh_relations[0]->range_var, raw.partbound)),
+          on_commit(raw.oncommit)};
 }
 
 ast::PartitionKeyDef Transformer::partition_key(const PgQuery__PartitionSpec& raw) {

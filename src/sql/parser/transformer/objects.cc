@@ -104,9 +104,9 @@ Stmt Transformer::object_statement(const RawNode& node) {
     }
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT: {
       const PgQuery__CreateSeqStmt& raw = *node.create_seq_stmt;
-      reject(*raw.sequence->relpersistence != 'p', "a temporary or unlogged sequence");
-      return make<Stmt>(ast::CreateSequenceStmt{
-          table_name(*raw.sequence), options(nodes(raw.options, raw.n_options)), raw.if_not_exists != 0});
+      return make<Stmt>(ast::CreateSequenceStmt{new_relation_name(*raw.sequence),
+                                                options(nodes(raw.options, raw.n_options)),
+                                                raw.if_not_exists != 0});
     }
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT: {
       const PgQuery__AlterSeqStmt& raw = *node.alter_seq_stmt;
@@ -208,15 +208,14 @@ ast::CreateViewStmt Transformer::create_view(const PgQuery__ViewStmt& raw) {
 ast::CreateTableAsStmt Transformer::create_table_as(const PgQuery__IntoClause& into, const RawNode& query,
                                                     bool if_not_exists) {
   reject(query.node_case != PG_QUERY__NODE__NODE_SELECT_STMT, "CREATE TABLE AS EXECUTE");
-  reject(*into.rel->relpersistence != 'p', "a temporary or unlogged table");
-  reject(into.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   reject(is_given(into.table_space_name) || is_given(into.access_method), "TABLESPACE or USING");
-  return {table_name(*into.rel),
+  return {new_relation_name(*into.rel),
           identifiers(nodes(into.col_names, into.n_col_names)),
           options(nodes(into.options, into.n_options)),
           select(*query.select_stmt),
           into.skip_data == 0,
-          if_not_exists};
+          if_not_exists,
+          on_commit(into.on_commit)};
 }
 
 ast::CommentStmt Transformer::comment(const PgQuery__CommentStmt& raw) {

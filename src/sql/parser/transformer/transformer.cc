@@ -20,6 +20,23 @@ ast::ObjectName Transformer::table_name(const PgQuery__RangeVar& table) {
   return {text(table.schemaname), text(table.relname), table.location + 1, table.inh == 0};
 }
 
+ast::ObjectName Transformer::new_relation_name(const PgQuery__RangeVar& relation) {
+  reject(*relation.relpersistence == 'u', "UNLOGGED");
+  ast::ObjectName name = table_name(relation);
+  if (*relation.relpersistence != 't') return name;
+  if (!name.schema.empty() && name.schema != "pg_temp")
+    fail(sqlstate::invalid_table_definition, "cannot create temporary relation in non-temporary schema");
+  name.schema = "pg_temp";
+  return name;
+}
+
+std::optional<ast::OnCommit> Transformer::on_commit(PgQuery__OnCommitAction action) {
+  if (action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) return std::nullopt;
+  if (action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP) return ast::OnCommit::drop;
+  return action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS ? ast::OnCommit::delete_rows
+                                                                    : ast::OnCommit::preserve_rows;
+}
+
 ast::List<ast::ObjectName> Transformer::table_names(RawNodes list) {
   return each(list, [&](const RawNode& node) { return table_name(*node.range_var); });
 }

@@ -32,6 +32,8 @@ class Transformer {
   ast::Identifiers identifiers(RawNodes list);
   ast::ObjectName object_name(RawNodes parts);
   ast::ObjectName table_name(const PgQuery__RangeVar& table);
+  ast::ObjectName new_relation_name(const PgQuery__RangeVar& relation);
+  static std::optional<ast::OnCommit> on_commit(PgQuery__OnCommitAction action);
   ast::TypeName type_name(const PgQuery__TypeName& type);
   ast::List<ast::ObjectName> table_names(RawNodes list);
   ast::List<ast::Option> options(RawNodes list);

@@ -1,0 +1,23 @@
+// Temporary tables and sequences. Their definitions lie only in their session's CatalogView, so making one
+// outdates no other session's plans. Their rows lie in ordinary trees.
+//   TE1. No permanent object depends on a temporary one, since that would outlive it. A temporary one may
+//        depend on a permanent one, which others can then drop without seeing it.
+//   TE2. Each committed tree of a temporary table has a record. So the next primary finds those that a
+//        session has left behind.
+#pragma once
+
+#include "spillway/transaction.h"
+#include "sql/catalog/schema.h"
+
+namespace spillway::sql {
+
+// TE1, for an object of either sort that is about to be stored.
+void check_temporary_or_not(const Object& object);
+// TE2, when a temporary object changes. Either version may be null.
+Status record_temporary_trees(Transaction& transaction, const Object* old, const Object* now);
+
+// These work in transactions of their own. What they fail to drop is left to the next primary.
+void drop_temporary_trees(Database& database, const ObjectChanges& objects);
+void drop_abandoned_temporary_trees(Database& database);
+
+}  // namespace spillway::sql

@@ -1,0 +1,79 @@
+// Temporary tables beside other sessions, and what they leave behind.
+#include "base/testing/status_matchers.h"
+#include "sql/testing/test_engine.h"
+
+namespace spillway::sql {
+namespace {
+
+TreeId tree_read_by(TestSession& sql, std::string_view query) {
+  return sql.prepare(query)->plan().tables.front();
+}
+
+bool tree_exists(TestEngine& engine, TreeId tree) {
+  Transaction transaction((*engine).database());
+  CHECK_OK(transaction.begin({}));
+  return transaction.lock_tree(tree, LockMode::shared).ok();
+}
+
+TEST(TemporaryTables, OthersSeeNeitherThemNorAChangeOfTheSchema) {
+  with_engine([](TestEngine& engine) {
+    TestSession one(engine);
+    TestSession other(engine);
+    other.must("CREATE TABLE t AS SELECT 1 AS n");
+    const SchemaVersion version = other.prepare("TABLE t")->plan().schema->version();
+    one.must("CREATE TEMP TABLE t AS SELECT 2 AS n");
+    for (int round = 0; round < 3; ++round) {
+      EXPECT_EQ(one("TABLE t"), "2");
+      EXPECT_EQ(other("TABLE t"), "1");
+    }
+    EXPECT_EQ(other("TABLE pg_temp.t"), "42P01");
+    EXPECT_EQ(other.prepare("TABLE t")->plan().schema->version(), version);
+  });
+}
+
+TEST(TemporaryTables, TheirTreesGoWithTheSessionOrElseWithThePrimary) {
+  with_engine([](TestEngine& engine) {
+    for (const bool ends_cleanly : {true, false}) {
+      TreeId tree{};
+      {
+        TestSession sql(engine);
+        sql.must("CREATE TEMP TABLE t (n int); INSERT INTO t VALUES (1)");
+        sql.must("ALTER TABLE t ALTER n TYPE text");
+        tree = tree_read_by(sql, "TABLE t");
+        if (ends_cleanly) sql->close();
+      }
+      EXPECT_EQ(tree_exists(engine, tree), !ends_cleanly);
+      engine.restart();
+      EXPECT_FALSE(tree_exists(engine, tree));
+    }
+  });
+}
+
+TEST(TemporaryTables, TheyTakeAPrivilegeAndBelongToTheRoleThatMadeThem) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must(
+        "CREATE ROLE ann; CREATE ROLE bob; SET ROLE ann; CREATE TEMP TABLE t (id serial); CREATE INDEX ON t "
+        "(id)");
+    EXPECT_EQ(sql("INSERT INTO pg_temp.t DEFAULT VALUES RETURNING id"), "1");
+    EXPECT_EQ(sql("SET ROLE bob; TABLE t"), "42501");
+    sql.must("RESET ROLE; REVOKE TEMPORARY ON DATABASE spillway FROM PUBLIC");
+    EXPECT_EQ(sql("SET ROLE bob; CREATE TEMP TABLE u ()"), "42501");
+  });
+}
+
+TEST(TemporaryTables, OneWhoseTypesOthersHaveDroppedCanStillBeDropped) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession other(engine);
+    sql.must("CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int; CREATE SEQUENCE q");
+    sql.must("CREATE TEMP TABLE t (e e, d d, n int DEFAULT nextval('q')); INSERT INTO t VALUES ('a', 1)");
+    other.must("DROP TYPE e, d; DROP SEQUENCE q");
+    EXPECT_EQ(sql("TABLE t"), "a|1|1");
+    EXPECT_EQ(sql("INSERT INTO t VALUES ('a', 1)"), "42704");
+    sql.must("SELECT count(*) FROM pg_depend; SELECT count(*) FROM pg_class; DROP TABLE t");
+  });
+}
+
+}  // namespace
+}  // namespace spillway::sql
