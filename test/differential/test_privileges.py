@@ -12,7 +12,10 @@ SETUP = """CREATE SCHEMA s AUTHORIZATION ann; GRANT USAGE ON SCHEMA s TO PUBLIC;
 SET search_path = s; SET ROLE ann
 CREATE TABLE t (id int PRIMARY KEY, x int, y int); CREATE TABLE u (id int PRIMARY KEY, x serial, y int)
 CREATE SEQUENCE q; CREATE TYPE mood AS ENUM ('calm'); CREATE VIEW v AS SELECT id, x, y + 1 AS y FROM t
-SET ROLE bob; CREATE VIEW w AS SELECT v.id, u.x, 3 AS y FROM v JOIN u USING (id); RESET ROLE"""
+CREATE FUNCTION as_owner() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT current_user || count(x)::text FROM s.t'
+CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; SET ROLE bob
+CREATE FUNCTION as_caller() RETURNS text LANGUAGE plpgsql AS 'BEGIN PERFORM y FROM s.u; RETURN s.as_owner() || current_user; END'
+CREATE VIEW w AS SELECT v.id, u.x, 3 AS y FROM v JOIN u USING (id); RESET ROLE"""
 STATE = [
     "SELECT relname, pg_get_userbyid(relowner), item FROM pg_class LEFT JOIN"
     " unnest(coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::\"char\", relowner))::text[]) item ON true"
@@ -26,6 +29,8 @@ STATE = [
     f"SELECT roleid::regrole, member::regrole, admin_option FROM pg_auth_members WHERE pg_get_userbyid(member) IN {OURS}",
     f"SELECT rolname, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolconnlimit, rolvaliduntil"
     f" FROM pg_roles WHERE rolname IN {OURS}",
+    "SELECT proname, proowner::regrole, coalesce(proacl, acldefault('f', proowner))::text FROM pg_proc"
+    " WHERE pronamespace = 's'::regnamespace",
     "SELECT table_name FROM information_schema.tables WHERE table_schema = 's'",
     "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 's'",
     "SELECT sequence_name FROM information_schema.sequences",
@@ -56,11 +61,11 @@ class Generator:
 
     def change(self):
         role, other, relation = self.pick(ROLES), self.pick(ROLES), self.pick("tuvwn")
-        on_tables = self.pick(["ALL"] + 3 * [self.some(["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES"])])
+        on_tables = self.pick(["ALL"] + 3 * [self.some(["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"])])
         on_columns = f"{self.pick(['SELECT', 'SELECT', 'INSERT', 'UPDATE', 'REFERENCES', 'ALL'])} ({self.some(COLUMNS)})"
         on_sequences = self.some(["USAGE", "SELECT", "UPDATE"])
         future = self.pick([f"{on_tables} ON TABLES", f"{on_sequences} ON SEQUENCES"])
-        owned = self.pick([f"{'VIEW' if relation in 'vw' else 'TABLE'} {relation}", "SEQUENCE q", "TYPE mood", "SCHEMA s"])
+        owned = self.pick([f"{'VIEW' if relation in 'vw' else 'TABLE'} {relation}", "SEQUENCE q", "TYPE mood", "SCHEMA s", "FUNCTION as_owner"])
         attribute = self.pick(["INHERIT", "INHERIT", "NOINHERIT", "CREATEROLE", "NOCREATEROLE", "NOCREATEROLE", "CREATEDB", "LOGIN",
                                "CONNECTION LIMIT 3", "VALID UNTIL '2040-01-01'", "PASSWORD NULL"])
         return self.pick([
@@ -69,6 +74,7 @@ class Generator:
             self.grant_or_revoke(self.pick([f"{self.some(['USAGE', 'CREATE'])} ON SCHEMA s", "USAGE ON TYPE mood"])),
             self.pick(["GRANT USAGE ON SCHEMA s TO PUBLIC", f"GRANT SELECT ON ALL SEQUENCES IN SCHEMA s TO {role}"]),
             f"ALTER DEFAULT PRIVILEGES {self.maybe('FOR ROLE ' + role)} {self.maybe('IN SCHEMA s', 2)} {self.grant_or_revoke(future)}",
+            self.grant_or_revoke(f"EXECUTE ON FUNCTION {self.pick(['as_owner', 'as_caller()', 'pass'])}"),
             f"GRANT {role} TO {other} {self.maybe('WITH ADMIN OPTION')}",
             *2 * [f"REVOKE {self.maybe('ADMIN OPTION FOR')} {role} FROM {self.some(ROLES)}"],
             f"ALTER ROLE {role} {attribute}",
@@ -93,6 +99,9 @@ class Generator:
             f"UPDATE {table} SET {column} = {self.pick(['1', another])} {where} {returning}",
             f"DELETE FROM {table} {where} {returning}",
             f"WITH gone AS (DELETE FROM {table} {where}) SELECT 1",
+            f"SELECT {self.maybe('s.')}{self.pick(['as_owner', 'as_caller'])}()",
+            f"CREATE TRIGGER g BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION pass(); "
+            + self.pick([f"DROP TRIGGER g ON {table}", "SELECT 1 / 0"]),
             self.pick(["EXECUTE reading", "EXECUTE writing"]),
             self.pick([f"TRUNCATE {table}", f"ALTER TABLE {table} ALTER y DROP DEFAULT", f"CREATE INDEX i ON {table} (y); DROP INDEX i"]),
             f"LOCK {relation} IN {self.pick(['ACCESS SHARE', 'ROW SHARE', 'ROW EXCLUSIVE', 'EXCLUSIVE'])} MODE; SELECT 1",

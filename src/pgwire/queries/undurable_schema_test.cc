@@ -39,7 +39,7 @@ TEST(UndurableSchema, NobodyIsShownARowOnTheStrengthOfAGrantThatMayBeLost) {
          [](TestServer& server, TestClient&, const std::string&) {
            for (int client = 0; client < 3; ++client) {
              TestClient reader = server.log_in();
-             EXPECT_EQ(reader.query("SET ROLE ann"), "C(SET) S(is_superuser=off) Z(I)");
+             EXPECT_EQ(reader.query("SET ROLE ann"), "C(SET) S(is_superuser) Z(I)");
              for (int round = 0; round < 3; ++round)
                EXPECT_EQ(answer(reader, query_message("TABLE t")), refusal);
            }

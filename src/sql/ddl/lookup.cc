@@ -7,9 +7,9 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/functions.h"
+#include "sql/ddl/temporary_tables.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/tree.h"
-#include "sql/ddl/temporary_tables.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
 

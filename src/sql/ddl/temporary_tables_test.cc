@@ -75,5 +75,26 @@ TEST(TemporaryTables, OneWhoseTypesOthersHaveDroppedCanStillBeDropped) {
   });
 }
 
+TEST(TemporaryTables, NorDoesADroppedFunctionDoWorseThanFailTheirStatements) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession other(engine);
+    sql.must("CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+    sql.must("CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
+    sql.must("CREATE TEMP TABLE t (n int DEFAULT one() CHECK (n = one())); CREATE TEMP TABLE u (n int)");
+    sql.must("CREATE TRIGGER g BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION pass()");
+    sql.must("INSERT INTO t DEFAULT VALUES; INSERT INTO u VALUES (1)");
+    other.must("DROP FUNCTION one, pass");
+    for (const std::string table : {"t", "u"}) {
+      EXPECT_EQ(sql("INSERT INTO " + table + " DEFAULT VALUES"), "42883") << table;
+      EXPECT_EQ(sql("TABLE " + table), "1");
+    }
+    sql("SELECT pg_get_triggerdef(oid) FROM pg_trigger");
+    sql("SELECT pg_get_constraintdef(oid) FROM pg_constraint");
+    sql("SELECT u, to_json(u) FROM u");
+    sql.must("DROP TABLE t, u");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::sql

@@ -57,7 +57,8 @@ Value require_for_domain(const Expression& node, EvaluationContext& context) {
 
 const UserType& domain_with_id(ObjectId id, const Planner& planner) {
   const auto* domain = planner.schema().find<UserType>(id);
-  if (domain == nullptr) fail(sqlstate::data_corrupted, "the domain of a column is not in the catalog");
+  // TE1 in catalog/temporaries.h.
+  if (domain == nullptr) fail(sqlstate::undefined_object, "the domain of a column does not exist");
   return *domain;
 }
 

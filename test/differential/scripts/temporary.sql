@@ -65,3 +65,11 @@ TABLE copied
 CREATE TEMP TABLE copied (n int)
 DISCARD ALL
 TABLE copied
+
+CREATE FUNCTION staged_sum(n int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN CREATE TEMP TABLE numbers ON COMMIT DROP AS SELECT generate_series(1, n) AS k; RETURN (SELECT sum(k) FROM numbers); END $$
+SELECT staged_sum(3)
+SELECT staged_sum(4)
+CREATE TEMP TABLE pairs AS SELECT 1 AS a, 'b' AS b
+SELECT pairs::text, to_json(pairs)::text FROM pairs
+DO $$ DECLARE p pairs%ROWTYPE; BEGIN SELECT * INTO p FROM pairs; INSERT INTO pairs VALUES (p.a + 1, p.b); END $$
+TABLE pairs

@@ -142,7 +142,7 @@ const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::F
       call.is_within_group ? resolve_ordered_set_aggregate(name, arguments, order, binder_)
       : collects           ? resolve_collecting_aggregate(name, arguments, order, call.distinct, binder_)
                            : resolve_aggregate(name, arguments, binder_);
-  if (arguments.empty() && !call.star) {
+  if (arguments.empty() && !call.star && !call.is_within_group) {
     fail(sqlstate::wrong_object_type, "{}(*) must be used to call a parameterless aggregate function", name);
   }
   if (inside_aggregate_) fail(sqlstate::grouping_error, "aggregate function calls cannot be nested");

@@ -209,7 +209,7 @@ struct FunctionCall {
   Identifiers argument_names;      // Of the last arguments.
   bool is_variadic = false;        // The last argument has the word VARIADIC.
   bool is_in_stored_text = false;  // Then only an id means a user's function (catalog/references.h).
-  bool is_within_group = false;  // Then `order_by` is that of WITHIN GROUP.
+  bool is_within_group = false;    // Then `order_by` is that of WITHIN GROUP.
 };
 
 // A function that is called without brackets, such as CURRENT_DATE.
