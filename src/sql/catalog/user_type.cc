@@ -30,7 +30,7 @@ DeclaredType type_defined_by(const Object& object) {
 
 const Object* first_type_on_path(const Schema& schema, const SearchPath& path, std::string_view name) {
   if (is_builtin_type_name(name)) return nullptr;
-  for (const ObjectId space : path.listed()) {
+  for (const ObjectId space : path.searched()) {
     if (const Object* type = as_type(schema.holder_of(space, name), name)) return type;
   }
   return nullptr;

@@ -43,7 +43,7 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
     if (std::ranges::none_of(events, [&](TriggerEvent event) { return trigger->is_for(event); })) continue;
     const auto* function = planner.schema().find<StoredFunction>(trigger->function);
     if (function == nullptr)
-      fail(sqlstate::data_corrupted, R"(the catalog lacks the function of trigger "{}")", trigger->name);
+      fail(sqlstate::undefined_function, R"(the function of trigger "{}" is gone)", trigger->name);
     const auto is_watched = [&](uint16_t column) {
       return std::ranges::count(trigger->columns, defined_on->number_of_column(column)) > 0;
     };

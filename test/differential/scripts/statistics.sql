@@ -12,12 +12,12 @@ SELECT stddev(x) FROM (VALUES (1e300::float8), (-1e300)) v(x)
 SELECT stddev(t) FROM m
 SELECT stddev(d) FROM m
 
-SELECT g, percentile_cont(0.5) WITHIN GROUP (ORDER BY i), percentile_cont(0.99) WITHIN GROUP (ORDER BY n DESC), percentile_disc(0.25) WITHIN GROUP (ORDER BY t), mode() WITHIN GROUP (ORDER BY t) FROM m GROUP BY g
+SELECT g, percentile_cont(0.5) WITHIN GROUP (ORDER BY i), percentile_cont(0.99) WITHIN GROUP (ORDER BY n DESC), percentile_disc(0.25) WITHIN GROUP (ORDER BY t), mode() WITHIN GROUP (ORDER BY t) FROM m GROUP BY g ORDER BY g
 SELECT percentile_cont(0.37) WITHIN GROUP (ORDER BY d), percentile_disc(0) WITHIN GROUP (ORDER BY d), percentile_disc(1) WITHIN GROUP (ORDER BY i), mode() WITHIN GROUP (ORDER BY g DESC) FROM m WHERE id < 30
 SELECT percentile_cont(ARRAY[0, 0.1, NULL, 1]) WITHIN GROUP (ORDER BY f), percentile_disc(ARRAY[0.9, 0.5]) WITHIN GROUP (ORDER BY n) FILTER (WHERE g > 2) FROM m
 SELECT percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY i), percentile_disc(0.5) WITHIN GROUP (ORDER BY NULL::int) FROM m
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i), mode() WITHIN GROUP (ORDER BY i) FROM m WHERE false
-SELECT g FROM m GROUP BY g HAVING percentile_cont(0.5) WITHIN GROUP (ORDER BY i) > 48
+SELECT g FROM m GROUP BY g HAVING percentile_cont(0.5) WITHIN GROUP (ORDER BY i) > 48 ORDER BY g
 SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY i) FROM m
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM m
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i, n) FROM m
