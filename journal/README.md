@@ -127,6 +127,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How do nodes prove their roles and hide their traffic?](roles-and-encryption.md) | By Noise KK, with keys derived for each role |
 | [What keeps a storage node from bringing back a dropped user?](signed-head.md) | One signed head, which keepers, database nodes and etcd remember |
 | [Where do grants live, and what does checking them cost?](privileges.md) | In sealed rows; a shared plan remembers who has passed |
+| [Where do temporary tables live?](temporary-tables.md) | Their definitions in the session, and their rows in ordinary trees |
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
 - [The archive and the log's limit are settings of the cluster](cluster-settings.md)
 | [How does anyone see who blocks, at little cost to payments?](seeing-sessions.md) | Sessions publish their state, and one task samples them all |

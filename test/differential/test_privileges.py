@@ -65,7 +65,8 @@ class Generator:
         on_columns = f"{self.pick(['SELECT', 'SELECT', 'INSERT', 'UPDATE', 'REFERENCES', 'ALL'])} ({self.some(COLUMNS)})"
         on_sequences = self.some(["USAGE", "SELECT", "UPDATE"])
         future = self.pick([f"{on_tables} ON TABLES", f"{on_sequences} ON SEQUENCES"])
-        owned = self.pick([f"{'VIEW' if relation in 'vw' else 'TABLE'} {relation}", "SEQUENCE q", "TYPE mood", "SCHEMA s", "FUNCTION as_owner"])
+        owned = self.pick([f"{'VIEW' if relation in 'vw' else 'TABLE'} {relation}", "SEQUENCE q", "TYPE mood", "SCHEMA s",
+                           "FUNCTION as_owner"])
         attribute = self.pick(["INHERIT", "INHERIT", "NOINHERIT", "CREATEROLE", "NOCREATEROLE", "NOCREATEROLE", "CREATEDB", "LOGIN",
                                "CONNECTION LIMIT 3", "VALID UNTIL '2040-01-01'", "PASSWORD NULL"])
         return self.pick([
