@@ -82,6 +82,18 @@ void FromClause::add_target(const TableSlots& slots, std::string alias) {
                    columns_of(table, slots.first, planner_.arena())));
 }
 
+void FromClause::join_target(const TableSlots& slots, std::string alias, const Expression* on,
+                             bool keeps_unmatched) {
+  JoinGroup source = std::exchange(group_, {});
+  add_target(slots, std::move(alias));
+  add_condition(on);
+  if (!keeps_unmatched) return group_.merge(std::move(source));
+  has_outer_join_ = true;
+  JoinGroup target = std::exchange(group_, {});
+  group_.items.push_back(
+      {.members = source.members() | target.members(), .sides = {std::move(source), std::move(target)}});
+}
+
 const Relation* FromClause::relation_holding(Slot slot) const {
   const auto found =
       std::ranges::find_if(relations_, [&](const Relation& relation) { return relation.holds(slot); });

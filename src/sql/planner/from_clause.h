@@ -87,6 +87,8 @@ class FromClause {
   Conditions take_conditions(absl::FunctionRef<bool(Slot)> is_read);
   // For the table that an UPDATE or a DELETE changes.
   void add_target(const TableSlots& slots, std::string alias);
+  // For that of MERGE, which is joined to all the rest.
+  void join_target(const TableSlots& slots, std::string alias, const Expression* on, bool keeps_unmatched);
   void add_condition(const Expression* condition) { add_condition(condition, group_); }
 
   const Names& names() const { return names_; }

@@ -9,6 +9,7 @@
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/modify.h"
+#include "sql/planner/new_rows.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/select.h"
 #include "sql/planner/table_rules.h"
@@ -101,25 +102,24 @@ class InsertPlanner {
         planner_(planner),
         target_(insert.target, planner),
         table_(target_.table),
-        defaults_(table_.columns.size()),
-        parts_{.writer = plan_writer(table_, planner), .row = planner.add_slots(table_.columns.size())} {}
+        parts_{.writer = plan_writer(table_, planner), .row = planner.add_slots(table_.columns.size())},
+        rows_(table_, parts_.row, insert.columns, insert.overriding, planner) {}
 
   std::unique_ptr<Command> plan() {
-    find_columns();
     if (insert_.source == nullptr) {
-      add_row({});
+      parts_.rows.push_back(rows_.plan({}));
     } else if (is_plain_values(*insert_.source)) {
       add_values(insert_.source->values);
     } else {
       add_query(*insert_.source);
     }
-    planner_.require_on_columns(table_, Privileges::insert, std::span(columns_).first(given_columns_));
+    rows_.require_privilege();
     if (insert_.on_conflict != nullptr) parts_.on_conflict = plan_on_conflict(*insert_.on_conflict);
     RowWrites writes{.inserts = true};
     if (parts_.on_conflict && parts_.on_conflict->update)
       writes.updated_columns = columns_set_by(parts_.on_conflict->update->change);
     plan_foreign_keys(parts_.writer, writes, planner_);
-    parts_.returning = plan_returning(insert_.returning, target_.names_at(parts_.row, planner_), planner_);
+    if (!insert_.returning.empty()) add_returning();
     parts_.is_hinted = !parts_.query && parts_.rows.size() * table_.indexes.size() <= lookahead;
     for (std::vector<Assignment>& row : parts_.rows) {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
@@ -138,6 +138,13 @@ class InsertPlanner {
   }
 
  private:
+  void add_returning() {
+    Names names = target_.names_at(parts_.row, planner_);
+    parts_.xmax = planner_.add_slots(1);
+    names.add_system_column("xmax", *parts_.xmax, planner_.arena());
+    parts_.returning = plan_returning(insert_.returning, names, planner_);
+  }
+
   void plan_routing() {
     PartitionMap& map = use_partition_map(table_, planner_.plan());
     for (const IndexColumn& part : map.key().columns) {
@@ -148,19 +155,6 @@ class InsertPlanner {
         arbiters_of_partitions(map, parts_.on_conflict->arbiters, insert_.on_conflict->has_target());
   }
 
-  void find_columns() {
-    for (const std::string_view name : insert_.columns) {
-      const size_t column = target_column(table_, name);
-      if (std::ranges::count(columns_, column) > 0) {
-        fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
-      }
-      columns_.push_back(column);
-    }
-    for (size_t column = 0; insert_.columns.empty() && column < table_.columns.size(); ++column) {
-      columns_.push_back(column);
-    }
-  }
-
   void add_values(ast::List<ast::Exprs> rows) {
     if (rows.size() * table_.columns.size() > max_values) {
       fail(sqlstate::program_limit_exceeded,
@@ -168,22 +162,12 @@ class InsertPlanner {
     }
     const Names none;
     Clause clause(planner_, none, "VALUES");
-    for (const ast::Exprs row : rows) {
-      std::vector<const Expression*> values;
-      for (const ast::Expr& item : row) {
-        if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
-          for (const RowMember& member : *members) values.push_back(member.value);
-        } else {
-          values.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
-        }
-      }
-      add_row(values);
-    }
+    for (const ast::Exprs row : rows) parts_.rows.push_back(rows_.plan(row, clause));
   }
 
   void add_query(const ast::SelectStmt& select) {
     std::vector<Type> destinations;
-    for (const size_t column : columns_) destinations.push_back(table_.columns[column].type);
+    for (const size_t column : rows_.columns()) destinations.push_back(table_.columns[column].type);
     PlannedQuery query = plan_query(select, planner_, destinations);
     is_query_pure_ = planner_.plan().externals.empty() && planner_.plan().writes_as.empty();
     std::vector<const Expression*> values;
@@ -191,49 +175,8 @@ class InsertPlanner {
       query_slots_.push_back(query.first + static_cast<Slot>(values.size()));
       values.push_back(make_column(query_slots_.back(), column.type, column.name, planner_.arena()));
     }
-    add_row(values);
+    parts_.rows.push_back(rows_.plan(values));
     parts_.query = std::move(query.root);
-  }
-
-  // A null value stands for DEFAULT.
-  void add_row(Expressions values) {
-    if (values.size() > columns_.size()) {
-      fail(sqlstate::syntax_error, "INSERT has more expressions than target columns");
-    }
-    if (values.size() < insert_.columns.size()) {
-      fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
-    }
-    given_columns_ = std::max(given_columns_, values.size());
-    std::vector<Assignment>& row = parts_.rows.emplace_back(table_.columns.size());
-    for (size_t i = 0; i < values.size(); ++i) {
-      const Column& column = table_.columns[columns_[i]];
-      if (values[i] != nullptr) {
-        row[columns_[i]].value = planner_.binder().assign(values[i], column.type, column.name);
-      }
-    }
-    for (Slot position = 0; position < row.size(); ++position) {
-      row[position].slot = parts_.row + position;
-      if (row[position].value == nullptr || !takes_given_value(table_.columns[position])) {
-        row[position].value = default_of(position);
-      }
-    }
-  }
-
-  bool takes_given_value(const Column& column) const {
-    if (column.identity == Identity::none) return true;
-    if (insert_.overriding == ast::InsertStmt::Overriding::user_value) return false;
-    if (column.identity == Identity::by_default ||
-        insert_.overriding == ast::InsertStmt::Overriding::system_value) {
-      return true;
-    }
-    fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
-  }
-
-  const Expression* default_of(size_t position) {
-    if (defaults_[position] == nullptr) {
-      defaults_[position] = plan_default(table_.columns[position], planner_);
-    }
-    return defaults_[position];
   }
 
   OnConflict plan_on_conflict(const ast::OnConflictClause& clause) {
@@ -297,12 +240,10 @@ class InsertPlanner {
   Planner& planner_;
   const TargetTable target_;
   const Table& table_;
-  std::vector<size_t> columns_;
-  size_t given_columns_ = 0;  // The first so many of those have a value, or DEFAULT.
-  std::vector<const Expression*> defaults_;
   std::vector<Slot> query_slots_;
   bool is_query_pure_ = false;  // It locks no row and uses no sequence, so it may run ahead.
   Insertion::Parts parts_;
+  NewRows rows_;
 };
 
 }  // namespace

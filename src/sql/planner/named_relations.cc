@@ -73,7 +73,8 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table) {
     const TableSlots slots = relations_.back().table_slots();
     part.names.add_ctid(slots.key(), planner_.arena(), reading);
-    if (slots.table->is_partitioned()) part.names.add_tableoid(slots.partition(), planner_.arena());
+    if (slots.table->is_partitioned())
+      part.names.add_system_column("tableoid", slots.partition(), planner_.arena());
   }
   return part;
 }

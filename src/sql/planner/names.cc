@@ -40,9 +40,8 @@ void Names::add_ctid(Slot key, Arena& arena, RequirementId reading) {
                                             .reading = reading});
 }
 
-void Names::add_tableoid(Slot partition, Arena& arena) {
-  tables_.front().system_columns.push_back(
-      {"tableoid", make_column(partition, TypeId::oid, "tableoid", arena)});
+void Names::add_system_column(std::string_view name, Slot slot, Arena& arena) {
+  tables_.front().system_columns.push_back({std::string(name), make_column(slot, TypeId::oid, name, arena)});
 }
 
 void Names::add(const Names& other) {

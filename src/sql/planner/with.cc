@@ -5,6 +5,7 @@
 #include "sql/executor/query.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/insert.h"
+#include "sql/planner/merge.h"
 #include "sql/planner/modify.h"
 #include "sql/planner/row_sources.h"
 
@@ -38,6 +39,10 @@ std::unique_ptr<Command> plan_statement(const ast::Stmt& statement, Planner& pla
   }
   if (const auto* deletion = statement.as<ast::DeleteStmt>()) {
     return plan_under_with(deletion->with, [&] { return plan_delete(*deletion, planner); });
+  }
+  if (const auto* merge = statement.as<ast::MergeStmt>()) {
+    reject(!is_outermost, "MERGE in WITH");
+    return plan_under_with(merge->with, [&] { return plan_merge(*merge, planner); });
   }
   return nullptr;
 }

@@ -59,6 +59,7 @@ class StatementPlanner {
   CommandPointer operator()(const ast::InsertStmt&) { return plan_data_statement(statement_, planner_); }
   CommandPointer operator()(const ast::UpdateStmt&) { return plan_data_statement(statement_, planner_); }
   CommandPointer operator()(const ast::DeleteStmt&) { return plan_data_statement(statement_, planner_); }
+  CommandPointer operator()(const ast::MergeStmt&) { return plan_data_statement(statement_, planner_); }
 
   CommandPointer operator()(const ast::CreateTableStmt& node) {
     return ddl("CREATE TABLE", create_table, node);
@@ -195,7 +196,7 @@ void settle_declared_type(Type& type, const Schema& schema) {
 // The plans of the others read their tree when they run.
 bool is_fully_bound(const ast::Stmt& statement) {
   return statement.is<ast::SelectStmt>() || statement.is<ast::InsertStmt>() ||
-         statement.is<ast::UpdateStmt>() || statement.is<ast::DeleteStmt>();
+         statement.is<ast::UpdateStmt>() || statement.is<ast::DeleteStmt>() || statement.is<ast::MergeStmt>();
 }
 
 // PostgreSQL takes a snapshot for these before it looks at them, so they count even if they cannot be

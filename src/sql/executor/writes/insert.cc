@@ -43,7 +43,8 @@ class Upserter {
         execution_(entries.execution()),
         evaluation_(evaluation),
         buffers_(execution_.buffers()),
-        proposed_(execution_.frame() + parts.row) {}
+        proposed_(execution_.frame() + parts.row),
+        xmax_(parts.xmax) {}
 
   // False if it changed nothing.
   bool upsert() {
@@ -104,6 +105,7 @@ class Upserter {
     if (!update_.change.apply(entries_, evaluation_, site_.writer, buffers_.locked_key)) return false;
     entries_.flush();
     std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
+    if (xmax_) execution_.frame()[*xmax_] = Value::of_integer(1);
     return true;
   }
 
@@ -115,6 +117,7 @@ class Upserter {
   Evaluation& evaluation_;
   RowBuffers& buffers_;
   Value* proposed_;
+  std::optional<Slot> xmax_;
 };
 
 }  // namespace
@@ -140,6 +143,7 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
     check_for_interrupts();
     evaluation.reset();
     evaluation.assign(row);
+    if (parts_.xmax) execution.frame()[*parts_.xmax] = Value::of_integer(0);
     Value* const made = execution.frame() + parts_.row;
     if (!parts_.writer.admits(execution, TriggerEvent::insert, nullptr, made, evaluation.arena()) ||
         !store(made))

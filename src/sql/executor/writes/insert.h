@@ -33,6 +33,8 @@ class Insertion final : public Command {
     OperatorPointer query;
     std::optional<OnConflict> on_conflict;
     Returning returning;
+    // Applications tell by `xmax = 0` that an upsert has inserted. It is 1 if the row was updated.
+    std::optional<Slot> xmax;
     bool is_hinted = false;  // The plan's hints name all its entries.
   };
 

@@ -154,4 +154,25 @@ struct DeleteStmt {
   List<SelectItem> returning;
 };
 
+// WHEN [NOT] MATCHED.
+struct MergeAction {
+  enum class Kind : uint8_t { nothing, insert, update, erase };
+
+  Kind kind = Kind::nothing;
+  bool is_for_matched;
+  const Expr* condition;
+  List<SetItem> set = {};
+  Identifiers columns = {};
+  InsertStmt::Overriding overriding = {};
+  Exprs values = {};
+};
+
+struct MergeStmt {
+  const WithClause* with;
+  TableRef target;
+  FromItem source;
+  const Expr* on;
+  List<MergeAction> actions;
+};
+
 }  // namespace spillway::sql::ast

@@ -9,10 +9,10 @@
 namespace spillway::sql::ast {
 
 struct Stmt
-    : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, CreateTableStmt, CreateIndexStmt, ReindexStmt,
-            AlterTableStmt, AlterObjectStmt, CreateSequenceStmt, AlterSequenceStmt, CreateViewStmt,
-            CreateTableAsStmt, CreateEnumStmt, AlterEnumStmt, CreateDomainStmt, CreateSchemaStmt,
-            CreateDatabaseStmt, DropDatabaseStmt, CommentStmt, DropStmt, TruncateStmt,
+    : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, MergeStmt, CreateTableStmt, CreateIndexStmt,
+            ReindexStmt, AlterTableStmt, AlterObjectStmt, CreateSequenceStmt, AlterSequenceStmt,
+            CreateViewStmt, CreateTableAsStmt, CreateEnumStmt, AlterEnumStmt, CreateDomainStmt,
+            CreateSchemaStmt, CreateDatabaseStmt, DropDatabaseStmt, CommentStmt, DropStmt, TruncateStmt,
             struct SetConstraintsStmt, struct CopyStmt, struct ExplainStmt, struct TransactionStmt,
             struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt, struct ShowStmt,
             struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt, CreateRoleStmt,

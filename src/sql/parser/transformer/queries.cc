@@ -71,6 +71,13 @@ ast::Stmt Transformer::data_statement(const RawNode& node, std::string_view refu
                                              child(raw.where_clause),
                                              select_items(nodes(raw.returning_list, raw.n_returning_list))});
     }
+    case PG_QUERY__NODE__NODE_MERGE_STMT: {
+      const PgQuery__MergeStmt& raw = *node.merge_stmt;
+      const auto action = [&](const RawNode& clause) { return merge_action(*clause.merge_when_clause); };
+      return make<ast::Stmt>(ast::MergeStmt{
+          with(raw.with_clause), table_reference(*raw.relation), from_item(*raw.source_relation),
+          child(raw.join_condition), each(nodes(raw.merge_when_clauses, raw.n_merge_when_clauses), action)});
+    }
     default:
       unsupported(fmt::format("{}{}", refusal, feature_name(node)));
   }
@@ -185,6 +192,24 @@ ast::TableRef Transformer::table_reference(const PgQuery__RangeVar& table) {
 ast::Alias Transformer::alias(const PgQuery__Alias* raw) {
   if (raw == nullptr) return {};
   return {text(raw->aliasname), identifiers(nodes(raw->colnames, raw->n_colnames))};
+}
+
+ast::MergeAction Transformer::merge_action(const PgQuery__MergeWhenClause& raw) {
+  using Kind = ast::MergeAction::Kind;
+  ast::MergeAction made{.is_for_matched = raw.matched != 0, .condition = child(raw.condition)};
+  const RawNodes targets = nodes(raw.target_list, raw.n_target_list);
+  if (raw.command_type == PG_QUERY__CMD_TYPE__CMD_INSERT) {
+    made.kind = Kind::insert;
+    made.columns = each(targets, [&](const RawNode& node) { return inserted_column(*node.res_target); });
+    made.overriding = kind_of(raw.override);
+    made.values = expressions(nodes(raw.values, raw.n_values));
+  } else if (raw.command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE) {
+    made.kind = Kind::update;
+    made.set = set_items(targets);
+  } else if (raw.command_type == PG_QUERY__CMD_TYPE__CMD_DELETE) {
+    made.kind = Kind::erase;
+  }
+  return made;
 }
 
 ast::InsertStmt Transformer::insert(const PgQuery__InsertStmt& raw) {

@@ -75,6 +75,7 @@ class Transformer {
   ast::TableRef table_reference(const PgQuery__RangeVar& table);
   ast::Alias alias(const PgQuery__Alias* raw);
   ast::InsertStmt insert(const PgQuery__InsertStmt& raw);
+  ast::MergeAction merge_action(const PgQuery__MergeWhenClause& raw);
   const ast::OnConflictClause* on_conflict(const PgQuery__OnConflictClause* clause);
   ast::List<ast::SetItem> set_items(RawNodes list);
   std::string_view inserted_column(const PgQuery__ResTarget& target);

@@ -1,0 +1,85 @@
+#include "sql/planner/new_rows.h"
+
+#include <algorithm>
+
+#include "sql/planner/table_rules.h"
+
+namespace spillway::sql {
+
+NewRows::NewRows(const Table& table, Slot row, ast::Identifiers columns,
+                 ast::InsertStmt::Overriding overriding, Planner& planner)
+    : table_(table),
+      row_(row),
+      named_columns_(columns.size()),
+      overriding_(overriding),
+      planner_(planner),
+      defaults_(table.columns.size()) {
+  for (const std::string_view name : columns) {
+    const size_t column = target_column(table_, name);
+    if (std::ranges::count(columns_, column) > 0) {
+      fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
+    }
+    columns_.push_back(column);
+  }
+  for (size_t column = 0; columns.empty() && column < table_.columns.size(); ++column) {
+    columns_.push_back(column);
+  }
+}
+
+std::vector<Assignment> NewRows::plan(ast::Exprs values, Clause& clause) {
+  std::vector<const Expression*> bound;
+  for (const ast::Expr& item : values) {
+    if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
+      for (const RowMember& member : *members) bound.push_back(member.value);
+    } else {
+      bound.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
+    }
+  }
+  return plan(bound);
+}
+
+std::vector<Assignment> NewRows::plan(Expressions values) {
+  if (values.size() > columns_.size()) {
+    fail(sqlstate::syntax_error, "INSERT has more expressions than target columns");
+  }
+  if (values.size() < named_columns_) {
+    fail(sqlstate::syntax_error, "INSERT has more target columns than expressions");
+  }
+  given_columns_ = std::max(given_columns_, values.size());
+  std::vector<Assignment> row(table_.columns.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    const Column& column = table_.columns[columns_[i]];
+    if (values[i] != nullptr) {
+      row[columns_[i]].value = planner_.binder().assign(values[i], column.type, column.name);
+    }
+  }
+  for (Slot position = 0; position < row.size(); ++position) {
+    row[position].slot = row_ + position;
+    if (row[position].value == nullptr || !takes_given_value(table_.columns[position])) {
+      row[position].value = default_of(position);
+    }
+  }
+  return row;
+}
+
+bool NewRows::takes_given_value(const Column& column) const {
+  if (column.identity == Identity::none) return true;
+  if (overriding_ == ast::InsertStmt::Overriding::user_value) return false;
+  if (column.identity == Identity::by_default || overriding_ == ast::InsertStmt::Overriding::system_value) {
+    return true;
+  }
+  fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
+}
+
+const Expression* NewRows::default_of(size_t position) {
+  if (defaults_[position] == nullptr) {
+    defaults_[position] = plan_default(table_.columns[position], planner_);
+  }
+  return defaults_[position];
+}
+
+void NewRows::require_privilege() const {
+  planner_.require_on_columns(table_, Privileges::insert, columns().first(given_columns_));
+}
+
+}  // namespace spillway::sql
