@@ -73,7 +73,8 @@ void Catalog::publish(const ObjectChanges& changes, LogPosition commit) {
 
 ObjectId Catalog::new_id() {
   const int64_t id = ids_->take();
-  if (id > INT32_MAX) fail(sqlstate::program_limit_exceeded, "the database has run out of object ids");
+  if (id >= static_cast<int64_t>(temporary_namespace_id))
+    fail(sqlstate::program_limit_exceeded, "the database has run out of object ids");
   return static_cast<ObjectId>(id);
 }
 

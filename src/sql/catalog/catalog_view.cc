@@ -105,7 +105,8 @@ bool CatalogView::has_locked_table_of(const Sequence& sequence) const {
 // Unlike a tree's lock, that of another object does not tell the transaction which commit has released it.
 const Object* CatalogView::latest_version_of(ObjectId id) {
   const Object* known = schema_->holder_of(id);
-  if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_ || is_temporary(id)) return known;
+  if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_ || is_temporary(id))
+    return known;
   const auto [committed, position] = catalog_.latest();
   if (committed->holder_of(id) == known) return known;
   transaction_.depend_on(position);
@@ -143,7 +144,7 @@ void CatalogView::keep_past_savepoints(const Sequence& sequence) {
 
 ObjectId CatalogView::new_id(ObjectId parent) {
   if (!is_temporary(parent)) return catalog_.new_id();
-  if (last_temporary_id_ == UINT32_MAX)
+  if (last_temporary_id_ == INT32_MAX)
     fail(sqlstate::program_limit_exceeded, "the session has run out of object ids");
   return ObjectId{++last_temporary_id_};
 }

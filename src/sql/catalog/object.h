@@ -28,8 +28,9 @@ inline constexpr ObjectId main_database_id{1};
 inline constexpr ObjectId pg_catalog_id{11};
 inline constexpr ObjectId information_schema_id{13000};
 
-// A session's temporary objects have the ids from this one on (temporaries.h).
-inline constexpr ObjectId temporary_namespace_id{0x8000'0000};
+// A session's temporary objects have the ids from this one on (temporaries.h). They too must fit a Type's
+// modifier.
+inline constexpr ObjectId temporary_namespace_id{0x7000'0000};
 inline constexpr std::string_view temporary_namespace_name = "pg_temp";
 constexpr bool is_temporary(ObjectId id) { return id >= temporary_namespace_id; }
 

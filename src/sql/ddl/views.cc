@@ -83,7 +83,7 @@ bool has_subquery(const Expression& value) {
 }
 
 bool is_mergeable(const ast::SelectStmt& query, const SessionState& session) try {
-  if (query.from.empty() || query.with != nullptr || query.distinct || !query.group_by.empty() ||
+  if (query.from.empty() || query.with != nullptr || query.distinct || query.has_group_by() ||
       query.having != nullptr || !query.order_by.empty() || query.offset != nullptr ||
       query.limit != nullptr) {
     return false;

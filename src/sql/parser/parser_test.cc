@@ -121,7 +121,6 @@ TEST(Parser, WhatTheTreeLacksIsRefusedByItsNameInSql) {
       {"ALTER TABLE t ALTER c SET STORAGE plain", "ALTER TABLE ... SET STORAGE"},
       {"EXPLAIN EXECUTE p", "EXPLAIN of EXECUTE"},
       {"SELECT (SELECT 1 FROM t TABLESAMPLE system (1))", "TABLESAMPLE"},
-      {"SELECT a FROM t GROUP BY ROLLUP (a)", "GROUPING SETS, ROLLUP or CUBE"},
       {"DELETE FROM t WHERE CURRENT OF c", "WHERE CURRENT OF"},
   };
   for (const auto& [text, feature] : features) {

@@ -10,6 +10,7 @@
 #include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/grouping.h"
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/set_calls.h"
@@ -297,7 +298,10 @@ std::span<const Routine> Clause::system_routines(const ast::ObjectName& name) {
 }
 
 const Expression* Clause::function(std::string_view name, Expressions arguments) {
-  return bind_session_function(name, arguments, planner_);
+  if (name != "grouping") return bind_session_function(name, arguments, planner_);
+  if (aggregates_ == nullptr)
+    fail(sqlstate::grouping_error, "grouping operations are not allowed in {}", title_);
+  return make_grouping_call(arguments, planner_.arena());
 }
 
 bool Clause::has_stored_functions(const ast::FunctionCall& call) {

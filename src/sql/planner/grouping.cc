@@ -11,15 +11,19 @@
 
 namespace spillway::sql {
 
-void Grouping::add_key(const Expression* key) {
-  if (find_key(*key) == nullptr) keys_.push_back({planner_.add_slots(1), key});
+Slot Grouping::add_key(const Expression* key) {
+  if (const Assignment* known = find_key(*key)) return known->slot;
+  keys_.push_back({planner_.add_slots(1), key});
+  return keys_.back().slot;
 }
 
 // Two outputs that each throw a die are two keys, although they are written alike.
-void Grouping::add_output_as_key(const Expression* output) {
+Slot Grouping::add_output_as_key(const Expression* output) {
   const bool is_new_draw =
       output->depends_on.is_volatile && std::ranges::count(keys_, output, &Assignment::value) == 0;
-  is_new_draw ? keys_.push_back({planner_.add_slots(1), output}) : add_key(output);
+  if (!is_new_draw) return add_key(output);
+  keys_.push_back({planner_.add_slots(1), output});
+  return keys_.back().slot;
 }
 
 bool Grouping::holds_aggregate(const Expression& expression) const {
@@ -31,11 +35,13 @@ std::vector<Slot> Grouping::slots() const {
   std::vector<Slot> all;
   for (const Assignment& key : keys_) all.push_back(key.slot);
   for (const Aggregate& aggregate : aggregates_) all.push_back(aggregate.slot);
+  if (has_sets()) all.push_back(set_number_->index);
   return all;
 }
 
 const Expression* Grouping::over_groups(const Expression& expression) {
   return rewrite(expression, planner_.arena(), [&](const Expression& node) -> const Expression* {
+    if (const Expression* mask = resolve_grouping_call(node)) return mask;
     const std::optional<SlotOrigin> origin = from_.origin_of(node);
     if (origin && is_determined_by_keys(*origin)) {
       ViewUses* uses = planner_.view_context().uses;
@@ -54,7 +60,7 @@ const Expression* Grouping::over_groups(const Expression& expression) {
 }
 
 const Expression* Grouping::over_rows(const Expression& expression) const {
-  if (!has_keys() || holds_aggregate(expression)) return nullptr;
+  if (!has_plain_keys() || holds_aggregate(expression)) return nullptr;
   return rewrite(expression, planner_.arena(), [&](const Expression& node) {
     const auto key = std::ranges::find(keys_, node.index, &Assignment::slot);
     return node.kind == ExpressionKind::column && key != keys_.end()
@@ -91,6 +97,7 @@ OperatorPointer Grouping::plan(OperatorPointer rows) {
     aggregate.call.filter = planner_.fold(aggregate.call.filter);
     aggregation->aggregates.push_back(aggregate);
   }
+  if (has_sets()) repeat_for_sets(*aggregation);
   return aggregation;
 }
 
@@ -108,8 +115,8 @@ bool Grouping::is_determined_by_keys(const SlotOrigin& origin) const {
   return primary_key != nullptr && std::ranges::all_of(primary_key->columns, [&](const IndexColumn& column) {
            return std::ranges::any_of(keys_, [&](const Assignment& key) {
              const std::optional<SlotOrigin> keyed = from_.origin_of(*key.value);
-             return keyed && keyed->table == origin.table && keyed->row == origin.row &&
-                    keyed->column == column.column;
+             return keyed && !optional_keys_.contains(key.slot) && keyed->table == origin.table &&
+                    keyed->row == origin.row && keyed->column == column.column;
            });
          });
 }

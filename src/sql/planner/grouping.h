@@ -1,6 +1,7 @@
 // Grouping plans the aggregates and GROUP BY of one query.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "sql/executor/operators/aggregation.h"
@@ -8,16 +9,25 @@
 
 namespace spillway::sql {
 
+// GROUPING(), for Grouping::over_groups() to resolve.
+const Expression* make_grouping_call(Expressions keys, Arena& arena);
+
 class Grouping {
  public:
   Grouping(const FromClause& from, Planner& planner) : from_(from), planner_(planner) {}
 
   // For the clauses that may hold aggregates to add theirs.
   std::vector<Aggregate>& aggregates() { return aggregates_; }
-  void add_key(const Expression* key);
-  void add_output_as_key(const Expression* output);
-  bool is_needed() const { return !aggregates_.empty() || !keys_.empty(); }
-  bool has_keys() const { return !keys_.empty(); }
+  // These give the slot of the key.
+  Slot add_key(const Expression* key);
+  Slot add_output_as_key(const Expression* output);
+  // The sets hold positions in `keys`. Without any, all keys make one set.
+  void set_sets(ast::List<ast::List<size_t>> sets, std::span<const Slot> keys, bool are_distinct);
+  bool has_sets() const { return !sets_.empty(); }
+  bool is_needed() const { return !aggregates_.empty() || has_keys(); }
+  bool has_keys() const { return !keys_.empty() || has_sets(); }
+  // Whether each row belongs to just one group, which its keys decide.
+  bool has_plain_keys() const { return has_keys() && !has_sets(); }
   bool holds_aggregate(const Expression& expression) const;
   // Those in which it leaves each group.
   std::vector<Slot> slots() const;
@@ -37,6 +47,11 @@ class Grouping {
 
  private:
   const Assignment* find_key(const Expression& expression) const;
+  bool lacks(const std::set<Slot>& set, Slot key) const {
+    return optional_keys_.contains(key) && !set.contains(key);
+  }
+  const Expression* resolve_grouping_call(const Expression& node) const;
+  void repeat_for_sets(Aggregation& aggregation);
   bool is_determined_by_keys(const SlotOrigin& origin) const;
   std::vector<AccessPath> paths_to_extremes(Expressions pushed) const;
 
@@ -44,6 +59,10 @@ class Grouping {
   Planner& planner_;
   std::vector<Assignment> keys_;
   std::vector<Aggregate> aggregates_;
+  std::vector<std::set<Slot>> sets_;
+  std::set<Slot> named_keys_;     // Those of GROUP BY.
+  std::set<Slot> optional_keys_;  // Those of them that some set lacks.
+  const Expression* set_number_ = nullptr;
 };
 
 }  // namespace spillway::sql

@@ -56,7 +56,6 @@ bool is_fixed(const Expression& value, const Conditions& conditions) {
 
 void limit_lists(const ast::SelectStmt& select) {
   limit_list(select.order_by.size(), "ORDER BY");
-  limit_list(select.group_by.size(), "GROUP BY");
   limit_list(select.distinct_on.size(), "DISTINCT ON");
 }
 
@@ -125,7 +124,9 @@ class SelectPlanner final : public BoundSelect {
     // PostgreSQL expands sets after it has sorted, so the values of each stay in their order.
     if (!order_.empty() && !sets_.empty() && !is_distinct_)
       order_.push_back({find_or_add_target(sets_.ordinality()), false, false});
-    for (const ast::Expr& item : select_.group_by) bind_group_key(item);
+    std::vector<Slot> keys;
+    for (const ast::Expr& item : select_.group_by) keys.push_back(bind_group_key(item));
+    grouping_.set_sets(select_.grouping_sets, keys, select_.has_distinct_sets);
     window_.offset = bind_row_count(select_.offset, "OFFSET");
     window_.count = bind_row_count(select_.limit, "LIMIT");
 
@@ -277,7 +278,7 @@ class SelectPlanner final : public BoundSelect {
   // Whether leaving rows out of its joins can do the work of leaving out some of its results.
   bool is_transparent() const {
     return !has_side_effects_ && window_.count == nullptr && window_.offset == nullptr && sets_.empty() &&
-           (!is_grouped() || grouping_.has_keys());
+           (!is_grouped() || grouping_.has_plain_keys());
   }
 
   // The output as a value of the joined rows. Null unless all the rows that bear on a result agree in it.
@@ -311,7 +312,7 @@ class SelectPlanner final : public BoundSelect {
     Demand demand{.sorted = order_.empty() && is_transparent() ? as_targets(request.order) : order_};
     for (const Expression* condition : request.conditions)
       demand.conditions.push_back(over_source(*condition));
-    if (!windows_.empty() || !sets_.empty() || (is_grouped() && !grouping_.has_keys())) return demand;
+    if (!windows_.empty() || !sets_.empty() || (is_grouped() && !grouping_.has_plain_keys())) return demand;
 
     const bool merges_rows = is_grouped() || is_distinct_;
     const bool stops_with_reader =
@@ -510,7 +511,7 @@ class SelectPlanner final : public BoundSelect {
     }
   }
 
-  void bind_group_key(const ast::Expr& node) {
+  Slot bind_group_key(const ast::Expr& node) {
     const bool is_input_column = from_.names().find({}, bare_name(node)) != nullptr;
     const std::optional<size_t> target = is_input_column ? std::nullopt : find_output(node, "GROUP BY");
     const Expression* key =
@@ -525,7 +526,7 @@ class SelectPlanner final : public BoundSelect {
     if (target) return grouping_.add_output_as_key(key);
     const auto repeated = std::ranges::find_if(
         targets_, [&](const NamedValue& output) { return equivalent(*output.value, *key); });
-    repeated == targets_.end() ? grouping_.add_key(key) : grouping_.add_output_as_key(repeated->value);
+    return repeated == targets_.end() ? grouping_.add_key(key) : grouping_.add_output_as_key(repeated->value);
   }
 
   const Expression* bind_row_count(const ast::Expr* node, std::string_view clause) {

@@ -18,8 +18,7 @@ const ast::Expr* sole_expression(const ast::Stmt& statement) {
   const auto* select = statement.as<ast::SelectStmt>();
   if (select == nullptr || select->targets.size() != 1 || !select->from.empty() || select->with != nullptr ||
       select->where != nullptr || select->having != nullptr || select->limit != nullptr ||
-      select->offset != nullptr || select->distinct || !select->group_by.empty() ||
-      !select->order_by.empty()) {
+      select->offset != nullptr || select->distinct || select->has_group_by() || !select->order_by.empty()) {
     return nullptr;
   }
   const ast::Expr* value = select->targets.front().value;

@@ -103,7 +103,7 @@ SELECT id FROM t WHERE id IN (SELECT id FROM u WHERE g IN (SELECT g FROM t))
 SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE u.id = t.id)
 SELECT (SELECT v FROM u LIMIT 1) IS NULL FROM t
 SELECT count(row_number) FROM (SELECT row_number() OVER () FROM t) s
-SELECT g FROM t GROUP BY ROLLUP (g) -- 0A000
+SELECT g FROM t GROUP BY ROLLUP (g)
 SELECT * FROM t FULL JOIN u ON t.id = u.id
 SELECT t FROM t
 -- A quoted literal is read anew for each comparison.

@@ -89,6 +89,8 @@ struct SetOperation {
 };
 
 struct SelectStmt {
+  bool has_group_by() const { return !group_by.empty() || !grouping_sets.empty(); }
+
   const WithClause* with = nullptr;
 
   // Its rows come from a set operation, or from VALUES, or else from the members that follow those.
@@ -100,6 +102,8 @@ struct SelectStmt {
   List<FromItem> from;
   const Expr* where = nullptr;
   Exprs group_by;
+  List<List<size_t>> grouping_sets;  // Positions in that. Empty for a plain GROUP BY.
+  bool has_distinct_sets = false;
   const Expr* having = nullptr;
 
   List<SortItem> order_by;

@@ -55,6 +55,10 @@ Expr Transformer::expression(const RawNode& node) {
     }
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return call(*node.func_call);
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return make<Expr>(ast::FunctionCall{
+          .name = {"pg_catalog", "grouping"},
+          .arguments = expressions(nodes(node.grouping_func->args, node.grouping_func->n_args))});
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
       return keyword_function(*node.sqlvalue_function);
     case PG_QUERY__NODE__NODE_SUB_LINK:

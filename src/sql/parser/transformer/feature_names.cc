@@ -26,8 +26,6 @@ constexpr std::pair<std::string_view, std::string_view> sql_words[] = {
     {"CREATE TRIG", "CREATE TRIGGER"},
     {"CURRENT OF EXPR", "WHERE CURRENT OF"},
     {"DEFINE", "CREATE AGGREGATE, COLLATION, OPERATOR, TEXT SEARCH or TYPE"},
-    {"GROUPING FUNC", "GROUPING"},
-    {"GROUPING SET", "GROUPING SETS, ROLLUP or CUBE"},
     {"MATVIEW", "MATERIALIZED VIEW"},
     {"NAMED ARG EXPR", "a named argument"},
     {"RANGE TABLE FUNC", "XMLTABLE"},

@@ -102,7 +102,6 @@ const ast::SelectStmt* Transformer::select(const PgQuery__SelectStmt& raw) {
   return &made;
 }
 
-// GROUP BY DISTINCT concerns only grouping sets, which are refused.
 void Transformer::add_simple_select(const PgQuery__SelectStmt& raw, ast::SelectStmt& made) {
   if (raw.into_clause != nullptr && raw.into_clause != into_)
     fail(sqlstate::syntax_error, "SELECT ... INTO is not allowed here");
@@ -121,7 +120,7 @@ void Transformer::add_simple_select(const PgQuery__SelectStmt& raw, ast::SelectS
   made.targets = select_items(nodes(raw.target_list, raw.n_target_list));
   made.from = from_items(nodes(raw.from_clause, raw.n_from_clause));
   made.where = child(raw.where_clause);
-  made.group_by = expressions(nodes(raw.group_clause, raw.n_group_clause));
+  add_group_by(raw, made);
   made.having = child(raw.having_clause);
 }
 

@@ -80,6 +80,9 @@ class Transformer {
   ast::List<ast::SetItem> set_items(RawNodes list);
   std::string_view inserted_column(const PgQuery__ResTarget& target);
 
+  // grouping_sets.cc
+  void add_group_by(const PgQuery__SelectStmt& raw, ast::SelectStmt& made);
+
   // definitions.cc
   ast::CreateTableStmt create_table(const PgQuery__CreateStmt& raw);
   ast::PartitionKeyDef partition_key(const PgQuery__PartitionSpec& raw);
