@@ -88,6 +88,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How much log may bulk work write beside payments?](bulk-log-beside-payments.md) | Little ahead of them, and never the last of the room |
 | [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
 | [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
+| [Must a commit have the leaves that it changes?](blind-writes.md) | No: it logs what it knows, and a reader rolls the copy forward |
+| [What does a long column cost those who do not use it?](long-columns.md) | Nothing: it is stored by itself, and compressed |
 | [How does a payment get into the log?](short-commits.md) | At once and straight from its hints; batching commits made hot rows queue |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |

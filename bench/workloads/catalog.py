@@ -3,7 +3,7 @@ import re
 from dataclasses import dataclass
 from typing import Callable
 
-from data_sets import BANK, CARDS, DOCUMENTS, HERE, INVOICES, ORDERS, PAYMENTS, PAYROLL, STOCK
+from data_sets import BANK, CARDS, DOCUMENTS, HERE, INVOICES, ORDERS, PAYMENTS, PAYROLL, SCANS, STOCK
 
 
 @dataclass
@@ -89,6 +89,7 @@ WORKLOADS = [
     Workload("scattered-hot-set", PAYMENTS, with_wallets(script("payments/scattered_hot_set"))),
     Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
     Workload("pay-beside-reports", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "report", clients=lambda usual: 2)),
+    Workload("pay-beside-batches", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "multi-row-batch", clients=lambda usual: 4)),
     plain(PAYMENTS, "two-wallets", protocol="simple"),
     plain(PAYMENTS, "last-payments"),
     plain(PAYMENTS, "payments-with-merchants"),
@@ -118,6 +119,8 @@ WORKLOADS = [
     plain(DOCUMENTS, "read-version"),
     plain(DOCUMENTS, "touch"),
     plain(DOCUMENTS, "rewrite"),
+    Workload("touch-scan", SCANS, only(script("documents/touch"))),
+    plain(SCANS, "rescan"),
 
     # Whole ledgers, each a mix of payments and of statements that check them.
     Workload("rush-hour", CARDS, at_rush_hour(mixed(CARDS, charge=80, statement=20))),

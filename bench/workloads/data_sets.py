@@ -1,4 +1,5 @@
-"""The tables that the workloads run on. At any scale, each set is some 24 times the local cache."""
+"""The tables that the workloads run on. At any scale, each set is some 24 times the local cache, but for the
+documents and the invoices, which compress so well that they fit into it."""
 import contextlib
 import json
 import math
@@ -91,6 +92,7 @@ class Stock:
 PAYMENTS, STOCK = Payments(), Stock()
 BANK = Generated("bank", full_ids=1_200_000_000, ids_per_fill=5_000)
 DOCUMENTS = Generated("documents", full_ids=140_000_000, ids_per_fill=1_000)
+SCANS = Generated("scans", full_ids=140_000_000, ids_per_fill=1_000)
 CARDS = Generated("cards", full_ids=1_700_000_000, ids_per_fill=5_000)
 INVOICES = Generated("invoices", full_ids=43_000_000, ids_per_fill=500)
 ORDERS = Generated("orders", full_ids=1_400_000_000, ids_per_fill=5_000)

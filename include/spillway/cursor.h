@@ -13,6 +13,7 @@
 
 #include "spillway/keys.h"
 #include "spillway/status.h"
+#include "spillway/value_parts.h"
 
 namespace spillway {
 
@@ -37,6 +38,8 @@ class Cursor {
     }
     return next_batch();
   }
+
+  void leave_out(PartSet parts);  // Of all rows. Call it before the first next().
 
   // After next() returned true. The bytes stay valid until the following next().
   Bytes key() const { return row_->key; }
@@ -68,7 +71,7 @@ class View {
   Result<Snapshot> export_snapshot() const;
 
   // False if the key is absent. Otherwise its value replaces the content of `value`.
-  Result<bool> get(TreeId tree, Bytes key, std::string& value) const;
+  Result<bool> get(TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0) const;
 
   // The cursor keeps its own copy of the bounds, and may outlive this view.
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {},

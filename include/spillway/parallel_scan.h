@@ -22,7 +22,7 @@ class ParallelScan {
   // Each task has its own, which must not outlive the scan.
   class Reader {
    public:
-    explicit Reader(ParallelScan& scan);
+    explicit Reader(ParallelScan& scan, PartSet unwanted = 0);
     ~Reader();
 
     // False if there is none left.

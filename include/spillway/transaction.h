@@ -190,10 +190,11 @@ class Transaction {
   // Locks the row and reads its latest version, this transaction's writes included. An absent key
   // gives false and is not locked. Except under read_committed, a row that has changed since the
   // snapshot is a conflict.
-  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait = LockWait::wait);
+  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait = LockWait::wait,
+                              PartSet unwanted = 0);
   // The same, but only for the row that has the key when the call begins. If that row is erased during the
   // wait for its lock and another takes the key, get_for_update() gives the newcomer, and this a conflict.
-  Result<bool> get_same_for_update(TreeId tree, Bytes key, std::string& value);
+  Result<bool> get_same_for_update(TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0);
 
   // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is
   // for work that must miss no committed row, such as building an index.
@@ -228,10 +229,11 @@ class Transaction {
   // Writes only if the key is absent, after waiting for any transaction that is writing it. It does not wait
   // for one that has merely locked the row. A key that exists is left unlocked, and `existing` gets its
   // latest value.
-  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing = nullptr);
+  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing = nullptr,
+                               const ValueLayout* layout = nullptr);
   // Only that wait. It reads nothing, so it is never a conflict.
   Status await_writer(TreeId tree, Bytes key);
-  Status put(TreeId tree, Bytes key, Bytes value);
+  Status put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr, PartSet unchanged = 0);
   Status erase(TreeId tree, Bytes key);  // Erasing an absent key is not an error.
   // These two are for an entry that follows from a row which the transaction has locked, as an index's does.
   // They read nothing, and the commit need not either. Nobody may write the key that is added without that

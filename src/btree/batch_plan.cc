@@ -80,7 +80,7 @@ bool BatchPlan::assess(Run& run) {
   const std::optional<pool::LeafState> state = workshop_.pool.state_of(run.leaf, run.sighting());
   if (!state) return false;
   run.as_of = state->version + 1;
-  const std::optional<size_t> needed = leeway_needed_by(run.mutations);
+  const std::optional<size_t> needed = leeway_needed_by(run.mutations, state->leeway_bytes);
   run.lacks_leeway = needed > state->leeway_bytes;
   if (needed && !run.lacks_leeway) {
     run.leeway_bytes = needed;

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import eventually
+from harness import eventually, noise
 from harness.machines import DATABASE, KEEPERS, create_cluster
 
 from .tools import wait_until_healthy
@@ -26,7 +26,7 @@ def test_a_store_that_differs_does_not_serve(machines, backup_of_some):
     machines.config.write_text(machines.config.read_text().replace("archive =", "# archive ="))
     create_cluster(machines)
     machines.sql("CREATE TABLE account (id int PRIMARY KEY, balance int, filler text)")
-    machines.sql("INSERT INTO account SELECT id, 100, repeat('x', 3000) FROM generate_series(1, 40000) id")
+    machines.sql(f"INSERT INTO account SELECT id, 100, {noise(3000)} FROM generate_series(1, 40000) id")
     time.sleep(3)
     machines.operate("backup", "--to", f"{machines.servers}/daily/monday")
     machines.sql("UPDATE account SET balance = 0 WHERE id % 100 = 0")  # The mistake.

@@ -5,6 +5,8 @@ between touches and come back from a memory node or from storage. One more, the 
 alike: a commit to it is too large for the cache, and a reader sees at once if it has been applied to only some."""
 import random
 
+from harness import noise
+
 from .connection import Connection
 
 KEYS, TABLES = 2000, 2
@@ -56,7 +58,7 @@ class Statement:
     def append(cls, key, element, returning):
         table, id = _place(key)
         filler = 5000 if key % 16 == 0 else 100  # Some rows are too large for one entry of a page.
-        return cls(f"INSERT INTO {table} VALUES ({id}, ' {element}', repeat('x', {filler})) ON CONFLICT (id) "
+        return cls(f"INSERT INTO {table} VALUES ({id}, ' {element}', {noise(filler)}) ON CONFLICT (id) "
                    f"DO UPDATE SET items = {table}.items || excluded.items" + returning * " RETURNING id, items",
                    [["append", key, element]], returning * [key])
 

@@ -2,13 +2,17 @@
 
 Every row has two lists. `credits` is alike in all rows, and each large UPDATE appends to it. `deposits` is the row's own.
 A fold that puts an old row back loses a deposit, and a payment that misses the overlay loses a credit; checker.py finds both."""
+from harness import noise
+
 from .checker import check, check_reads_alone  # noqa: F401
 from .lists import common_list
 
 _KEYS, _SPACING, _CREDITS = 400, 16, -1
 _ROWS = _KEYS * _SPACING
 # Each write counts itself in `changes`, which has an index. Some rows are too large for one entry of a page.
-_FILLER = f"repeat((changes + 1)::text || ',', CASE WHEN id % {4 * _SPACING} = 0 THEN 5000 ELSE 800 END / length((changes + 1)::text || ','))"
+_MARK = "(changes + 1)::text || ','"
+_FILLER = (f"CASE WHEN id % {4 * _SPACING} = 0 THEN {_MARK} || {noise(5000)} || ',' || {_MARK} "
+           f"ELSE repeat({_MARK}, 800 / length({_MARK})) END")
 _COUNTED = f"changes = changes + 1, filler = {_FILLER}"
 _IS_INTACT = "filler LIKE changes::text || ',%' AND filler LIKE '%,' || changes::text || ','"
 _READ_CREDITS = f"SELECT credits, count(*) FROM savings WHERE {_IS_INTACT} GROUP BY credits"

@@ -8,6 +8,7 @@ import psycopg
 
 from .cluster import SPILLWAY, read_metrics, run_spillway
 from .ports import PortBlock
+from .texts import noise
 from .waiting import eventually
 
 KEEPERS, SERVERS, DATABASE, ETCD = (1, 2, 3), (51, 52, 53), 40, 99
@@ -127,4 +128,4 @@ def create_cluster(machines, stores=()):
 
 def add_rows(machines, first, end):
     for start in range(first, end, 5000):
-        machines.sql("INSERT INTO entry VALUES " + ",".join(f"({id}, repeat('x', 3000))" for id in range(start, min(end, start + 5000))))
+        machines.sql(f"INSERT INTO entry SELECT id, {noise(3000)} FROM generate_series({start}, {min(end, start + 5000) - 1}) id")

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness import noise
 from harness.marks import known_bug, needs_root
 from harness.rig import Rig, private_network
 
@@ -73,7 +74,7 @@ def test_nor_do_commits_that_are_under_way_when_the_link_narrows():
             draw = random.Random(id)
             while time.monotonic() < end:
                 with contextlib.suppress(psycopg.Error):
-                    rig.sql(PRIMARY, f"UPDATE t SET memo = repeat('{draw.choice('abcdefg')}', {draw.choice([3000, 9000, 20000])}) WHERE id = {id}")
+                    rig.sql(PRIMARY, f"UPDATE t SET memo = {noise(draw.choice(range(7)) + draw.choice([3000, 9000, 20000]))} WHERE id = {id}")
                 time.sleep(0.02)
 
         writers = pool.map(write, range(clients))

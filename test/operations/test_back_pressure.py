@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from harness import eventually
+from harness import eventually, noise
 
 STORAGE = ["storage-0", "storage-1", "storage-2"]
 LOG_LIMIT = 64 << 20
@@ -44,12 +44,12 @@ def test_stalled_flushers_refuse_writes_with_the_cause_while_reads_go_on(start_c
 def test_status_names_a_full_log_even_after_the_clients_have_given_up(start_cluster):
     cluster = start_cluster(log_limit=LOG_LIMIT, standbys=0)
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, body text)")
-    cluster.sql("INSERT INTO t SELECT i, repeat('a', 3000) FROM generate_series(1, 20) i")
+    cluster.sql(f"INSERT INTO t SELECT i, {noise(3000)} FROM generate_series(1, 20) i")
     for name in STORAGE:
         cluster.signal(name, signal.SIGUSR1)
     with cluster.connect() as connection, pytest.raises(psycopg.errors.InsufficientResources):
         for number in range(100_000):  # None of them leaves work to the background.
-            connection.execute("UPDATE t SET body = repeat(%s, 3000)", [str(number % 10)])
+            connection.execute(f"UPDATE t SET body = {noise(3000 + number % 10)}")
 
     time.sleep(8)  # Longer than the primary remembers a refusal.
     assert "refuses commits" in cluster.run("status", check=False).stdout

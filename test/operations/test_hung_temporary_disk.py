@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from chaos.disks import Volume
-from harness import Cluster, eventually
+from harness import Cluster, eventually, noise
 from harness.marks import needs_root
 
 pytestmark = needs_root
@@ -41,7 +41,7 @@ def test_commits_go_on_while_the_primarys_disk_hangs(tmp_path, has_report):
         def pay(number):
             nonlocal till
             try:
-                till.execute(f"INSERT INTO payment SELECT g, repeat('x', 3500) FROM generate_series({number * 4}, {number * 4 + 3}) g")
+                till.execute(f"INSERT INTO payment SELECT g, {noise(3500)} FROM generate_series({number * 4}, {number * 4 + 3}) g")
             except psycopg.OperationalError:  # A failover would be a remedy too.
                 till = cluster.connect()
         with ThreadPoolExecutor(1) as pool, disk.hung():

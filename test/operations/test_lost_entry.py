@@ -6,7 +6,7 @@ import threading
 import psycopg
 import pytest
 
-from harness import SPILLWAY, eventually
+from harness import SPILLWAY, eventually, noise
 
 TEXT = "the row to look for"
 # The row in question comes after the first batches of the check.
@@ -119,10 +119,11 @@ def test_a_table_of_another_database_is_told_from_its_namesake(start_cluster):
 @pytest.mark.parametrize("key, kind", [("PRIMARY KEY", "lost value"), ("", "lost value"), ("", "missed value")])
 def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_removed(start_cluster, key, kind):
     cluster, page = damaged(start_cluster, f"""CREATE TABLE t (id int {key}, n int, m text); CREATE INDEX by_n ON t (n);
-        INSERT INTO t VALUES (1, 1, 'a'), (2, 2, repeat('x', 9000) || '{TEXT}'), (3, 3, 'c')""", kind)
+        INSERT INTO t VALUES (1, 1, 'a'), (2, 2, {noise(9000)} || '{TEXT}'), (3, 3, 'c')""", kind)
     assert "cannot be read" in complaint(cluster)
-    with pytest.raises(psycopg.errors.DataCorrupted):  # Its entry would stay behind.
-        cluster.sql("DELETE FROM t WHERE id = 2")
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.sql("DELETE FROM t WHERE id = 2 RETURNING m")
+    cluster.sql("BEGIN; DELETE FROM t WHERE id = 2; ROLLBACK")  # Nothing else needs that column.
     command = ["repair-table", "--table", "t"] if kind == "lost value" else ["release-page", "--page", page]
     refusal = cluster.run(*command, check=False)
     assert refusal.returncode == 1 and ("the row with id = '2'" if key else "the row with the stored key") in refusal.stderr

@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Background, eventually
+from harness import Background, eventually, noise
 
 STORAGE = ["storage-0", "storage-1", "storage-2"]
 
@@ -42,7 +42,7 @@ class Clients(Background):
                 with psycopg.connect(self._cluster.dsn, autocommit=True) as connection:
                     while not self.stopping.is_set():
                         number = next(self._numbers)
-                        connection.execute("INSERT INTO pairs VALUES (%s, 0, repeat('x', 2000)), (%s, 1, '')", [number] * 2)
+                        connection.execute(f"INSERT INTO pairs VALUES (%s, 0, {noise(2000)}), (%s, 1, '')", [number] * 2)
                         self.acknowledged.add(number)
             except psycopg.Error as failure:
                 self.errors.append(failure)

@@ -6,7 +6,7 @@ import time
 
 import psycopg
 
-from harness import eventually, is_running
+from harness import eventually, is_running, noise
 from harness.intruder import Call, RoleFile, _crc32c
 from harness.marks import known_bug
 
@@ -42,7 +42,7 @@ def test_two_reports_do_not_keep_the_next_primary_from_its_pages(start_cluster):
     """If a keeper's node sent them with the placement, that reply would be too large, and no new primary would learn where
     the pages are."""
     cluster = start_cluster(storage_nodes=16, memory_nodes=0)
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t SELECT i, repeat('x', 3000) FROM generate_series(1, 110000) i")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t SELECT i, {noise(3000)} FROM generate_series(1, 110000) i")
     eventually(lambda: cluster.status()["health"] == "healthy")
 
     def count_after_a_switchover():

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, eventually
+from harness import Cluster, eventually, noise
 
 from .tools import verifier_of
 
@@ -30,7 +30,7 @@ def test_a_memory_node_holds_no_password(remote_memory):
         draws = random.Random(1)
         ids = draws.sample(range(1, ROWS + 1), ROWS)  # Out of order, so that the leaves have free space.
         for first in range(0, ROWS, 50):
-            cluster.sql("INSERT INTO note VALUES " + ",".join(f"({id}, repeat('n', 3000))" for id in ids[first:first + 50]))
+            cluster.sql("INSERT INTO note VALUES " + ",".join(f"({id}, {noise(3000)})" for id in ids[first:first + 50]))
         with cluster.connect() as reader:
             for number in range(100):
                 # As in a migration's script of about a page's length.
@@ -56,7 +56,7 @@ def test_a_memory_node_holds_no_verifier():
             assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:")
 
         cluster.sql(create_users("clerk") + "CREATE TABLE note (id int PRIMARY KEY, body text)")
-        cluster.sql(create_users("till") + f"INSERT INTO note SELECT i, repeat('n', 3000) FROM generate_series(1, {ROWS}) i")
+        cluster.sql(create_users("till") + f"INSERT INTO note SELECT i, {noise(3000)} FROM generate_series(1, {ROWS}) i")
         check_memory_node()
         cluster.run("switchover")
         cluster.kill("memory-0")
@@ -86,10 +86,10 @@ def test_nor_does_a_memory_node_of_the_standby():
 def test_nor_those_of_a_large_transaction_whose_primary_has_died():
     """The successor frees one orphaned tree after another, so with many of them the refill comes first."""
     with Cluster(memory_nodes=1, standbys=0, local_cache="4MiB") as cluster:
-        cluster.sql("CREATE TABLE note (id int PRIMARY KEY, body text); INSERT INTO note VALUES (0, repeat('n', 3000))")
+        cluster.sql(f"CREATE TABLE note (id int PRIMARY KEY, body text); INSERT INTO note VALUES (0, {noise(3000)})")
         session = cluster.connect()
         session.execute("BEGIN")
-        session.execute(f"INSERT INTO note SELECT i, repeat('n', 3000) FROM generate_series(1, {ROWS}) i")
+        session.execute(f"INSERT INTO note SELECT i, {noise(3000)} FROM generate_series(1, {ROWS}) i")
         session.execute("".join(f"CREATE USER till{number} PASSWORD '{verifier_of('a', b's' * 1000)}';" for number in range(10_000)))
         for name in "database-0", "memory-0":
             cluster.kill(name)

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from chaos.disks import Volume
-from harness import Cluster, eventually, load_cold_table
+from harness import Cluster, eventually, load_cold_table, noise
 from harness.marks import needs_root
 
 from .tools import command_of, start_by_hand, wait_for_checkpoint, wait_for_health
@@ -26,7 +26,7 @@ def write_until_refused(cluster):
         for n in itertools.count():
             try:
                 with connection.transaction():
-                    connection.execute("INSERT INTO entry VALUES (%s, repeat('x', 10000))", (n,))
+                    connection.execute(f"INSERT INTO entry VALUES (%s, {noise(10000)})", (n,))
                     connection.execute("UPDATE busy SET memo = repeat(%s, 1000) WHERE id / 10 = %s", (chr(97 + n % 26), n % 20))
             except psycopg.Error as error:
                 assert error.sqlstate.startswith("53")

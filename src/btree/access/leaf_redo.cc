@@ -57,7 +57,7 @@ std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<cons
   return change;
 }
 
-std::optional<size_t> leeway_needed_by(std::span<const Mutation> run) {
+std::optional<size_t> leeway_needed_by(std::span<const Mutation> run, size_t most_bytes) {
   size_t bytes = 0;
   for (const Mutation& mutation : run) {
     const Prior* const prior = mutation.prior;
@@ -69,6 +69,7 @@ std::optional<size_t> leeway_needed_by(std::span<const Mutation> run) {
     const size_t old_bytes = room_taken_by(mutation.key, prior->value);
     const size_t new_bytes = room_taken_by(mutation.key, mutation.value);
     bytes += std::max(old_bytes, new_bytes) - std::min(old_bytes, new_bytes);
+    if (bytes > most_bytes) break;
   }
   return bytes;
 }

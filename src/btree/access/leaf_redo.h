@@ -21,7 +21,8 @@ std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<cons
                                           page::GroupBuilder& redo);
 
 // By how many bytes these grow or shrink their entries. Nothing unless all can be written blindly.
-std::optional<size_t> leeway_needed_by(std::span<const Mutation> run);
+// It stops counting once it is past `most_bytes`.
+std::optional<size_t> leeway_needed_by(std::span<const Mutation> run, size_t most_bytes);
 
 // For a leaf of that version, which has the leeway. If a slice of it is resident, that has the last word on
 // the keys within its fences, and the result speaks of those alone.

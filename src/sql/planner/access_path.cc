@@ -270,6 +270,8 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
       wanted[column] = true;
   }
   auto scan = std::make_unique<Scan>(slots, RowReader(*slots.table, wanted));
+  // A row that will be locked is compared with its stored value.
+  if (!planner.is_used(slots.value())) scan->unwanted_parts = parts_beyond(*slots.table, wanted);
   scan->alias = alias;
   scan->index = path.index;
   scan->search = path.search;

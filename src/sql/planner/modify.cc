@@ -82,7 +82,35 @@ class ModificationPlanner {
     return names;
   }
 
+  // The scan, which is made next, then leaves out the same parts as the lock.
+  void leave_long_columns_unread(Modification::Parts& parts) {
+    const Table& table = target_.table;
+    const std::vector<uint16_t> assigned =
+        parts.change ? columns_set_by(*parts.change) : std::vector<uint16_t>();
+    const auto is_assigned = [&](uint16_t column) { return std::ranges::count(assigned, column) > 0; };
+    const Index* const key = table.primary_key();
+    if (table.is_partition() || table.is_partitioned() ||
+        (key != nullptr && std::ranges::any_of(key->columns, is_assigned, &IndexColumn::column))) {
+      return planner_.mark_used(target_.slots.value());  // The row may move, or have bounds to keep.
+    }
+    for (const uint16_t column : parts.writer.columns_in_rules())
+      planner_.mark_used(target_.slots.first + column);
+    std::vector<bool> is_read;
+    std::vector<bool> is_touched;
+    for (size_t position = 0; position < table.columns.size(); ++position) {
+      const auto column = static_cast<uint16_t>(position);
+      if (parts.change && !is_assigned(column) && planner_.is_used(parts.change->new_row + column)) {
+        planner_.mark_used(target_.slots.first + column);
+      }
+      is_read.push_back(planner_.is_used(target_.slots.first + column));
+      is_touched.push_back(is_read.back() || is_assigned(column));
+    }
+    parts.lock.leave_out(parts_beyond(table, is_read));
+    parts.writer.leave_unchanged_all_but(std::move(is_touched));
+  }
+
   void find_rows_alone(Modification::Parts& parts) {
+    leave_long_columns_unread(parts);
     const AccessPath path = choose_access_path(planner_, target_.slots, {where_.conditions});
     parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
     if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {

@@ -71,6 +71,10 @@ std::vector<StoredField> stored_fields(const Table& table) {
                           (is_timestamp(field.type) || is_timestamp(table.columns[field.column].type));
     return stored;
   });
+  uint8_t parts = 0;
+  for (StoredField& field : fields) {
+    if (field.storage == Storage::sized && parts < max_value_parts) field.part = parts++;
+  }
   return fields;
 }
 
@@ -243,6 +247,31 @@ void RowFormat::encode_value(const Value* row, std::string& value) const {
     }
   }
   value.resize(at - value.data());
+}
+
+std::vector<ValuePart> RowFormat::parts_of(Bytes value) const {
+  std::vector<ValuePart> parts;
+  for (StoredField field : fields_) {
+    const char* const start = value.data() + (field.nullable ? 1 : 0);
+    field.element.reset();  // An array need not be checked.
+    if (!take_field(value, field).is_null() && field.part < max_value_parts)
+      parts.push_back({field.part, {start, value.data()}});
+  }
+  return parts;
+}
+
+PartSet parts_beyond(const Table& table, const std::vector<bool>& wanted) {
+  PartSet parts = 0;
+  for (const StoredField field : stored_fields(table)) {
+    if (field.part == max_value_parts) continue;
+    // An empty array would read as NULL. A column with two fields moves to the second when its row is
+    // written.
+    const bool is_needed = field.column != RowField::no_column &&
+                           (wanted[field.column] || field.element || field.blank_bytes > 0 ||
+                            std::ranges::count(table.fields, field.column, &RowField::column) > 1);
+    if (!is_needed) parts |= PartSet{1} << field.part;
+  }
+  return parts;
 }
 
 RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)

@@ -9,6 +9,8 @@
 //       in order, so the later one counts in the rows that have it.
 //   W4. A row may have been forged (docs/guide/security.md). No value that is read from it points outside it,
 //       or is a number so far beyond its type that arithmetic on it would overflow. A text may be malformed.
+//   W5. A field of variable size is a part of the value (spillway/value_parts.h), with its size. Left out, it
+//   reads as empty.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +19,7 @@
 #include <vector>
 
 #include "spillway/keys.h"
+#include "spillway/value_parts.h"
 #include "sql/catalog/table.h"
 #include "sql/rows/key_format.h"
 #include "sql/types/descriptor.h"
@@ -32,15 +35,18 @@ struct StoredField {
   std::optional<Storage> element = {};  // Of an array that is read.
   bool is_first_of_column = false;  // For a reader: neither the key nor an earlier field gives the column.
   bool is_timestamp = false;
+  uint8_t part = max_value_parts;  // Its number, if it is one.
 };
 
-class RowFormat {
+class RowFormat final : public ValueLayout {
  public:
   explicit RowFormat(const Table& table);
 
   // These replace the content of their last argument.
   void encode_key(const Value* row, std::string& key) const;
   void encode_value(const Value* row, std::string& value) const;
+
+  std::vector<ValuePart> parts_of(Bytes value) const override;
 
  private:
   std::vector<std::pair<uint16_t, KeyField>> key_fields_;
@@ -70,6 +76,9 @@ class RowReader {
   std::vector<KeyStep> key_steps_;
   std::vector<StoredField> fields_;
 };
+
+// The parts that can be left out by whoever needs only the `wanted` columns, and be written back unread.
+PartSet parts_beyond(const Table& table, const std::vector<bool>& wanted);
 
 // The key of a row in a table without a primary key.
 void encode_row_id(int64_t row_id, std::string& key);

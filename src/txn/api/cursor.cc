@@ -19,6 +19,8 @@ void Cursor::Release::operator()(txn::Scan* scan) const {
 
 Cursor::Cursor(txn::Scan* scan) : scan_(scan), row_(&no_row), batch_end_(&no_row + 1) {}
 
+void Cursor::leave_out(PartSet parts) { scan_->leave_out(parts); }
+
 Bytes Cursor::torn_key() const { return scan_->torn_key(); }
 
 Result<bool> Cursor::next_batch() {
@@ -43,10 +45,10 @@ Result<Snapshot> View::export_snapshot() const {
   return reader.context().gate().pass(reader.export_snapshot(*view_));
 }
 
-Result<bool> View::get(TreeId tree, Bytes key, std::string& value) const {
+Result<bool> View::get(TreeId tree, Bytes key, std::string& value, PartSet unwanted) const {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
-  return reader.context().gate().pass(reader.get(*view_, tree, key, value));
+  return reader.context().gate().pass(reader.get(*view_, tree, key, value, unwanted));
 }
 
 Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction direction) const {

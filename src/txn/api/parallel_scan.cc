@@ -67,9 +67,10 @@ std::optional<Bytes> ParallelScan::rest_begin() const {
   return txn::key_of_row(state_->parts.taken().upper);
 }
 
-ParallelScan::Reader::Reader(ParallelScan& scan) : scan_(*scan.state_) {
+ParallelScan::Reader::Reader(ParallelScan& scan, PartSet unwanted) : scan_(*scan.state_) {
   const auto refusal = MemoryRefusal::forbidden();
   position_ = std::make_unique<Position>(scan_.context.engine());
+  position_->rows.leave_out(unwanted);
 }
 
 ParallelScan::Reader::~Reader() {

@@ -162,16 +162,17 @@ Result<Cursor> Transaction::scan_for_update(TreeId tree) {
   return View(latest).scan(tree);
 }
 
-Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
+Result<bool> Transaction::get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait,
+                                         PartSet unwanted) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key));
-  return answer(*session_, session_->writer().get_for_update(tree, key, value, wait));
+  return answer(*session_, session_->writer().get_for_update(tree, key, value, wait, unwanted));
 }
 
-Result<bool> Transaction::get_same_for_update(TreeId tree, Bytes key, std::string& value) {
+Result<bool> Transaction::get_same_for_update(TreeId tree, Bytes key, std::string& value, PartSet unwanted) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key));
-  return answer(*session_, session_->writer().get_same_for_update(tree, key, value));
+  return answer(*session_, session_->writer().get_same_for_update(tree, key, value, unwanted));
 }
 
 Result<uint64_t> Transaction::tree_bytes(TreeId tree) {
@@ -214,10 +215,11 @@ bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction di
 
 void Transaction::preload() const { session_->preload(); }
 
-Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value, std::string* existing) {
+Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value, std::string* existing,
+                                          const ValueLayout* layout) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
-  return answer(*session_, session_->writer().insert(tree, key, value, existing));
+  return answer(*session_, session_->writer().insert(tree, key, value, existing, layout));
 }
 
 Status Transaction::await_writer(TreeId tree, Bytes key) {
@@ -225,10 +227,10 @@ Status Transaction::await_writer(TreeId tree, Bytes key) {
   return answer(*session_, session_->writer().await_writer(tree, key));
 }
 
-Status Transaction::put(TreeId tree, Bytes key, Bytes value) {
+Status Transaction::put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout, PartSet unchanged) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
-  return answer(*session_, session_->writer().put(tree, key, value));
+  return answer(*session_, session_->writer().put(tree, key, value, layout, unchanged));
 }
 
 Status Transaction::erase(TreeId tree, Bytes key) {

@@ -1,6 +1,7 @@
 // How keys and values lie in the B+trees. docs/reference/transactions.md draws it.
 //   A row is     0x01 key                 -> value, 0x00
 //   or, if long, 0x01 key                 -> ChunkedValue, 0x01
+//   or           0x01 key                 -> a parted value (long_value.h), 0x03
 //   followed by  0x02 key size, key, index -> a piece of the value, 0x00
 // A chunk's key follows from its row's, so a small change to a long value makes small redo.
 // Staging trees and overlays also hold erasures: the value is the single byte 0x02.
@@ -15,7 +16,7 @@
 
 namespace spillway::txn {
 
-enum class Tag : char { whole, chunked, erased };
+enum class Tag : char { whole, chunked, erased, parted };
 
 struct ChunkedValue {
   uint32_t size = 0;
@@ -38,11 +39,8 @@ inline Bytes make_row_key(Bytes key, std::string& buffer) { return buffer.assign
 // The stored keys of the rows in a range. The buffers hold its bounds.
 page::KeySpan make_row_span(const KeyRange& range, std::string& lower, std::string& upper);
 
-// All zero for a value that has no chunks, or that claims what cannot be.
-inline ChunkedValue chunks_of(Bytes stored_value) {
-  if (tag_of(stored_value) != Tag::chunked || stored_value.size() <= sizeof(ChunkedValue)) return {};
-  const auto chunks = load<ChunkedValue>(stored_value.data());
-  return chunks.size <= max_value_bytes ? chunks : ChunkedValue{};
+inline bool is_long(Bytes stored_value) {
+  return tag_of(stored_value) == Tag::chunked || tag_of(stored_value) == Tag::parted;
 }
 
 inline bool fits_in_row(Bytes key, Bytes value) {

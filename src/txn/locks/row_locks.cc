@@ -19,6 +19,7 @@ constexpr uint32_t spin_steps = 600;
 // Giving notice walks the front of the queue, which is too dear to do at every grant.
 constexpr uint32_t grants_between_notices = 16;
 constexpr int32_t releases_between_preemption_points = 1024;
+constexpr size_t releases_ahead = 8;
 
 void rouse(Locker* locker) {
   if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
@@ -209,6 +210,8 @@ void RowLocks::release(Locker& locker, size_t kept) {
   // Newest first: transactions tend to lock their hottest row last.
   for (size_t released = 1; locker.rows.size() > kept; ++released) {
     CHECK(locker.rows.back().owner == &locker);
+    if (locker.rows.size() > releases_ahead)
+      preload(locker.rows[locker.rows.size() - 1 - releases_ahead].name);
     release(locker.rows.back());
     locker.rows.pop_back();
     if (released % releases_between_preemption_points == 0) [[unlikely]] {

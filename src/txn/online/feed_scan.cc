@@ -84,7 +84,7 @@ Status FeedScan::take_rows() {
     entries_ = entries_.subspan(1);
     if (tag_of(stored_value) == Tag::whole) {
       rows_.push_back({key, payload_of(stored_value)});
-    } else if (tag_of(stored_value) == Tag::chunked) {
+    } else if (is_long(stored_value)) {
       long_value_ = stored_value;
       ASSIGN_OR_RETURN(const bool is_whole, unpack_long_value(key));
       if (is_whole) rows_.push_back({key, long_value_});

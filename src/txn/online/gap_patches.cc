@@ -106,15 +106,13 @@ Status GapPatches::refuse_change(RootId root, Bytes stored_key) const {
 }
 
 Result<bool> GapPatches::gather_chunks(Bytes key, std::string& value, FindChunk find) {
-  const size_t size = chunks_of(value).size;
-  ChunkKeys chunks(key);
-  std::string chunk;
-  value.clear();
-  for (size_t index = 0; index < chunks.count_for(size) && !is_among(chunks.key(index), losses_); ++index) {
-    ASSIGN_OR_RETURN(const Found found, find(chunks.key(index), chunk));
-    if (found.exists) value.append(payload_of(chunk));
-  }
-  if (value.size() == size) return true;
+  const auto read_chunk = [&](Bytes chunk_key, std::string& chunk) -> Result<bool> {
+    if (is_among(chunk_key, losses_)) return false;
+    ASSIGN_OR_RETURN(const Found found, find(chunk_key, chunk));
+    return found.exists;
+  };
+  ASSIGN_OR_RETURN(const bool is_whole, unpack_long_value(key, value, /*unwanted=*/0, read_chunk));
+  if (is_whole) return true;
   const std::lock_guard guard(latch_);
   report_.unreadable_rows.emplace(key);
   return false;

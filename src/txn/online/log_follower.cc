@@ -133,7 +133,8 @@ Status LogFollower::compare_layouts() {
 
 // An offset in the base says nothing about a long value, or about a row that an overlay hides.
 void LogFollower::drop_ignored_rows() {
-  if (has_edited_chunks_ || !step_.before.layout.overlays.empty() || !step_.after.layout.overlays.empty())
+  if (has_edited_chunks_ || tree_.has_parted_values() || !step_.before.layout.overlays.empty() ||
+      !step_.after.layout.overlays.empty())
     return;
   const auto is_ignored = [this](const Edit& edit) {
     return page::shape_of(edit.kind).is_patch() && edit.before.size() == edit.after.size() &&

@@ -87,7 +87,7 @@ class Reader {
   Result<ReadView*> open_view(Freshness freshness);
   void release(ReadView* view);
 
-  Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value);
+  Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0);
   Result<bool> was_written_since(const ReadView& view, TreeId tree, Bytes key);
   Result<bool> was_erased_since(const ReadView& view, TreeId tree, Bytes key);
   // The caller has locked the key, and a view or a HistoryPin covers the position.

@@ -20,6 +20,7 @@ class Scan {
   // Empty only at the end of the range. The rows are valid until the next call.
   Result<std::span<const Cursor::Row>> next_batch();
 
+  void leave_out(PartSet parts) { rows_.leave_out(parts); }
   ReadView& view() const { return *view_; }
   Bytes torn_key() const { return rows_.torn_key(); }
   bool has_small_buffers() const { return rows_.has_small_buffers(); }

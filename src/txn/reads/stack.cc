@@ -52,28 +52,26 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   return found;
 }
 
-void Stack::prefetch_chunks(Bytes key, Reading reading) const {
-  ChunkKeys chunks(key);
-  const std::string first(chunks.key(0));
-  for (const Part& part : parts_) {
-    forest_->prefetcher().fetch_all(part.root, {first, chunks.end()}, reading == Reading::by_scan);
+void Stack::prefetch_chunks(Bytes key, const ChunkRuns& runs, Reading reading) const {
+  for (const auto [first_index, bytes] : runs) {
+    ChunkKeys chunks(key);
+    const std::string first(chunks.key(first_index));
+    const Bytes end = chunks.key(first_index + chunks.count_for(bytes));
+    for (const Part& part : parts_) {
+      forest_->prefetcher().fetch_all(part.root, {first, end}, reading == Reading::by_scan);
+    }
   }
 }
 
-Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past) const {
-  prefetch_chunks(key, Reading::by_key);
-  const size_t size = chunks_of(value).size;
-  ChunkKeys chunks(key);
-  std::string chunk;
-  value.clear();
-  value.reserve(size);
-  for (size_t index = 0; index < chunks.count_for(size); ++index) {
-    ASSIGN_OR_RETURN(const Found found, find(chunks.key(index), chunk, deadline, btree::no_hint, past));
-    if (!found.exists) break;
-    value.append(payload_of(chunk));
-  }
-  if (value.size() != size) return error(Code::corrupt, "a long value has lost some of its chunks");
-  return {};
+Status Stack::gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past,
+                            PartSet unwanted) const {
+  prefetch_chunks(key, chunk_runs_of(value, unwanted), Reading::by_key);
+  const auto read_chunk = [&](Bytes chunk_key, std::string& chunk) -> Result<bool> {
+    ASSIGN_OR_RETURN(const Found found, find(chunk_key, chunk, deadline, btree::no_hint, past));
+    return found.exists;
+  };
+  ASSIGN_OR_RETURN(const bool is_whole, unpack_long_value(key, value, unwanted, read_chunk));
+  return is_whole ? Status() : error(Code::corrupt, "a long value has lost some of its chunks");
 }
 
 }  // namespace spillway::txn

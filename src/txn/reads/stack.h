@@ -7,7 +7,7 @@
 #include <string>
 
 #include "btree/forest.h"
-#include "txn/common/stored_format.h"
+#include "txn/common/long_value.h"
 #include "txn/context/draft.h"
 #include "txn/reads/past_rows.h"
 #include "txn/trees/catalog.h"
@@ -50,9 +50,10 @@ class Stack {
 
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.
-  Status unpack(Bytes key, std::string& value, io::Deadline deadline, PastRows* past = nullptr) const {
-    if (tag_of(value) == Tag::chunked) [[unlikely]] {
-      return gather_chunks(key, value, deadline, past);
+  Status unpack(Bytes key, std::string& value, io::Deadline deadline, PastRows* past = nullptr,
+                PartSet unwanted = 0) const {
+    if (is_long(value)) [[unlikely]] {
+      return gather_chunks(key, value, deadline, past, unwanted);
     }
     if (value.empty()) return error(Code::corrupt, "a stored value lacks its tag");
     value.pop_back();
@@ -60,10 +61,11 @@ class Stack {
   }
 
   enum class Reading : uint8_t { by_key, by_scan };
-  void prefetch_chunks(Bytes key, Reading reading) const;
+  void prefetch_chunks(Bytes key, const ChunkRuns& runs, Reading reading) const;
 
  private:
-  Status gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past) const;
+  Status gather_chunks(Bytes key, std::string& value, io::Deadline deadline, PastRows* past,
+                       PartSet unwanted) const;
 
   btree::Forest* forest_;
   const Draft* draft_;

@@ -18,6 +18,7 @@ constexpr size_t most_bytes_without_turn = 256 * KiB;
 void StackScan::start(const KeyRange& range, btree::Order order) {
   is_finished_ = make_row_span(range, lower_, upper_).is_empty();
   wanted_ = first_batch_rows;
+  unwanted_ = 0;
   reset(order);
 }
 
@@ -81,12 +82,12 @@ Result<size_t> StackScan::take_rows(const Stack& stack, PastRows& past, io::Dead
     const Tag tag = tag_of(entry.value);
     if (tag == Tag::whole) [[likely]] {
       *row++ = {key_of_row(entry.key), payload_of(entry.value)};
-    } else if (tag == Tag::chunked) {
-      if (turns_ != nullptr && chunks_of(entry.value).size > most_bytes_without_turn)
+    } else if (is_long(entry.value)) {
+      if (turns_ != nullptr && size_of_long_value(entry.value) > most_bytes_without_turn)
         turn_ = std::unique_lock(*turns_);
       prefetch_long_values(stack, taken);
       long_value_ = entry.value;
-      const Status unpacked = stack.unpack(key_of_row(entry.key), long_value_, deadline, &past);
+      const Status unpacked = stack.unpack(key_of_row(entry.key), long_value_, deadline, &past, unwanted_);
       if (unpacked.is(Code::corrupt)) {
         if (row != rows_.data()) {  // The rows before it come first.
           --taken;
@@ -108,7 +109,7 @@ void StackScan::prefetch_long_values(const Stack& stack, size_t first) {
   const size_t end = std::min(first + std::min(long_values_read_++, most_long_values_ahead), entries_.size());
   for (entries_prefetched_ = std::max(entries_prefetched_, first); entries_prefetched_ < end;) {
     const auto [key, value] = entries_[entries_prefetched_++];
-    if (tag_of(value) == Tag::chunked) stack.prefetch_chunks(key_of_row(key), Stack::Reading::by_scan);
+    stack.prefetch_chunks(key_of_row(key), chunk_runs_of(value, unwanted_), Stack::Reading::by_scan);
   }
 }
 

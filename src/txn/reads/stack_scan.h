@@ -29,6 +29,7 @@ class StackScan {
   // For a part of a ParallelScan, in stored keys. A batch with a very long value holds `turns` until the next
   // call, or sixteen tasks would need sixteen times the memory of one.
   void start_part(page::KeySpan keys, io::Mutex& turns);
+  void leave_out(PartSet parts) { unwanted_ = parts; }  // Until the next start().
   // The next stack will have other parts than the last.
   void forget_stack() { knows_stack_ = false; }
 
@@ -53,6 +54,7 @@ class StackScan {
   bool is_finished_ = true;
   bool knows_stack_ = false;  // Otherwise the merger must start again.
   size_t wanted_ = 0;
+  PartSet unwanted_ = 0;
   io::Mutex* turns_ = nullptr;
   std::unique_lock<io::Mutex> turn_;
 

@@ -89,6 +89,12 @@ class Tree {
     if (--changes_under_way_ == 0) settled_from_ = last_change_;
   }
 
+  // Whether a transaction of this primary may have written or replaced a parted value (common/long_value.h).
+  bool has_parted_values() const { return has_parted_values_.load(); }
+  void note_parted_value() {
+    if (!has_parted_values()) has_parted_values_ = true;
+  }
+
   void note_erasure(Lsn position) { raise_to(last_erasure_, position); }
   // Besides that, for a commit whose keys are too many to be noted in RecentErasures.
   void note_large_erasure(Lsn position) { raise_to(last_large_erasure_, position); }
@@ -104,6 +110,7 @@ class Tree {
   std::atomic<Lsn> creation_ = no_lsn;
   std::atomic<Lsn> truncation_ = no_lsn;
   std::atomic<Lsn> published_ = no_lsn;
+  std::atomic<bool> has_parted_values_ = false;
   BackPressure back_pressure_;
   TreeLock lock_;
   SpilledLocks spilled_locks_;

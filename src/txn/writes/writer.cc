@@ -72,9 +72,9 @@ Stack Writer::latest_stack() const {
 Status Writer::read_row(const Stack& stack, std::string& stored_value) {
   ASSIGN_OR_RETURN(row_.found,
                    stack.find(row_.stored_key, stored_value, context_.deadline(), row_.found.leaf));
-  row_.chunks = row_.found.exists ? chunks_of(stored_value) : ChunkedValue{};
   row_.stored_value.clear();
-  if (row_.found.exists && !row_.found.is_own && context_.writes().wants_old_values())
+  if (row_.found.exists &&
+      (is_long(stored_value) || (!row_.found.is_own && context_.writes().wants_old_values())))
     row_.stored_value = stored_value;
   return {};
 }
@@ -207,7 +207,8 @@ Status Writer::refuse_changed_row() {
                                      : Status();
 }
 
-Result<bool> Writer::get_locked(TreeId tree, Bytes key, std::string& value, Wanted wanted, LockWait wait) {
+Result<bool> Writer::get_locked(TreeId tree, Bytes key, std::string& value, Wanted wanted, LockWait wait,
+                                PartSet unwanted) {
   RETURN_IF_ERROR(enter({}, {}));
   if (key.size() > max_key_bytes) return false;
   if (crowded_tree_ != nullptr) RETURN_IF_ERROR(split_crowded_leaf());
@@ -224,14 +225,15 @@ Result<bool> Writer::get_locked(TreeId tree, Bytes key, std::string& value, Want
   RETURN_IF_ERROR(refuse_changed_row());
   context_.gate().depend_on(row_.found.depends_on);
   if (!row_.found.exists) return false;
-  RETURN_IF_ERROR(stack.unpack(key_of_row(row_.stored_key), value, context_.deadline()));
+  RETURN_IF_ERROR(stack.unpack(key_of_row(row_.stored_key), value, context_.deadline(), nullptr, unwanted));
   RETURN_IF_ERROR(context_.gate().pass_early());
   locks.keep();
   row_.is_locked = true;
   return true;
 }
 
-Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::string* existing) {
+Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::string* existing,
+                                     const ValueLayout* layout) {
   RETURN_IF_ERROR(enter(key, value));
   RETURN_IF_ERROR(context_.check_unfollowed(tree));
   LockScope locks(context_, *this);
@@ -255,7 +257,7 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::s
   if (!row_.found.is_own && (row_.found.exists || context_.writes().may_roll_back())) note_read(stack);
   if (row_.found.exists) return report(InsertOutcome::exists);
   RETURN_IF_ERROR(context_.gate().pass_early());
-  write_value(value);
+  RETURN_IF_ERROR(write_value(value, layout, /*unchanged=*/0));
   locks.keep();
   return InsertOutcome::inserted;
 }
@@ -281,11 +283,10 @@ Status Writer::lock_for_write(TreeId tree, Bytes key, Tag tag) {
   return {};
 }
 
-Status Writer::put(TreeId tree, Bytes key, Bytes value) {
+Status Writer::put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout, PartSet unchanged) {
   RETURN_IF_ERROR(enter(key, value));
   RETURN_IF_ERROR(lock_for_write(tree, key, Tag::whole));
-  write_value(value);
-  return {};
+  return write_value(value, layout, unchanged);
 }
 
 Status Writer::erase(TreeId tree, Bytes key) {
@@ -294,7 +295,7 @@ Status Writer::erase(TreeId tree, Bytes key) {
   if (row_.found.exists) {
     note_write();
     write_row_entry({}, Tag::erased);
-    erase_chunks(0);
+    erase_chunks_except({});
     row_.lacks_entry = false;
   }
   row_.is_locked = false;
@@ -347,6 +348,7 @@ Status Writer::erase_derived(TreeId tree, Bytes key, Bytes value) {
 }
 
 void Writer::write_row_entry(Bytes payload, Tag tag) {
+  if (tag == Tag::parted || tag_of(row_.stored_value) == Tag::parted) row_.tree->note_parted_value();
   const Found& found = row_.found;
   btree::Prior prior{.read_in = found.depends_on};
   if (found.exists) prior.value = row_.stored_value;
@@ -359,43 +361,61 @@ void Writer::note_write() {
   if (!row_.found.is_own) context_.locks().note_write(context_.locker(), row_.name);
 }
 
-void Writer::write_value(Bytes value) {
-  note_write();
-  WriteSet& writes = context_.writes();
-  if (row_.found.is_own && !row_.found.exists) writes.note_reused_key(*row_.tree, row_.stored_key);
-  size_t chunk_count = 0;
-  if (fits_in_row(key_of_row(row_.stored_key), value)) [[likely]] {
-    write_row_entry(value, Tag::whole);
-    const size_t bytes = page::Page::footprint(row_.stored_key.size(), value.size() + sizeof(Tag));
-    if (!row_.found.exists && bytes > row_.found.leaf_free_bytes) [[unlikely]] {
-      crowded_tree_ = row_.tree;
-      crowded_key_ = row_.stored_key;
-      // A statement may crowd many leaves. Their splits should not wait for them one after another.
-      context_.pool().prefetch(row_.found.leaf, pool::Need::whole());
-    }
-  } else {
-    const ChunkedValue chunked{.size = static_cast<uint32_t>(value.size()),
-                               .revision = row_.chunks.revision + 1};
-    write_row_entry(bytes_of(chunked), Tag::chunked);
-    ChunkKeys chunks(key_of_row(row_.stored_key));
-    for (size_t offset = 0; offset < value.size(); offset += chunks.chunk_bytes()) {
-      writes.write(*row_.tree, chunks.key(chunk_count++), value.substr(offset, chunks.chunk_bytes()),
-                   Tag::whole);
-    }
+Status Writer::write_value(Bytes value, const ValueLayout* layout, PartSet unchanged) {
+  std::optional<PackedValue> packed;
+  static_assert(max_key_bytes + least_compressed_value_bytes + 2 <= page::max_entry_bytes);
+  if (value.size() >= least_compressed_value_bytes || is_long(row_.stored_value)) [[unlikely]] {
+    ASSIGN_OR_RETURN(packed,
+                     pack_value(key_of_row(row_.stored_key), value, layout, row_.stored_value, unchanged));
   }
-  erase_chunks(chunk_count);
+  note_write();
+  if (row_.found.is_own && !row_.found.exists) context_.writes().note_reused_key(*row_.tree, row_.stored_key);
+  if (packed) {
+    write_long_value(*packed);
+  } else {
+    write_whole_value(value);
+  }
   row_.lacks_entry = false;
   row_.is_locked = false;
+  return {};
 }
 
-// Those of the row's old value, from the given one on.
-void Writer::erase_chunks(size_t first) {
-  if (row_.chunks.size == 0) [[likely]] {
+void Writer::write_whole_value(Bytes value) {
+  write_row_entry(value, Tag::whole);
+  const size_t bytes = page::Page::footprint(row_.stored_key.size(), value.size() + sizeof(Tag));
+  if (!row_.found.exists && bytes > row_.found.leaf_free_bytes) [[unlikely]] {
+    crowded_tree_ = row_.tree;
+    crowded_key_ = row_.stored_key;
+    // A statement may crowd many leaves. Their splits should not wait for them one after another.
+    context_.pool().prefetch(row_.found.leaf, pool::Need::whole());
+  }
+  erase_chunks_except({});
+}
+
+void Writer::write_long_value(const PackedValue& packed) {
+  write_row_entry(payload_of(packed.stored_value), tag_of(packed.stored_value));
+  for (auto [index, bytes] : packed.new_pieces) {
+    ChunkKeys chunks(key_of_row(row_.stored_key));
+    for (size_t offset = 0; offset < bytes.size(); offset += chunks.chunk_bytes()) {
+      context_.writes().write(*row_.tree, chunks.key(index++), bytes.substr(offset, chunks.chunk_bytes()),
+                              Tag::whole);
+    }
+  }
+  erase_chunks_except(chunk_runs_of(packed.stored_value));
+}
+
+// Those of the row's old value.
+void Writer::erase_chunks_except(const ChunkRuns& kept) {
+  if (!is_long(row_.stored_value)) [[likely]] {
     return;
   }
-  ChunkKeys chunks(key_of_row(row_.stored_key));
-  for (size_t index = first; index < chunks.count_for(row_.chunks.size); ++index) {
-    context_.writes().write(*row_.tree, chunks.key(index), {}, Tag::erased);
+  for (const auto [first_index, bytes] : chunk_runs_of(row_.stored_value)) {
+    ChunkKeys chunks(key_of_row(row_.stored_key));
+    const auto* const successor = std::ranges::find(kept, first_index, &ChunkRun::first_index);
+    const size_t kept_chunks = successor == kept.end() ? 0 : chunks.count_for(successor->bytes);
+    for (size_t index = kept_chunks; index < chunks.count_for(bytes); ++index) {
+      context_.writes().write(*row_.tree, chunks.key(first_index + index), {}, Tag::erased);
+    }
   }
 }
 

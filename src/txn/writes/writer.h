@@ -34,15 +34,16 @@ class Writer {
 
   void preload() const { preload_buffer(row_.stored_key); }
 
-  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait) {
-    return get_locked(tree, key, value, Wanted::present_row, wait);
+  Result<bool> get_for_update(TreeId tree, Bytes key, std::string& value, LockWait wait, PartSet unwanted) {
+    return get_locked(tree, key, value, Wanted::present_row, wait, unwanted);
   }
-  Result<bool> get_same_for_update(TreeId tree, Bytes key, std::string& value) {
-    return get_locked(tree, key, value, Wanted::same_row, LockWait::wait);
+  Result<bool> get_same_for_update(TreeId tree, Bytes key, std::string& value, PartSet unwanted) {
+    return get_locked(tree, key, value, Wanted::same_row, LockWait::wait, unwanted);
   }
-  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing);
+  Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing,
+                               const ValueLayout* layout);
   Status await_writer(TreeId tree, Bytes key);
-  Status put(TreeId tree, Bytes key, Bytes value);
+  Status put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr, PartSet unchanged = 0);
   Status erase(TreeId tree, Bytes key);
   Status add_derived(TreeId tree, Bytes key, Bytes value);
   Status erase_derived(TreeId tree, Bytes key, Bytes value);
@@ -76,8 +77,7 @@ class Writer {
     std::string stored_key;
     RowName name{};
     Found found;
-    std::string stored_value;  // That was found, if the write set wants it.
-    ChunkedValue chunks;
+    std::string stored_value;         // That was found, if it is long or the write set wants it.
     RootId former_overlay = no_root;  // That it was moved out of, when it was locked.
     Lsn first_read_version = no_lsn;  // Of its leaf, before it was locked (U8).
     bool changed_since_snapshot = false;
@@ -92,7 +92,8 @@ class Writer {
   Status enter_tree_change();
   Status choose_tree_and_key(TreeId tree, Bytes key, LockWait wait);
   Status choose_row(TreeId tree, Bytes key, LockWait wait);
-  Result<bool> get_locked(TreeId tree, Bytes key, std::string& value, Wanted wanted, LockWait wait);
+  Result<bool> get_locked(TreeId tree, Bytes key, std::string& value, Wanted wanted, LockWait wait,
+                          PartSet unwanted);
   Status lock_for_write(TreeId tree, Bytes key, Tag tag);
   Stack latest_stack() const;
   Status read_row(const Stack& stack, std::string& stored_value);
@@ -109,8 +110,10 @@ class Writer {
   bool may_presume() const;
   void note_write();
   void write_row_entry(Bytes payload, Tag tag);
-  void write_value(Bytes value);
-  void erase_chunks(size_t first);
+  Status write_value(Bytes value, const ValueLayout* layout, PartSet unchanged);
+  void write_whole_value(Bytes value);
+  void write_long_value(const PackedValue& packed);
+  void erase_chunks_except(const ChunkRuns& kept);
 
   bool uses_one_snapshot() const { return context_.options().isolation != Isolation::read_committed; }
 

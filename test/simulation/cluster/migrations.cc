@@ -53,7 +53,9 @@ std::string any_write(io::Random& random) {
       return fmt::format("DELETE FROM entries WHERE id = {}", id);
     default:
       return fmt::format(
-          "INSERT INTO entries (id, tag, code, memo) VALUES ({0}, {1}, {0}, repeat('m', {2})) "
+          "INSERT INTO entries (id, tag, code, memo) VALUES ({0}, {1}, {0}, CASE WHEN {0} % 2 = 0 THEN "
+          "repeat('m', {2}) "
+          "ELSE (SELECT left(string_agg(md5(g::text), ''), {2}) FROM generate_series(0, {2} / 32) g) END) "
           "ON CONFLICT (id) DO UPDATE SET tag = {1}, code = {0}",
           id, tag, memo_bytes);
   }

@@ -87,7 +87,8 @@ std::optional<Cursor::Row> LongRange::next() {
 }
 
 void LongRange::run_round() {
-  ScanHelpers helpers(execution_, scan_, scan_.tree(), rest().value());
+  ScanHelpers helpers(execution_, scan_, scan_.tree(), rest().value(),
+                      parts_left_out(execution_, scan_.unwanted_parts));
   is_worth_helpers_ = false;
   if (helpers.count() == 0) return;
   if (ScanConsumer* const consumer = willing_consumer(execution_)) {

@@ -121,7 +121,8 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
   LockWait wait = LockWait::wait;
   if (policy_ != WhenLocked::wait) wait = policy_ == WhenLocked::fail ? LockWait::no_wait : LockWait::skip;
   const Found outcome = lock_beside_sharers(execution, key, [&] {
-    Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait);
+    Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait,
+                                                                parts_left_out(execution, unwanted_parts_));
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
   });
@@ -131,8 +132,10 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
 
 bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer) const {
   const auto lock_row = [&] {
-    return or_fail(execution.transaction().get_same_for_update(slots_.table->tree, key, buffer)) ? Found::yes
-                                                                                                 : Found::no;
+    return or_fail(execution.transaction().get_same_for_update(slots_.table->tree, key, buffer,
+                                                               parts_left_out(execution, unwanted_parts_)))
+               ? Found::yes
+               : Found::no;
   };
   if (lock_beside_sharers(execution, key, lock_row) != Found::yes) return false;
   reader_.read(key, buffer, execution.frame() + slots_.first);

@@ -44,6 +44,7 @@ class RowLock {
 
   const TableSlots& slots() const { return slots_; }
   bool skips() const { return policy_ == WhenLocked::skip; }
+  void leave_out(PartSet parts) { unwanted_parts_ = parts; }  // Their columns may then read as empty.
   const RowReader& reader() const { return reader_; }
 
   // For a partitioned table, while it is planned. Only acquire_scanned() finds a row's partition by itself.
@@ -76,6 +77,7 @@ class RowLock {
   RowLockMode mode_;
   bool always_meets_sharers_;
   RowReader reader_;
+  PartSet unwanted_parts_ = 0;
   const PartitionMap* partition_map_ = nullptr;
   std::vector<RowLock> partitions_;
 };

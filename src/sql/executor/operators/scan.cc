@@ -64,7 +64,7 @@ class Entries {
     if (!or_fail(latest.next())) return true;
     bound = is_forward ? std::string(latest.key()) : successor_of(latest.key());
     move_to(bound);
-    cursor_.emplace(or_fail(execution_.view().scan(tree_, rest, scan_.direction)));
+    open_cursor(rest);
     return true;
   }
   void pass_over_erased() { pass_over_erased(key_); }
@@ -73,6 +73,13 @@ class Entries {
   Bytes value() const { return value_; }
 
  private:
+  PartSet unwanted_parts() const { return parts_left_out(execution_, scan_.unwanted_parts); }
+
+  void open_cursor(const KeyRange& range) {
+    cursor_.emplace(or_fail(execution_.view().scan(tree_, range, scan_.direction)))
+        .leave_out(unwanted_parts());
+  }
+
   size_t in_scan_order(size_t count) const {
     return scan_.direction == Direction::forward ? count : ranges_.size() - 1 - count;
   }
@@ -109,7 +116,7 @@ class Entries {
       value_ = row->value;
       return true;
     }
-    if (const auto rest = long_range_->rest()) cursor_.emplace(or_fail(execution_.view().scan(tree_, *rest)));
+    if (const auto rest = long_range_->rest()) open_cursor(*rest);
     long_range_.reset();
     // There were no helpers to be had, or they gained nothing. That may change.
     bytes_alone_ += std::min(bytes_alone_, longest_step_bytes);
@@ -124,14 +131,15 @@ class Entries {
     const size_t position = in_scan_order(opened_++);
     if (by_key_) {
       key_ = ranges_.prefix(position);
-      const bool found = key_.size() <= max_key_bytes && or_fail(execution_.view().get(tree_, key_, found_));
+      const bool found = key_.size() <= max_key_bytes &&
+                         or_fail(execution_.view().get(tree_, key_, found_, unwanted_parts()));
       value_ = found_;
       return found;
     }
     cursor_.reset();
     if (const auto range = ranges_.range(position)) {
       if (!turn_) turn_ = execution_.workspace().scan_queue().wait_for_turn(execution_.settings().user());
-      cursor_.emplace(or_fail(execution_.view().scan(tree_, *range, scan_.direction)));
+      open_cursor(*range);
       bytes_until_long_ = bytes_alone_ = LongRange::least_threshold_bytes;
     }
     return false;
@@ -210,7 +218,9 @@ class IndexedRows {
   bool next() {
     if (taken_ == keys_.size()) read_batch();
     if (keys_.empty()) return false;
-    if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++].row, value_))) return true;
+    if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++].row, value_,
+                                      parts_left_out(execution_, scan_.unwanted_parts))))
+      return true;
     fail_stray_entry(*scan_.slots.table, *scan_.index);
   }
 
@@ -302,6 +312,10 @@ class ScanRows final : public Rows {
 };
 
 }  // namespace
+
+PartSet parts_left_out(const Execution& execution, PartSet unwanted) {
+  return execution.plan().calls_functions ? 0 : unwanted;
+}
 
 std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {
   if (execution.scan_share() != nullptr) return std::make_unique<ScanRows<SharedEntries>>(*this, execution);

@@ -22,6 +22,9 @@ struct TableSlots {
   Slot first = 0;
 };
 
+// Those of these parts that a statement may leave out. Triggers and functions are shown whole rows.
+PartSet parts_left_out(const Execution& execution, PartSet unwanted);
+
 struct Scan final : Operator {
   Scan(TableSlots row_slots, RowReader row_reader)
       : slots(row_slots), key_slot(slots.key()), reader(std::move(row_reader)) {}
@@ -43,6 +46,7 @@ struct Scan final : Operator {
 
   const TableSlots slots;
   const Slot key_slot;
+  PartSet unwanted_parts = 0;
   RowReader reader;  // It gives the columns of a secondary index too, which are checked against its entry.
   std::string alias;
   const Index* index = nullptr;  // Null for the whole table, in no promised order.

@@ -54,8 +54,9 @@ ScanHelpers::Places::Places(Execution& execution) : all_(execution.workspace().s
   } while (!all_.compare_exchange_weak(taken, taken + count_));
 }
 
-ScanHelpers::ScanHelpers(Execution& execution, const Operator& scan, TreeId tree, const KeyRange& range)
-    : execution_(execution), scan_(scan), range_(range), places_(execution) {
+ScanHelpers::ScanHelpers(Execution& execution, const Operator& scan, TreeId tree, const KeyRange& range,
+                         PartSet unwanted)
+    : execution_(execution), scan_(scan), unwanted_(unwanted), range_(range), places_(execution) {
   if (places_.count() < 2) return;
   parts_.emplace(or_fail(ParallelScan::open(execution.view(), tree, range, places_.count())));
   if (parts_->useful_readers() > 1) count_ = parts_->useful_readers();
@@ -78,7 +79,7 @@ void ScanHelpers::run(absl::FunctionRef<void(Execution&)> work) {
       return has_run_out ? Status(Code::overloaded, "out of memory") : tasks.check_interrupt();
     };
     const io::InterruptScope interruptible(check);
-    ScanShare share{scan_, ParallelScan::Reader(*parts_)};
+    ScanShare share{scan_, ParallelScan::Reader(*parts_, unwanted_)};
     Execution helper(execution_.session());
     helper.start_helping(execution_, share);
     if (execution_.profile() != nullptr) helper.set_profile(&reports[index].profile);

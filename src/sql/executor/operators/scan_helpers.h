@@ -27,7 +27,8 @@ class ScanHelpers {
   static size_t most_for(Execution& execution);
 
   // Until it is destroyed, the transaction must not be used (P2).
-  ScanHelpers(Execution& execution, const Operator& scan, TreeId tree, const KeyRange& range);
+  ScanHelpers(Execution& execution, const Operator& scan, TreeId tree, const KeyRange& range,
+              PartSet unwanted);
 
   // Zero by SH3, or if the range is too short.
   size_t count() const { return count_; }
@@ -54,6 +55,7 @@ class ScanHelpers {
 
   Execution& execution_;
   const Operator& scan_;
+  const PartSet unwanted_;
   const KeyRange range_;
   const Places places_;
   std::optional<ParallelScan> parts_;

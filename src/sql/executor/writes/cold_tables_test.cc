@@ -12,7 +12,8 @@ constexpr std::string_view tables = R"(
       FROM generate_series(1, 10000) AS n;
     CREATE INDEX ON t (owner);
     CREATE TABLE documents (id int PRIMARY KEY, body text);
-    INSERT INTO documents SELECT n, repeat(md5(n::text), 400) FROM generate_series(1, 1000) AS n;
+    INSERT INTO documents SELECT n, (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 400) AS g)
+      FROM generate_series(1, 1000) AS n;
     INSERT INTO documents VALUES (0, repeat('long', 100000)))";
 
 class ColdTables {

@@ -45,8 +45,9 @@ void EntryQueue::flush() {
 
 // Of the row, only the index's columns stay readable. They are what an error shows.
 EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
-  Entry kept{entry.table, entry.index,       copies_.copy(entry.key), copies_.copy(entry.value),
-             entry.row,   entry.can_conflict};
+  Entry kept = entry;
+  kept.key = copies_.copy(entry.key);
+  kept.value = copies_.copy(entry.value);
   if (!entry.can_conflict) return kept;
   const std::span<Value> row = copies_.copy(std::span(entry.row, entry.table->columns.size()));
   const auto keep = [&](uint16_t column) { row[column] = row[column].copy_to(copies_); };
@@ -61,7 +62,7 @@ EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
 
 void EntryQueue::write(const Entry& entry) {
   Transaction& transaction = execution_.transaction();
-  const auto& [table, index, key, value, row, can_conflict] = entry;
+  const auto& [table, index, key, value, row, can_conflict, layout] = entry;
   if (row == nullptr) return or_fail(transaction.erase_derived(index->tree, key, value));
   if (!can_conflict) return or_fail(transaction.add_derived(index->tree, key, value));
   // Whoever has changed the other columns of the row in our way holds no lock on its entry, and may yet
@@ -69,7 +70,7 @@ void EntryQueue::write(const Entry& entry) {
   std::string row_key;
   std::string* const owner = index->is_primary() ? nullptr : &row_key;
   std::optional<std::string> awaited;
-  while (or_fail(transaction.insert(index->tree, key, value, owner)) != InsertOutcome::inserted) {
+  while (or_fail(transaction.insert(index->tree, key, value, owner, layout)) != InsertOutcome::inserted) {
     if (owner == nullptr || row_key == awaited) fail_unique(execution_, *table, *index, row);
     or_fail(transaction.await_writer(table->tree, row_key));
     awaited = row_key;

@@ -29,8 +29,9 @@ class EntryQueue {
 
   // In a unique index, a key that is taken fails this call or a later one. The error shows `row`.
   // The row's own entry must have come before those of its other indexes.
-  void add(const Index& index, Bytes key, Bytes value, const Value* row, bool can_conflict) {
-    submit({table_, &index, key, value, row, can_conflict});
+  void add(const Index& index, Bytes key, Bytes value, const Value* row, bool can_conflict,
+           const ValueLayout* layout = nullptr) {
+    submit({table_, &index, key, value, row, can_conflict, layout});
   }
   void remove(const Index& index, Bytes key, Bytes value) { submit({table_, &index, key, value}); }
   void flush();
@@ -47,6 +48,7 @@ class EntryQueue {
     Bytes value = {};
     const Value* row = nullptr;  // Null for a removal.
     bool can_conflict = false;   // Only then is its leaf read.
+    const ValueLayout* layout = nullptr;
   };
   struct Waiting {
     Entry entry;

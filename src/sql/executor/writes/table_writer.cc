@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operators/scan.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/violations.h"
@@ -38,6 +39,49 @@ void TableWriter::check_constraints(Execution& execution, const Value* row) cons
     const Value verdict = evaluate(*checks_[position]);
     if (!verdict.is_true() && !verdict.is_null()) fail_check(execution, table_, table_.checks[position], row);
   }
+}
+
+// The error shows the whole row, so for that the columns that were left out are read after all.
+void TableWriter::check_updated_row(Execution& execution, Bytes key, const Value* row) const {
+  std::unique_ptr<SqlError> violation;
+  try {
+    return check_constraints(execution, row);
+  } catch (SqlError& error) {
+    const bool shows_row =
+        error.state == sqlstate::check_violation || error.state == sqlstate::not_null_violation;
+    if (!shows_row || parts_left_out(execution, unchanged_parts_) == 0) throw;
+    violation = std::make_unique<SqlError>(std::move(error));
+  }
+  std::string value;
+  std::vector<Value> whole(table_.columns.size());
+  or_fail(execution.transaction().get_for_update(table_.tree, key, value));
+  RowReader(table_).read(key, value, whole.data());
+  for (size_t column = 0; column < whole.size(); ++column) {
+    if (touched_columns_[column]) whole[column] = row[column];
+  }
+  check_constraints(execution, whole.data());
+  throw SqlError(std::move(*violation));
+}
+
+void TableWriter::leave_unchanged_all_but(std::vector<bool> touched_columns) {
+  touched_columns_ = std::move(touched_columns);
+  unchanged_parts_ = parts_beyond(table_, touched_columns_);
+}
+
+std::vector<uint16_t> TableWriter::columns_in_rules() const {
+  std::vector<uint16_t> columns;
+  for (const Expression* check : checks_) {
+    sql::visit(*check, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column) columns.push_back(static_cast<uint16_t>(node.index));
+      return true;
+    });
+  }
+  const auto add = [&](const std::vector<uint16_t>& more) {
+    columns.insert(columns.end(), more.begin(), more.end());
+  };
+  std::ranges::for_each(columns_of_indexes_, add);
+  std::ranges::for_each(references_.to_parents, add, &Reference::child_columns);
+  return columns;
 }
 
 void TableWriter::encode_new(Execution& execution, const Value* row) const {
@@ -91,7 +135,7 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
 bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
   CHECK(!is_partitioned_);
   Execution& execution = entries.execution();
-  check_constraints(execution, new_row);
+  check_updated_row(execution, key, new_row);
   if (execution.has_nested_writes()) require_unchanged(execution, key, old_row);
   RowBuffers& buffers = execution.buffers();
   if (table_.row_ids || keeps_entry(*table_.primary_key(), old_row, new_row)) {
@@ -108,7 +152,8 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
     add_entry(entries, *table_.primary_key(), new_row);
     entries.flush();  // The row that is locked next may be the one in its way.
   } else {
-    or_fail(execution.transaction().put(table_.tree, key, buffers.value));
+    or_fail(execution.transaction().put(table_.tree, key, buffers.value, &format_,
+                                        parts_left_out(execution, unchanged_parts_)));
   }
   bool changes_key = moves;
   for (const Index& index : secondary_indexes_) {
@@ -187,7 +232,8 @@ bool TableWriter::can_conflict(const Index& index, const Value* row) const {
 
 bool TableWriter::try_add_entry(Execution& execution, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, execution.buffers());
-  const InsertOutcome outcome = or_fail(execution.transaction().insert(index.tree, key, value));
+  const InsertOutcome outcome = or_fail(execution.transaction().insert(
+      index.tree, key, value, nullptr, index.is_primary() ? &format_ : nullptr));
   if (outcome == InsertOutcome::exists_after_snapshot) {
     fail(Status(Code::conflict, "the conflicting row is newer than the transaction's snapshot"));
   }
@@ -196,11 +242,13 @@ bool TableWriter::try_add_entry(Execution& execution, const Index& index, const 
 
 void TableWriter::add_entry(EntryQueue& entries, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, entries.execution().buffers());
-  if (!key.empty()) entries.add(index, key, value, row, can_conflict(index, row));
+  if (!key.empty())
+    entries.add(index, key, value, row, can_conflict(index, row), index.is_primary() ? &format_ : nullptr);
 }
 
 void TableWriter::add_row_without_key(Execution& execution) const {
-  or_fail(execution.transaction().put(table_.tree, execution.buffers().key, execution.buffers().value));
+  or_fail(
+      execution.transaction().put(table_.tree, execution.buffers().key, execution.buffers().value, &format_));
 }
 
 }  // namespace spillway::sql

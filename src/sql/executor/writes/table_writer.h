@@ -38,6 +38,10 @@ class TableWriter {
   // While the statement is planned.
   void set_references(TableReferences references) { references_ = std::move(references); }
   void set_triggers(std::shared_ptr<const TableTriggers> triggers) { triggers_ = std::move(triggers); }
+  // Likewise. The rows that update() gets may then lack the long values of the other columns.
+  void leave_unchanged_all_but(std::vector<bool> touched_columns);
+  // Those that its checks, indexes and foreign keys look at.
+  std::vector<uint16_t> columns_in_rules() const;
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
 
   // As in TableTriggers.
@@ -94,6 +98,7 @@ class TableWriter {
                         Arena& arena) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
+  void check_updated_row(Execution& execution, Bytes key, const Value* row) const;
   bool can_conflict(const Index& index, const Value* row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
@@ -109,6 +114,8 @@ class TableWriter {
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
   TableReferences references_;
+  std::vector<bool> touched_columns_;
+  PartSet unchanged_parts_ = 0;
   std::shared_ptr<const TableTriggers> triggers_;  // Null if none can fire.
   std::vector<uint16_t> required_columns_;
   std::span<const Index> secondary_indexes_;

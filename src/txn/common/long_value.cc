@@ -1,0 +1,263 @@
+#include "txn/common/long_value.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/units.h"
+
+namespace spillway::txn {
+namespace {
+
+constexpr size_t least_part_bytes = 256;
+// The library's calls cannot be preempted. This much takes a third of a millisecond.
+constexpr size_t most_compressed_part_bytes = 128 * KiB;
+constexpr size_t chunk_indexes_of_a_piece = 1 << 16;
+static_assert(max_value_bytes / (page::max_entry_bytes - page::max_key_bytes - 1) < chunk_indexes_of_a_piece);
+
+struct PartedHeader {
+  uint32_t body_bytes;
+  uint32_t revision;  // LV2.
+  uint16_t part_count;
+  uint16_t is_body_in_row;
+};
+
+struct PartHeader {
+  uint32_t offset;  // Where it was cut out of the body.
+  uint32_t bytes;
+  uint32_t stored_bytes;  // Fewer if it is compressed.
+  uint16_t number;
+  uint16_t is_in_row;
+};
+
+static_assert(row_prefix.size() + max_key_bytes + sizeof(PartedHeader) +
+                  max_value_parts * sizeof(PartHeader) + sizeof(Tag) <=
+              page::max_entry_bytes);
+
+struct StoredPart {
+  bool is_among(PartSet parts) const { return (parts >> header.number & 1) != 0; }
+  ChunkRun chunks() const { return {(header.number + 1) * chunk_indexes_of_a_piece, header.stored_bytes}; }
+
+  PartHeader header;
+  Bytes stored;  // Empty if it is in chunks, and stays there.
+};
+
+// A chunked value is one without parts, whose body is not in its row.
+struct Outline {
+  ChunkRun body_chunks() const { return {0, header.body_bytes}; }
+  size_t whole_bytes() const {
+    size_t bytes = header.body_bytes;
+    for (const StoredPart& part : parts) bytes += part.header.bytes;
+    return bytes;
+  }
+
+  PartedHeader header{};
+  Bytes body;
+  absl::InlinedVector<StoredPart, 2> parts;
+};
+
+std::optional<Outline> outline_of(Bytes stored_value) {
+  if (!is_long(stored_value)) return std::nullopt;
+  Decoder in(payload_of(stored_value));
+  Outline outline;
+  if (tag_of(stored_value) == Tag::chunked) {
+    const auto chunked = in.get<ChunkedValue>();
+    outline.header = {.body_bytes = chunked.size, .revision = chunked.revision};
+  } else {
+    outline.header = in.get<PartedHeader>();
+  }
+  if (outline.header.part_count > max_value_parts) return std::nullopt;
+  for (size_t count = 0, offset = 0; count < outline.header.part_count; ++count) {
+    const auto part = in.get<PartHeader>();
+    if (part.number >= max_value_parts || part.stored_bytes > part.bytes ||
+        part.offset < std::exchange(offset, part.offset) || part.offset > outline.header.body_bytes) {
+      return std::nullopt;
+    }
+    outline.parts.push_back({part, {}});
+  }
+  if (outline.header.is_body_in_row != 0) outline.body = in.get_raw(outline.header.body_bytes);
+  for (StoredPart& part : outline.parts) {
+    if (part.header.is_in_row != 0) part.stored = in.get_raw(part.header.stored_bytes);
+  }
+  if (!in.ok() || outline.whole_bytes() > max_value_bytes) return std::nullopt;
+  return outline;
+}
+
+Result<bool> append_chunks(Bytes key, ChunkRun run, ReadChunk read_chunk, std::string& out) {
+  ChunkKeys chunks(key);
+  const size_t end = out.size() + run.bytes;
+  out.reserve(end);
+  std::string chunk;
+  for (size_t index = 0; index < chunks.count_for(run.bytes); ++index) {
+    ASSIGN_OR_RETURN(const bool exists, read_chunk(chunks.key(run.first_index + index), chunk));
+    if (!exists) return false;
+    out.append(payload_of(chunk));
+  }
+  return out.size() == end;
+}
+
+Result<bool> append_part(Bytes key, StoredPart part, ReadChunk read_chunk, std::string& out) {
+  const bool is_compressed = part.header.stored_bytes < part.header.bytes;
+  std::string gathered;
+  if (part.header.is_in_row == 0) {
+    ASSIGN_OR_RETURN(const bool is_whole,
+                     append_chunks(key, part.chunks(), read_chunk, is_compressed ? gathered : out));
+    if (!is_whole || !is_compressed) return is_whole;
+    part.stored = gathered;
+  }
+  if (!is_compressed) {
+    out.append(part.stored);
+    return true;
+  }
+  const size_t start = out.size();
+  const int bytes = static_cast<int>(part.header.bytes);
+  out.resize(start + bytes);
+  return LZ4_decompress_safe(part.stored.data(), out.data() + start, static_cast<int>(part.stored.size()),
+                             bytes) == bytes;
+}
+
+// Gives the bytes themselves, unless it can save a quarter of them.
+Bytes compress_part(Bytes bytes, std::deque<std::string>& buffers) {
+  if (bytes.size() > most_compressed_part_bytes) return bytes;
+  // It is too large for a task's stack. One for each thread will do, since this never suspends.
+  static constinit thread_local LZ4_stream_t state{};
+  std::string& buffer = buffers.emplace_back(bytes.size() * 3 / 4, '\0');
+  const int size =
+      LZ4_compress_fast_extState(&state, bytes.data(), buffer.data(), static_cast<int>(bytes.size()),
+                                 static_cast<int>(buffer.size()), /*acceleration=*/1);
+  return size > 0 ? Bytes(buffer.data(), size) : bytes;
+}
+
+Outline cut_into_parts(Bytes value, const ValueLayout* layout, const Outline& old, PartSet unchanged,
+                       std::deque<std::string>& buffers) {
+  Outline outline;
+  std::string& body = buffers.emplace_back();
+  const char* uncopied = value.data();
+  for (const auto& [number, bytes] : layout != nullptr ? layout->parts_of(value) : std::vector<ValuePart>()) {
+    CHECK(number < max_value_parts && bytes.data() >= uncopied && bytes.end() <= value.end());
+    const auto* const kept = std::ranges::find_if(old.parts, [&](const StoredPart& part) {
+      return part.header.number == number && part.is_among(unchanged);
+    });
+    if (kept != old.parts.end()) {
+      outline.parts.push_back(*kept);
+    } else if (bytes.size() >= least_part_bytes) {
+      const Bytes stored = compress_part(bytes, buffers);
+      outline.parts.push_back({{.bytes = static_cast<uint32_t>(bytes.size()),
+                                .stored_bytes = static_cast<uint32_t>(stored.size()),
+                                .number = static_cast<uint16_t>(number)},
+                               stored});
+    } else {
+      continue;
+    }
+    body.append(std::exchange(uncopied, bytes.end()), bytes.data());
+    outline.parts.back().header.offset = static_cast<uint32_t>(body.size());
+  }
+  outline.body = outline.parts.empty() ? value : body.append(uncopied, value.end());
+  outline.header = {.body_bytes = static_cast<uint32_t>(outline.body.size()),
+                    .revision = old.header.revision,
+                    .part_count = static_cast<uint16_t>(outline.parts.size())};
+  return outline;
+}
+
+void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
+  const size_t room_bytes = page::max_entry_bytes - row_prefix.size() - key.size() - sizeof(PartedHeader) -
+                            outline.parts.size() * sizeof(PartHeader) - sizeof(Tag);
+  std::string in_row;
+  const auto place = [&](Bytes bytes, ChunkRun chunks) -> uint16_t {
+    if (in_row.size() + bytes.size() > room_bytes) {
+      packed.new_pieces.push_back({chunks.first_index, bytes});
+      return 0;
+    }
+    in_row.append(bytes);
+    return 1;
+  };
+  outline.header.is_body_in_row = place(outline.body, outline.body_chunks());
+  for (StoredPart& part : outline.parts) {
+    if (!part.stored.empty()) part.header.is_in_row = place(part.stored, part.chunks());
+  }
+  if (!packed.new_pieces.empty()) ++outline.header.revision;
+  Encoder out(packed.stored_value);
+  out.put(outline.header);
+  for (const StoredPart& part : outline.parts) out.put(part.header);
+  out.put_raw(in_row).put(Tag::parted);
+}
+
+}  // namespace
+
+ChunkRuns chunk_runs_of(Bytes stored_value, PartSet unwanted) {
+  ChunkRuns runs;
+  const std::optional<Outline> outline = outline_of(stored_value);
+  if (!outline) return runs;
+  if (outline->header.is_body_in_row == 0) runs.push_back(outline->body_chunks());
+  for (const StoredPart& part : outline->parts) {
+    if (part.header.is_in_row == 0 && !part.is_among(unwanted)) runs.push_back(part.chunks());
+  }
+  return runs;
+}
+
+size_t size_of_long_value(Bytes stored_value) {
+  return outline_of(stored_value).value_or(Outline()).whole_bytes();
+}
+
+Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, ReadChunk read_chunk) {
+  const std::string stored_value = value;
+  value.clear();
+  std::optional<Outline> outline = outline_of(stored_value);
+  if (!outline) return false;
+  std::string body;
+  if (outline->header.is_body_in_row == 0) {
+    const bool is_all = outline->parts.empty();
+    ASSIGN_OR_RETURN(const bool is_whole,
+                     append_chunks(key, outline->body_chunks(), read_chunk, is_all ? value : body));
+    if (!is_whole || is_all) return is_whole;
+    outline->body = body;
+  }
+  size_t wanted_bytes = outline->body.size();
+  for (const StoredPart& part : outline->parts)
+    wanted_bytes += part.is_among(unwanted) ? 1 : part.header.bytes;
+  value.reserve(wanted_bytes);
+  size_t copied = 0;
+  for (const StoredPart& part : outline->parts) {
+    value.append(outline->body.substr(copied, part.header.offset - copied));
+    copied = part.header.offset;
+    if (part.is_among(unwanted)) {
+      value.push_back('\0');  // VP2.
+      continue;
+    }
+    ASSIGN_OR_RETURN(const bool is_whole, append_part(key, part, read_chunk, value));
+    if (!is_whole) return false;
+  }
+  value.append(outline->body.substr(copied));
+  return true;
+}
+
+Result<std::optional<PackedValue>> pack_value(Bytes key, Bytes value, const ValueLayout* layout,
+                                              Bytes old_value, PartSet unchanged) {
+  PackedValue packed;
+  const Outline old = outline_of(old_value).value_or(Outline());
+  Outline outline = cut_into_parts(value, layout, old, unchanged, packed.buffers);
+  if (outline.whole_bytes() > max_value_bytes) {
+    return error(Code::too_large, "a value of {} bytes is over the limit of {}", outline.whole_bytes(),
+                 max_value_bytes);
+  }
+  const bool lacks_parts = outline.whole_bytes() != value.size();
+  const bool shrinks = value.size() >= least_compressed_value_bytes &&
+                       std::ranges::any_of(outline.parts, [](const StoredPart& part) {
+                         return part.header.stored_bytes < part.header.bytes;
+                       });
+  if (!lacks_parts && !shrinks && fits_in_row(key, value)) return std::optional<PackedValue>();
+  if (outline.parts.empty()) {
+    Encoder(packed.stored_value)
+        .put(ChunkedValue{outline.header.body_bytes, old.header.revision + 1})
+        .put(Tag::chunked);
+    packed.new_pieces.push_back({0, value});
+  } else {
+    lay_out_parts(key, outline, packed);
+  }
+  return std::optional(std::move(packed));
+}
+
+}  // namespace spillway::txn
