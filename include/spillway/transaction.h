@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -91,6 +92,7 @@ enum class ViewPurpose : uint8_t {
 struct TreeKey {
   TreeId tree{};
   Bytes key{};
+  std::optional<TreeId> leads_to = {};  // Its value is a key of that tree, which fetch() then fetches too.
 };
 
 struct TreeSample {

@@ -81,8 +81,10 @@ bool BatchPlan::assess(Run& run) {
   if (!state) return false;
   run.as_of = state->version + 1;
   const std::optional<size_t> needed = leeway_needed_by(run.mutations, state->leeway_bytes);
-  run.lacks_leeway = needed > state->leeway_bytes;
-  if (needed && !run.lacks_leeway) {
+  if (needed > state->leeway_bytes) {
+    run.may_split = std::ranges::any_of(run.mutations,
+                                        [](const Mutation& mutation) { return mutation.value.has_value(); });
+  } else if (needed) {
     run.leeway_bytes = needed;
     run.is_resident = state->is_resident;
   }
@@ -140,7 +142,7 @@ Status BatchPlan::visit_unsure_leaves(const Runs& drafts) {
       if (unfetched->leaf == no_hint) continue;
       // It will probably be split, and a slice would only have to be widened for that.
       workshop_.pool.prefetch(unfetched->leaf,
-                              unfetched->lacks_leeway ? pool::Need::whole() : need_of(unfetched->mutations));
+                              unfetched->may_split ? pool::Need::whole() : need_of(unfetched->mutations));
     }
     RETURN_IF_ERROR(visit_leaves(draft.mutations, draft.leaf));
     --under_way;

@@ -37,7 +37,7 @@ class BatchPlan {
     std::span<const Mutation> mutations;
     std::optional<size_t> leeway_bytes = {};  // What it uses up, if it may be written blindly.
     bool is_resident = true;
-    bool lacks_leeway = false;
+    bool may_split = false;
   };
 
   BatchPlan(Workshop& workshop, Splitter& splitter, io::Deadline deadline)

@@ -68,6 +68,17 @@ void Prefetcher::fetch_in_step(Wishes& wishes) {
   wishes.clear();
 }
 
+bool Prefetcher::glimpse_value(PageId leaf, Bytes key, std::string& value) {
+  if (leaf == no_hint) return false;
+  pool::Need need = pool::Need::key(key);
+  need.once = true;  // This is no sign that it is hot.
+  const pool::SharedPage page = pool_.try_shared(leaf, need);
+  if (!page || !page->is_leaf() || !page->fences().contains(key)) return false;
+  const std::optional<Bytes> found = page->find(key);
+  value = found.value_or("");
+  return found.has_value();
+}
+
 Prefetcher::Outcome Prefetcher::fetch_start(RootId root, page::KeySpan keys, Order order) {
   if (keys.is_empty()) return {};
   if (order == Order::ascending) {

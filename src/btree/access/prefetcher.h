@@ -44,6 +44,8 @@ class Prefetcher {
   void fetch_keys(std::span<KeyFetch> keys);
   // The same, and then it sleeps once, until their pages have come or are late.
   void await_keys(std::span<KeyFetch> keys, io::Deadline deadline);
+  // The latest value of the key, if that leaf is resident and has it.
+  bool glimpse_value(PageId leaf, Bytes key, std::string& value);
   Outcome fetch_start(RootId root, page::KeySpan keys, Order order);
 
   // A window of leaves at most. With `once` they come whole, as for a scan.

@@ -2,11 +2,11 @@
 
 namespace spillway::sql {
 
-void KeyBatch::add(TreeId tree, Bytes key) {
+void KeyBatch::add(TreeId tree, Bytes key, std::optional<TreeId> leads_to) {
   if (key.size() > max_key_bytes) return;
   if (keys_.size() == lookahead) start_fetches();
   bytes_.insert(bytes_.end(), key.begin(), key.end());
-  keys_.push_back({tree, key});
+  keys_.push_back({tree, key, leads_to});
 }
 
 bool KeyBatch::pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>)) {

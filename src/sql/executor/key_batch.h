@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 
 #include "spillway/transaction.h"
@@ -23,7 +24,7 @@ class KeyBatch {
   std::string& buffer() { return buffer_; }
 
   // It copies the key. A batch that is full starts its fetches.
-  void add(TreeId tree, Bytes key);
+  void add(TreeId tree, Bytes key, std::optional<TreeId> leads_to = {});
   // Both empty the batch, and tell whether a page was missing. The second waits for those pages.
   bool start_fetches() { return pass_on(&Transaction::prefetch); }
   bool fetch() { return pass_on(&Transaction::fetch); }

@@ -48,7 +48,7 @@ void KeyHint::add_to(KeyBatch& keys, EvaluationContext& context, const Plan& pla
     if (!visited) return;
     if (is_whole_key) {
       keys.buffer().clear();
-      if (append_key_parts(search.equal, context, keys.buffer())) keys.add(*visited, keys.buffer());
+      if (append_key_parts(search.equal, context, keys.buffer())) keys.add(*visited, keys.buffer(), row_tree);
       return;
     }
     KeyRanges ranges;

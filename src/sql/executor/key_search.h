@@ -79,6 +79,7 @@ struct KeyHint {
   KeySearch search;           // Only single values, and a bound at each end at most.
   bool is_whole_key = false;  // Otherwise it is where a scan in this direction begins.
   Direction direction = Direction::forward;
+  std::optional<TreeId> row_tree = {};  // For a whole key of a unique index, if its row is wanted too.
 };
 
 class KeyRanges {

@@ -236,11 +236,13 @@ KeyHint AccessPath::hint() const {
       !search.further_bounds.empty() || std::ranges::any_of(search.equal, &KeyPart::is_list)) {
     return {};
   }
-  return {index->tree, search, finds_one_row(), direction};
+  return {index->tree, search, finds_one_row(), direction, index->is_primary() ? std::nullopt : row_tree};
 }
 
 AccessPath choose_access_path(Planner& planner, const TableSlots& slots, const RowRequest& request) {
-  return PathChooser(planner, slots, request).choose();
+  AccessPath path = PathChooser(planner, slots, request).choose();
+  if (!slots.table->is_partitioned()) path.row_tree = slots.table->tree;
+  return path;
 }
 
 Estimate estimate_access(Planner& planner, const TableSlots& slots, const RowRequest& request) {

@@ -27,6 +27,7 @@ struct AccessPath {
   // In place of all the above: a path for each part of an OR.
   Expressions parts = {};
   std::vector<AccessPath> alternatives = {};
+  std::optional<TreeId> row_tree = {};  // For hint().
 };
 
 // Any other table that the conditions name has its row in the frame when the scan starts.

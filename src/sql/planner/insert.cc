@@ -223,16 +223,24 @@ class InsertPlanner {
   }
 
   void look_ahead_for_conflicts(OnConflict& on_conflict) {
-    if (on_conflict.arbiters.empty()) return;
-    const Index& arbiter = *on_conflict.arbiters.front();
-    if (!parts_.query) {
-      for (size_t row = 0; parts_.rows.size() > 1 && row < parts_.rows.size(); ++row) {
-        KeyHint place = place_in(arbiter, parts_.rows[row]);
-        if (place.is_empty()) return;
-        on_conflict.hints.push_back(std::move(place));
+    const auto place_of = [&](const Index& arbiter, const std::vector<Assignment>& row) {
+      KeyHint place = place_in(arbiter, row);
+      if (on_conflict.update && !arbiter.is_primary() && !table_.is_partitioned())
+        place.row_tree = table_.tree;
+      return place;
+    };
+    for (const Index* arbiter : on_conflict.arbiters) {
+      if (parts_.query) {
+        KeyHint place = place_of(*arbiter, parts_.rows.front());
+        if (place.is_empty() || !is_query_pure_) continue;
+        parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place));
+      } else if (parts_.rows.size() > 1) {
+        std::vector<KeyHint> places;
+        for (const std::vector<Assignment>& row : parts_.rows) places.push_back(place_of(*arbiter, row));
+        if (std::ranges::any_of(places, &KeyHint::is_empty)) continue;
+        // The plan's own hints name the entries, but not their rows.
+        if (!parts_.is_hinted || places.front().row_tree) on_conflict.hints.push_back(std::move(places));
       }
-    } else if (KeyHint place = place_in(arbiter, parts_.rows.front()); !place.is_empty() && is_query_pure_) {
-      parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place));
     }
   }
 

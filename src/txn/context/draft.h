@@ -39,16 +39,18 @@ struct Draft {
   // Whether its keys stand for row locks. Whoever replaces a tree holds all of it.
   bool holds_row_locks() const { return kind == Kind::changes || kind == Kind::locks; }
   bool may_have_spilled(Bytes stored_key) const {
-    return !holds_row_locks() || spilled_keys.may_contain(stored_key);
+    return holds_row_locks() ? spilled_keys.may_contain(stored_key)
+                             : loaded != no_root || stored_key <= last_spilled_key;
   }
 
   Tree* tree;
   Kind kind;
   Step first_step;
   DraftRows rows;
-  std::vector<Layer> layers;  // Oldest first.
-  KeyFilter spilled_keys;     // Of all layers, if it holds row locks.
-  RootId loaded = no_root;    // A private tree below the layers of a replacement. It will be the base.
+  std::vector<Layer> layers;     // Oldest first.
+  KeyFilter spilled_keys;        // Of all layers, if it holds row locks.
+  std::string last_spilled_key;  // Otherwise.
+  RootId loaded = no_root;       // A private tree below the layers of a replacement. It will be the base.
   bool has_erased = false;
   bool superseded = false;  // By a later draft of the same tree.
 };

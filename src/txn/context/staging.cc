@@ -39,6 +39,8 @@ class Stager {
     if (is_filtered) {
       draft_.spilled_keys.reserve(draft_.rows.size(), draft_.rows.all().front().key(),
                                   draft_.rows.all().back().key());
+    } else if (draft_.rows.all().back().key() > draft_.last_spilled_key) {
+      draft_.last_spilled_key = draft_.rows.all().back().key();
     }
     for (const auto& [last_step, first_step] : stretches_in_memory()) {
       ASSIGN_OR_RETURN(Layer* const layer, layer_for(first_step));

@@ -379,9 +379,34 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   // Others would queue for our rows while we slept until the turn's batch ran, and a few keys gain less.
   if (context_.has_locked() && keys.size() <= usual_fetched_keys) {
     bool is_missing = false;
-    for (const auto& [tree, key] : keys) is_missing |= prefetch(tree, key);
+    for (const TreeKey& each : keys) is_missing |= prefetch(each.tree, each.key);
     return is_missing;
   }
+  bool was_missing = fetch_leaves_of(keys, arrival);
+  // One alone has nothing to overlap with.
+  const auto leads_on = [](const TreeKey& key) { return key.leads_to.has_value(); };
+  if (arrival == Arrival::await && std::ranges::count_if(keys, leads_on) > 1)
+    was_missing |= fetch_keys_led_to(keys);
+  return was_missing;
+}
+
+// The values serve only as hints, so they are read as they are now, and not waited for.
+bool Reader::fetch_keys_led_to(std::span<const TreeKey> keys) {
+  std::vector<std::string> values(keys.size());
+  std::vector<TreeKey> further;
+  for (const auto& [tree, key, leads_to] : keys) {
+    if (!leads_to || key.size() > max_key_bytes) continue;
+    const PageId leaf = context_.leaf_hints().take(context_.locks().name_of(tree, key));
+    std::string& value = values[further.size()];
+    if (context_.prefetcher().glimpse_value(leaf, make_row_key(key, stored_key_), value) &&
+        tag_of(value) == Tag::whole) {
+      further.push_back({*leads_to, payload_of(value)});
+    }
+  }
+  return fetch_leaves_of(further, Arrival::await);
+}
+
+bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
   size_t bytes = 0;
   for (const TreeKey& each : keys) bytes += row_prefix.size() + std::min(each.key.size(), max_key_bytes);
   absl::FixedArray<char, 256> stored_keys(bytes);
@@ -393,7 +418,7 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   in_bases.reserve(keys.size());
 
   const HistoryPin pin(*this);  // No lock is held, so this keeps the bases from being destroyed meanwhile.
-  for (const auto& [tree_id, key] : keys) {
+  for (const auto& [tree_id, key, leads_to] : keys) {
     const Tree* const tree = key.size() > max_key_bytes ? nullptr : context_.find_tree(tree_id);
     if (tree == nullptr) continue;
     const Bytes stored_key(next_key, row_prefix.size() + key.size());

@@ -134,6 +134,8 @@ class Reader {
 
   Caches& caches();
   void update_pin();
+  bool fetch_keys_led_to(std::span<const TreeKey> keys);
+  bool fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival);
   bool await_leaves(std::span<btree::KeyFetch> keys);
   // The leaf that it gives is the base's.
   template <typename Fetch>

@@ -58,6 +58,21 @@ TEST(ColdTables, TheMissesOfManyRowsOverlap) {
   });
 }
 
+TEST(ColdTables, SoDoThoseOfRowsThatAreFoundThroughAUniqueIndex) {
+  with_cold_tables([](ColdTables& cold) {
+    const std::string reference = "rpad(md5(n::text), 900, 'r')";
+    EXPECT_GT(
+        cold.overlap("UPDATE t SET amount = 1 FROM generate_series(1, 9000, 100) AS n WHERE reference = " +
+                     reference),
+        4);
+    EXPECT_GT(cold.overlap("INSERT INTO t SELECT -n, " + reference +
+                           " FROM generate_series(50, 9000, 100) AS n "
+                           "ON CONFLICT (reference) DO UPDATE SET amount = 1"),
+              4);
+    EXPECT_EQ(cold.sql("SELECT count(*), sum(amount) FROM t"), "10000|180");
+  });
+}
+
 TEST(ColdTables, MissesOverlapAlsoBelowInnerNodesThatComeFromStorage) {
   with_cold_tables([](ColdTables& cold) {
     std::string references = "''";

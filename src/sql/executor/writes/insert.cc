@@ -172,13 +172,14 @@ EntryQueue::Expected Insertion::expected_entries() const {
 }
 
 void Insertion::prefetch_arbiter(Execution& execution, Evaluation& evaluation, size_t row) const {
-  const std::vector<KeyHint>& hints = parts_.on_conflict->hints;
-  if (parts_.is_hinted || row % lookahead != 0 || row >= hints.size()) return;
-  KeyBatch keys(execution.transaction());
-  for (const KeyHint& hint : std::span(hints).subspan(row, std::min(lookahead, hints.size() - row))) {
-    hint.add_to(keys, evaluation.context(), execution.plan());
+  if (row % lookahead != 0) return;
+  for (const std::vector<KeyHint>& hints : parts_.on_conflict->hints) {
+    KeyBatch keys(execution.transaction());
+    for (const KeyHint& hint : std::span(hints).subspan(row, std::min(lookahead, hints.size() - row))) {
+      hint.add_to(keys, evaluation.context(), execution.plan());
+    }
+    keys.fetch();
   }
-  keys.fetch();
 }
 
 void Insertion::explain(Explanation& explanation) const {

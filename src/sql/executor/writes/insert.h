@@ -18,8 +18,8 @@ struct OnConflict {
   std::vector<const Index*> arbiters;
   std::optional<ConflictUpdate> update;  // Absent for DO NOTHING.
   // A conflict must be known before the next row begins, so an EntryQueue cannot overlap these misses.
-  // If VALUES has several rows, this is the place of each in the first arbiter.
-  std::vector<KeyHint> hints = {};
+  // If VALUES has several rows, this is the place of each row, for some of the arbiters.
+  std::vector<std::vector<KeyHint>> hints = {};
   std::vector<std::vector<const Index*>> arbiters_of_partitions = {};  // By place.
 };
 
