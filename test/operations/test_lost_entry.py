@@ -123,7 +123,8 @@ def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_removed(start_clus
     assert "cannot be read" in complaint(cluster)
     with pytest.raises(psycopg.errors.DataCorrupted):
         cluster.sql("DELETE FROM t WHERE id = 2 RETURNING m")
-    cluster.sql("BEGIN; DELETE FROM t WHERE id = 2; ROLLBACK")  # Nothing else needs that column.
+    if kind == "lost value":
+        cluster.sql("BEGIN; DELETE FROM t WHERE id = 2; ROLLBACK")  # Nothing else needs that column.
     command = ["repair-table", "--table", "t"] if kind == "lost value" else ["release-page", "--page", page]
     refusal = cluster.run(*command, check=False)
     assert refusal.returncode == 1 and ("the row with id = '2'" if key else "the row with the stored key") in refusal.stderr

@@ -38,7 +38,7 @@ def test_a_memory_node_holds_no_password(remote_memory):
                 for _ in range(30):
                     reader.execute("SELECT length(body) FROM note WHERE id = %s", [draws.randint(1, ROWS)])
         pid = cluster.node("memory-0")["pid"]
-        assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
+        assert found_in_memory_of(pid, noise(3000).strip("'").encode()), "the table's pages should be there"
         passwords = found_in_memory_of(pid, rb"never-stored-\d{3}")
         assert not passwords, f"the memory node has {len(passwords)} of the 100 passwords"
 
@@ -52,7 +52,7 @@ def test_a_memory_node_holds_no_verifier():
         def check_memory_node():
             eventually(lambda: cluster.status()["health"] == "healthy")
             pid = cluster.node("memory-0")["pid"]
-            assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
+            assert found_in_memory_of(pid, noise(3000).strip("'").encode()), "the table's pages should be there"
             assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:")
 
         cluster.sql(create_users("clerk") + "CREATE TABLE note (id int PRIMARY KEY, body text)")
@@ -97,5 +97,5 @@ def test_nor_those_of_a_large_transaction_whose_primary_has_died():
         cluster.up()
         eventually(lambda: cluster.status()["health"] == "healthy" and cluster.metrics("database-0")["spillway_trees_to_free"] == 0)
         pid = cluster.node("memory-0")["pid"]
-        assert found_in_memory_of(pid, b"n{3000}"), "the table's pages should be there"
+        assert found_in_memory_of(pid, noise(3000).strip("'").encode()), "the table's pages should be there"
         assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:")
