@@ -21,6 +21,9 @@ namespace sqlstate = sql::sqlstate;
 constexpr size_t stack_bytes = 16 * KiB;
 
 constexpr size_t pooled_stacks = 1280;
+// A request that finds no stack to borrow gives its own back to the system afterwards, which interrupts every
+// other worker's core. So all that the turnstile lets in must find one.
+constexpr size_t fewest_stacks_of_a_worker = Turnstile::places + Turnstile::places / 4;
 constexpr size_t fewest_places_for_strangers = 32;
 
 MemoryRank rank_of(sql::Access access) {
@@ -81,7 +84,7 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       sessions_(options_.max_connections),
       turnstiles_(workers.worker_count()) {
   while (stacks_.size() < workers.worker_count())
-    stacks_.emplace_back(pooled_stacks / workers.worker_count());
+    stacks_.emplace_back(std::max(pooled_stacks / workers.worker_count(), fewest_stacks_of_a_worker));
 }
 
 bool Reception::wait_for_place(absl::FunctionRef<bool()> lacks_sockets) {
