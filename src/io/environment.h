@@ -37,6 +37,9 @@ class Environment : public WorkerSet {
   // pages, and waits for that. The content stays as it is, and may be in use meanwhile. It is only advice.
   virtual void populate(std::span<char> memory) = 0;
 
+  // A process that only stands by may have to leave its cores to the one that works.
+  virtual void set_standing_by(bool /*stands_by*/) {}
+
   // For people to read. Zeros on a simulated machine, so that its messages are the same in every run.
   virtual ProcessFigures process() const = 0;
 

@@ -53,6 +53,25 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
         assert others and others.isdisjoint(set.union(*workers))
 
 
+def cores_of_workers(node):
+    cores = set()
+    for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "comm").read_text().startswith("database-"):
+                cores |= os.sched_getaffinity(int(thread.name))
+    return cores
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="a small machine's cores are not shared out")
+def test_a_standby_keeps_off_the_cores_of_the_primary_until_it_takes_over(start_cluster):
+    cluster = start_cluster(database_workers=None)
+    [first], [second] = cluster.nodes("primary"), cluster.nodes("standby")
+    leading = cores_of_workers(first)
+    eventually(lambda: cores_of_workers(second).isdisjoint(leading))
+    cluster.run("switchover")
+    eventually(lambda: cores_of_workers(second) == leading and cores_of_workers(first).isdisjoint(leading))
+
+
 @pytest.mark.parametrize("cores, complaint", [("3-1", "expected cores"), ("{ours},", "expected cores"), ("99999", "99999")])
 def test_wrong_cores_are_named(cores, complaint):
     refusal = run_spillway("memory", "--cores", cores.format(ours=min(os.sched_getaffinity(0))), check=False)

@@ -98,6 +98,9 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   command.add("storage-nodes", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
   command.add("local-cache", manifest.local_cache_bytes())
       .add("workers", database_workers(manifest.settings()));
+  if (const io::Cores cores = standby_cores(manifest); !cores.empty()) {
+    command.add("standby-cores", fmt::to_string(fmt::join(cores, ",")));
+  }
   if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {
     command.add("client-tls-certificate", tls.certificate).add("client-tls-key", tls.key);
   }

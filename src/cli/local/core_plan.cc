@@ -27,4 +27,8 @@ io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
   return {memory_cores[place % (other_cores - memory_cores)]};
 }
 
+io::Cores standby_cores(const Manifest& manifest) {
+  return cores_for(manifest, {.kind = cluster::NodeKind::storage});
+}
+
 }  // namespace spillway::cli

@@ -13,5 +13,6 @@ size_t database_workers(const LocalSettings& settings);
 // None on a small machine, or if the user has chosen the number of workers: the cores are then
 // likely to be shared with more than this cluster.
 io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node);
+io::Cores standby_cores(const Manifest& manifest);
 
 }  // namespace spillway::cli

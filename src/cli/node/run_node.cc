@@ -137,6 +137,7 @@ io::RealOptions options_for(const NodeProcess& process, const io::Credentials& c
   if (is_database) {
     options.has_reserved_worker = true;  // For the log's writer.
     options.watchdog_limit = watchdog_limit;
+    options.standby_cores = process.standby_cores;
   }
   const size_t threads = process.workers + (options.has_reserved_worker ? 1 : 0);
   if (process.cores.size() < process.workers || process.cores.size() > threads) return options;

@@ -21,6 +21,10 @@ struct NodeProcess {
   // machine and a quarter on a busy one. It is off because a node cannot know which cores others use. Turn it
   // on when these cores are the node's alone, as `spillway up` does (journal/cores.md).
   io::Cores cores;
+  // Where a database node runs until it leads. None: on `cores`. It gained 4 to 23% where the standby's
+  // replay took the core of one of the primary's workers. So turn it on only if they share a machine
+  // (journal/cores.md).
+  io::Cores standby_cores;
   std::string directory;  // If there is one, no other process may use it meanwhile.
 };
 

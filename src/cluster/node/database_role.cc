@@ -131,6 +131,7 @@ class DatabaseRole final : public Role {
   }
 
   Status follow_until_turn() {
+    environment_.set_standing_by(true);
     io::TaskGroup following(environment_);
     following.spawn([this] { standby_.follow(); }, io::StackSize::large);
     return election_.wait_for_turn([this] { return standby_.is_colder_than_a_rival(); });
@@ -148,6 +149,7 @@ class DatabaseRole final : public Role {
 
   Status take_over() {
     spdlog::info("taking over");
+    environment_.set_standing_by(false);
     const io::Instant start = io::now();
     standby_.dismiss_readers();
     DatabaseOptions options{.cluster = node_.cluster,

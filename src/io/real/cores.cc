@@ -40,12 +40,13 @@ Result<Cores> parse_cores(std::string_view text) {
   return Cores(cores.begin(), cores.end());
 }
 
-Status confine_this_thread(const Cores& cores) {
+Status confine_thread(pthread_t thread, const Cores& cores) {
   cpu_set_t allowed;
   CPU_ZERO(&allowed);
   for (const unsigned core : cores) CPU_SET(core, &allowed);
-  if (sched_setaffinity(0, sizeof allowed, &allowed) == 0) return {};
-  return error(Code::not_permitted, "cannot choose the cores to run on: {}", std::strerror(errno));
+  const int failure = pthread_setaffinity_np(thread, sizeof allowed, &allowed);
+  if (failure == 0) return {};
+  return error(Code::not_permitted, "cannot choose the cores to run on: {}", std::strerror(failure));
 }
 
 }  // namespace spillway::io

@@ -1,6 +1,8 @@
 // Which cores a thread may run on. journal/cores.md says why that is not left to the kernel.
 #pragma once
 
+#include <pthread.h>
+
 #include <string_view>
 #include <vector>
 
@@ -18,6 +20,7 @@ Cores available_cores();
 Result<Cores> parse_cores(std::string_view text);
 
 // The threads that it starts afterwards are confined too.
-Status confine_this_thread(const Cores& cores);
+Status confine_thread(pthread_t thread, const Cores& cores);
+inline Status confine_this_thread(const Cores& cores) { return confine_thread(pthread_self(), cores); }
 
 }  // namespace spillway::io

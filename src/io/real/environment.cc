@@ -28,8 +28,8 @@ void allow_many_open_files() {
 }
 
 Seat seat_of(size_t thread, const RealOptions& options) {
-  if (thread >= options.worker_cores.size()) return {};
-  return {.core = options.worker_cores[thread], .longest_spin = options.longest_spin};
+  if (thread >= options.worker_cores.size()) return {.cores = available_cores()};
+  return {.cores = {options.worker_cores[thread]}, .longest_spin = options.longest_spin};
 }
 
 }  // namespace
@@ -39,7 +39,8 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
       network_(options.has_private_network ? make_private_network()
                                            : make_tcp_network(options.zone_distance)),
       disk_(make_file_system_disk()),
-      worker_count_(options.workers) {
+      worker_count_(options.workers),
+      standby_cores_(options.standby_cores) {
   CHECK(options.workers > 0);
   allow_many_open_files();
   for (size_t index = 0; index < worker_count_; ++index) {
@@ -50,6 +51,7 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
     threads_.push_back(std::make_unique<WorkerThread>(*this, reserved_worker_index, "reserved",
                                                       seat_of(worker_count_, options)));
   }
+  set_standing_by(true);
   if (options.watchdog_limit == Duration::zero()) return;
   std::vector<Watchdog::Subject> subjects;
   for (const auto& thread : threads_)
@@ -66,6 +68,11 @@ RealEnvironment::~RealEnvironment() {
 
 void RealEnvironment::populate(std::span<char> memory) {
   Ring::of_this_task().perform(operation::Populate{memory});
+}
+
+void RealEnvironment::set_standing_by(bool stands_by) {
+  if (standby_cores_.empty()) return;
+  for (const auto& thread : threads_) thread->move_to(stands_by ? Seat{standby_cores_} : thread->own_seat());
 }
 
 uint64_t RealEnvironment::random() {

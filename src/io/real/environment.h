@@ -28,6 +28,9 @@ struct RealOptions {
   // One for each worker to keep to, and then one for the reserved worker. The kernel moves those
   // without a core about.
   Cores worker_cores;
+  // If there are any, all workers share these and never spin while the process stands by, as it does at
+  // first.
+  Cores standby_cores;
   // Of a busy worker, before it sleeps. With 300 us, four runs did 249,000 to 280,000 transactions a second,
   // against 232,000 to 257,000 without. It is off because it takes the core from others. Turn it on only for
   // cores that nothing else needs (journal/cores.md).
@@ -61,6 +64,7 @@ class RealEnvironment final : public Environment {
   const Credentials& credentials() const override { return credentials_; }
   uint64_t random() override;
   void populate(std::span<char> memory) override;
+  void set_standing_by(bool stands_by) override;
   ProcessFigures process() const override;
   size_t worker_count() const override { return worker_count_; }
   Worker& worker(size_t index) override;
@@ -72,6 +76,7 @@ class RealEnvironment final : public Environment {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   const size_t worker_count_;
+  const Cores standby_cores_;
   std::vector<std::unique_ptr<WorkerThread>> threads_;  // That of the reserved worker comes last.
   std::unique_ptr<Watchdog> watchdog_;
 };

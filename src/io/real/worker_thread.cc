@@ -13,12 +13,19 @@ namespace spillway::io {
 
 WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name, Seat seat)
     : name_(name),
-      seat_(seat),
+      own_seat_(std::move(seat)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       worker_(set, index, [this] { ring_doorbell(); }),
-      thread_([this] { run(); }) {
+      thread_([this, cores = available_cores()] { run(cores); }) {
   CHECK(doorbell_.is_valid());
   pthread_setname_np(thread_.native_handle(), name.c_str());
+  if (own_seat_.cores != available_cores() || own_seat_.longest_spin > Duration::zero()) move_to(own_seat_);
+}
+
+void WorkerThread::move_to(const Seat& seat) {
+  if (const Status moved = confine_thread(thread_.native_handle(), seat.cores); !moved.ok())
+    spdlog::warn("{}", moved);
+  longest_spin_ = seat.longest_spin;
 }
 
 clockid_t WorkerThread::cpu_clock() {
@@ -33,11 +40,8 @@ void WorkerThread::stop() {
   thread_.join();  // The thread sees the flag after its present turn, and no task waits within a turn.
 }
 
-void WorkerThread::run() {
-  const std::unique_ptr<Ring> owned = Ring::open(doorbell_.number(), available_cores());
-  if (const Status seated = seat_.core ? confine_this_thread({*seat_.core}) : Status(); !seated.ok()) {
-    spdlog::warn("{}", seated);
-  }
+void WorkerThread::run(const Cores& cores_of_process) {
+  const std::unique_ptr<Ring> owned = Ring::open(doorbell_.number(), cores_of_process);
   Ring& ring = *owned;
   Worker::set_current(&worker_);
   while (!stopping_.load(std::memory_order_relaxed)) {
@@ -55,7 +59,8 @@ void WorkerThread::run() {
 // spins through them. The first long one ends that, and an idle node burns nothing.
 void WorkerThread::wait_for_work(Ring& ring) {
   const Instant start = now();
-  if (last_wait_ < seat_.longest_spin && spin(ring, start + seat_.longest_spin)) return;
+  const Duration longest_spin = longest_spin_;
+  if (last_wait_ < longest_spin && spin(ring, start + longest_spin)) return;
   if (worker_.start_sleeping()) {
     ring.sleep_until(worker_.next_timer());
   } else {

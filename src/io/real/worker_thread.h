@@ -3,10 +3,10 @@
 
 #include <atomic>
 #include <ctime>
-#include <optional>
 #include <string>
 #include <thread>
 
+#include "io/real/cores.h"
 #include "io/real/descriptor.h"
 #include "io/tasks/worker.h"
 
@@ -15,8 +15,8 @@ namespace spillway::io {
 class Ring;
 
 struct Seat {
-  std::optional<unsigned> core;  // To keep to.
-  Duration longest_spin{};       // Before a sleep.
+  Cores cores;              // To keep to.
+  Duration longest_spin{};  // Before a sleep.
 };
 
 class WorkerThread {
@@ -28,15 +28,18 @@ class WorkerThread {
   Worker& worker() { return worker_; }
   const std::string& name() const { return name_; }
   clockid_t cpu_clock();
+  const Seat& own_seat() const { return own_seat_; }
+  void move_to(const Seat& seat);
 
  private:
-  void run();
+  void run(const Cores& cores_of_process);
   void wait_for_work(Ring& ring);
   bool spin(Ring& ring, Instant until);
   void ring_doorbell();
 
   const std::string name_;
-  const Seat seat_;
+  const Seat own_seat_;
+  std::atomic<Duration> longest_spin_{};
   Duration last_wait_ = Duration::max();
   const Descriptor doorbell_;
   Worker worker_;
