@@ -14,7 +14,7 @@ from .timeline import read_timeline
 from .trial import Trial
 
 _CORES = sorted(os.sched_getaffinity(0))
-_WORKERS = max(2, len(_CORES) * 3 // 8)
+_WORKERS = max(2, len(_CORES) * 7 // 16)
 _CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, len(_CORES) // 4), 4 * 2**30
 _WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
 
@@ -30,9 +30,10 @@ def _cores_for(role, number):
     """As src/cli/local/core_plan.cc has it."""
     if len(_CORES) < 16:
         return None
-    database = _CORES[:_WORKERS + 1]  # With the log's writer.
-    memory = _CORES[len(database):len(database) + len(_CORES) * 3 // 16]
-    return {"database": database, "memory": [memory[number % len(memory)]], "storage": _CORES[len(database) + len(memory):]}[role]
+    eighth = len(_CORES) // 8
+    *shared_with_clients, log_writer = _CORES[:-2 * eighth]
+    database = [*(_CORES[worker * len(shared_with_clients) // _WORKERS] for worker in range(_WORKERS)), log_writer]
+    return {"database": database, "memory": [_CORES[number % eighth - 2 * eighth]], "storage": _CORES[-eighth:]}[role]
 
 
 @dataclasses.dataclass

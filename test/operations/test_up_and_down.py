@@ -49,7 +49,9 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
     if len(available) < 16:
         assert others == available and workers == [available] * len(workers)
     else:
-        assert sorted(map(sorted, workers)) == [[core] for core in sorted(available)[:len(available) * 3 // 8]]
+        assert all(len(cores) == 1 for cores in workers)
+        assert len(set.union(*workers)) == len(workers) == len(available) * 7 // 16
+        assert len(available - others - set.union(*workers)) > len(available) // 4  # For the clients.
         assert others and others.isdisjoint(set.union(*workers))
 
 

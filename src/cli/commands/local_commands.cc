@@ -81,7 +81,7 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
                    "Encrypt between nodes, as on separate machines");
   add_count(
       command, "--database-workers", settings.database_workers, 1, 256,
-      "Threads of a database node; by default 3/8 of the cores, and then the nodes keep to their own cores");
+      "Threads of a database node; by default 7/16 of the cores, and then the nodes keep to their own cores");
   add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
   const auto set_archive = [&settings](const std::string& path) {
     settings.archive =

@@ -5,30 +5,50 @@
 #include "io/real/machine_limits.h"
 
 namespace spillway::cli {
+namespace {
+
+struct CorePlan {
+  io::Cores database;
+  io::Cores memory;
+  io::Cores others;
+};
+
+CorePlan plan_cores(const LocalSettings& settings) {
+  constexpr size_t min_cores = 16;
+  const io::Cores cores = io::available_cores();
+  if (cores.size() < min_cores || settings.database_workers != 0) return {};
+  if (io::MachineLimits::read().cores < cores.size()) return {};  // Other containers use them too.
+
+  const auto others = cores.end() - std::ssize(cores) / 8;
+  const auto memory = others - std::ssize(cores) / 8;
+  const auto log_writer = memory - 1;
+  CorePlan plan{.memory = {memory, others}, .others = {others, cores.end()}};
+  // The clients' cores lie between the workers'. On a busy machine, the kernel looks only at the few cores
+  // that follow the waker's, and if none is idle, a client runs on the core of the worker that has answered
+  // it.
+  const size_t workers = database_workers(settings);
+  for (size_t worker = 0; worker < workers; ++worker)
+    plan.database.push_back(cores[worker * (log_writer - cores.begin()) / workers]);
+  plan.database.push_back(*log_writer);
+  return plan;
+}
+
+}  // namespace
 
 size_t database_workers(const LocalSettings& settings) {
   if (settings.database_workers != 0) return settings.database_workers;
-  return std::max<size_t>(2, io::MachineLimits::read().cores * 3 / 8);
+  return std::max<size_t>(2, io::MachineLimits::read().cores * 7 / 16);
 }
 
 io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
-  constexpr size_t min_cores = 16;
-  const io::Cores cores = io::available_cores();
-  if (cores.size() < min_cores || manifest.settings().database_workers != 0) return {};
-  if (io::MachineLimits::read().cores < cores.size()) return {};  // Other containers use them too.
-
-  const size_t database_threads = database_workers(manifest.settings()) + 1;  // With the log's writer.
-  const auto memory_cores = cores.begin() + static_cast<ptrdiff_t>(database_threads);
-  const auto other_cores = memory_cores + std::ssize(cores) * 3 / 16;
-  if (node.kind == cluster::NodeKind::database) return {cores.begin(), memory_cores};
-  if (node.kind != cluster::NodeKind::memory) return {other_cores, cores.end()};
+  CorePlan plan = plan_cores(manifest.settings());
+  if (node.kind == cluster::NodeKind::database) return std::move(plan.database);
+  if (node.kind != cluster::NodeKind::memory || plan.memory.empty()) return std::move(plan.others);
   const std::vector<cluster::NodeRecord> peers = manifest.nodes(node.kind);
   const ptrdiff_t place = std::ranges::find(peers, node.name, &cluster::NodeRecord::name) - peers.begin();
-  return {memory_cores[place % (other_cores - memory_cores)]};
+  return {plan.memory[place % plan.memory.size()]};
 }
 
-io::Cores standby_cores(const Manifest& manifest) {
-  return cores_for(manifest, {.kind = cluster::NodeKind::storage});
-}
+io::Cores standby_cores(const Manifest& manifest) { return plan_cores(manifest.settings()).others; }
 
 }  // namespace spillway::cli

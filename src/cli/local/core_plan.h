@@ -1,6 +1,7 @@
 // How the nodes of a cluster on one machine share its cores, much as separate machines would have
-// it: each thread of the primary has a core, the memory nodes have a few between them, and the others
-// have the rest. Clients run wherever the kernel puts them. journal/cores.md has the measurements.
+// it: each thread of the primary has a core, the memory nodes have a few between them, and so have the other
+// nodes. Over a quarter are left to the clients, which run wherever the kernel puts them. journal/cores.md
+// has the measurements.
 #pragma once
 
 #include "cli/local/manifest.h"
