@@ -40,8 +40,8 @@ template <typename Key, typename Mapped, typename Hash = typename absl::flat_has
 using HashMap =
     absl::flat_hash_map<Key, Mapped, Hash, Equal, UnrefusedAllocator<std::pair<const Key, Mapped>>>;
 
-template <typename Key>
-using HashSet = absl::flat_hash_set<Key, typename absl::flat_hash_set<Key>::hasher,
-                                    typename absl::flat_hash_set<Key>::key_equal, UnrefusedAllocator<Key>>;
+template <typename Key, typename Hash = typename absl::flat_hash_set<Key>::hasher,
+          typename Equal = typename absl::flat_hash_set<Key>::key_equal>
+using HashSet = absl::flat_hash_set<Key, Hash, Equal, UnrefusedAllocator<Key>>;
 
 }  // namespace spillway::sql

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "base/codec.h"
 #include "sql/rows/key_format.h"
@@ -17,6 +18,7 @@ constexpr uint32_t whole_group = UINT32_MAX;
 
 // Its slot in a hash table that is half empty, and its place in the list that is sorted for a spill.
 constexpr size_t bytes_around_an_entry = 96;
+constexpr size_t bytes_around_a_group = 72;
 
 // A hash table uses the low bits.
 size_t shard_of_hash(size_t hash) { return (hash >> 56) % GroupTable::shard_count; }
@@ -38,36 +40,31 @@ GroupTable::GroupTable(const Aggregation& plan, Execution& execution, size_t mem
 size_t GroupTable::shard_of_key(Bytes key) { return shard_of_hash(KeyHash()(key)); }
 
 template <typename PackKey>
-std::optional<size_t> GroupTable::find_or_add_group(Bytes key, PackKey pack_key) {
+GroupTable::Group* GroupTable::find_or_add_group(Bytes key, PackKey pack_key) {
   const size_t hash = KeyHash()(key);
   auto& groups = groups_[shard_of_hash(hash)];
-  auto found = groups.find(key, hash);
-  if (found == groups.end()) {
-    if (is_closed_) return std::nullopt;
-    found = groups.emplace(arena_.copy(key), add_group(pack_key())).first;
-    use_memory(key.size() + bytes_around_an_entry);
-  }
-  return found->second * plan_.aggregates.size();
+  if (const auto found = groups.find(key, hash); found != groups.end()) return *found;
+  if (is_closed_) return nullptr;
+  return *groups.insert(&add_group(key, pack_key())).first;
 }
 
 template <typename Change>
-void GroupTable::accumulate(size_t position, Change change) {
-  Accumulator& accumulator = accumulators_[position];
+void GroupTable::accumulate(Accumulator& accumulator, Change change) {
   const size_t before = accumulator.value_bytes.capacity();
   change(accumulator);
   if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
 }
 
 bool GroupTable::add_row(Bytes key) {
-  const std::optional<size_t> first = find_or_add_group(key, [this] {
+  Group* const group = find_or_add_group(key, [this] {
     pack_slots(frame_, key_slots_, packed_);
     return Bytes(packed_);
   });
-  if (!first) return false;
+  if (group == nullptr) return false;
   for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
     const Aggregate& aggregate = plan_.aggregates[index];
     if (aggregate.call.distinct && !is_new_input(key, index)) continue;
-    accumulate(*first + index,
+    accumulate(group->accumulators()[index],
                [&](Accumulator& state) { aggregate.call.add(state, frame_[aggregate.slot]); });
   }
   return true;
@@ -75,21 +72,21 @@ bool GroupTable::add_row(Bytes key) {
 
 void GroupTable::for_each_partial_group(size_t shard, absl::FunctionRef<void(const Record&)> visit) {
   CHECK(distinct_inputs_[shard].empty());
-  for (const auto& [key, group] : groups_[shard]) {
+  for (Group* group : groups_[shard]) {
     check_for_interrupts();
-    pack_group(group, packed_);
-    visit({key, packed_});
+    pack_group(*group, packed_);
+    visit({group->key(), packed_});
   }
 }
 
 bool GroupTable::add_partial_group(const Record& record) {
-  Decoder group(record.payload);
-  CHECK(group.get<uint32_t>() == whole_group);
-  const Bytes packed_key = group.get_raw(group.get<uint32_t>());
-  const std::optional<size_t> first = find_or_add_group(record.key, [&] { return packed_key; });
-  if (!first) return false;
-  for (size_t position = *first; const Aggregate& aggregate : plan_.aggregates)
-    accumulate(position++, [&](Accumulator& state) { aggregate.call.merge(state, read_accumulator(group)); });
+  Decoder partial(record.payload);
+  CHECK(partial.get<uint32_t>() == whole_group);
+  const Bytes packed_key = partial.get_raw(partial.get<uint32_t>());
+  Group* const group = find_or_add_group(record.key, [&] { return packed_key; });
+  if (group == nullptr) return false;
+  for (Accumulator* next = group->accumulators(); const Aggregate& aggregate : plan_.aggregates)
+    accumulate(*next++, [&](Accumulator& state) { aggregate.call.merge(state, read_accumulator(partial)); });
   return true;
 }
 
@@ -98,13 +95,25 @@ void GroupTable::close() {
   is_full_ = false;
 }
 
-void GroupTable::add_empty_group() { add_group({}); }
+void GroupTable::add_empty_group() { add_group({}, {}); }
 
-size_t GroupTable::add_group(Bytes packed_key) {
-  packed_keys_.push_back(arena_.copy(packed_key));
-  accumulators_.resize(accumulators_.size() + plan_.aggregates.size());
-  use_memory(sizeof(Bytes) + packed_key.size() + plan_.aggregates.size() * sizeof(Accumulator));
-  return size() - 1;
+GroupTable::Group& GroupTable::add_group(Bytes key, Bytes packed_key) {
+  const size_t key_offset = sizeof(Group) + plan_.aggregates.size() * sizeof(Accumulator);
+  const size_t bytes = key_offset + key.size();
+  size_t room_bytes = bytes + alignof(Group) - BumpAllocator::alignment;
+  use_memory(room_bytes + packed_key.size() + bytes_around_a_group);
+  void* place = arena_.allocate(room_bytes);
+  auto* const group = new (std::align(alignof(Group), bytes, place, room_bytes))
+      Group{arena_.copy(packed_key), key_offset, key.size()};
+  copy_bytes(static_cast<char*>(place) + key_offset, key);
+  groups_in_order_.push_back(group);
+  std::uninitialized_value_construct_n(group->accumulators(), plan_.aggregates.size());
+  return *group;
+}
+
+void GroupTable::destroy_groups() {
+  for (Group* group : groups_in_order_) std::destroy_n(group->accumulators(), plan_.aggregates.size());
+  groups_in_order_.clear();
 }
 
 bool GroupTable::is_new_input(Bytes group_key, size_t aggregate) {
@@ -126,24 +135,24 @@ bool GroupTable::is_new_input(Bytes group_key, size_t aggregate) {
 void GroupTable::use_memory(size_t bytes) { is_full_ |= !memory_.try_use(bytes, memory_limit_bytes_); }
 
 void GroupTable::emit(size_t group, Arena& arena) const {
-  unpack_slots(packed_keys_[group], key_slots_, frame_);
-  size_t position = group * plan_.aggregates.size();
-  for (const auto& [call, slot] : plan_.aggregates)
-    frame_[slot] = call.result(accumulators_[position++], arena);
+  unpack_slots(groups_in_order_[group]->packed_key, key_slots_, frame_);
+  const Accumulator* next = groups_in_order_[group]->accumulators();
+  for (const auto& [call, slot] : plan_.aggregates) frame_[slot] = call.result(*next++, arena);
 }
 
 void GroupTable::spill_to(CombinedRuns& runs) {
   struct Entry {
     uint64_t key_start;
     Record record;
-    size_t group;  // If the payload is empty.
+    Group* group;  // If the payload is empty.
   };
   std::vector<Entry> entries;
   for (size_t shard = 0; shard < groups_.size(); ++shard) {
     check_for_interrupts();
-    for (const auto& [key, group] : groups_[shard]) entries.push_back({start_of_key(key), {key, {}}, group});
+    for (Group* group : groups_[shard])
+      entries.push_back({start_of_key(group->key()), {group->key(), {}}, group});
     for (const auto& [key, payload] : distinct_inputs_[shard])
-      entries.push_back({start_of_key(key), {key, payload}, 0});
+      entries.push_back({start_of_key(key), {key, payload}, nullptr});
   }
   std::ranges::sort(entries, [](const Entry& left, const Entry& right) {
     check_for_interrupts();
@@ -155,7 +164,7 @@ void GroupTable::spill_to(CombinedRuns& runs) {
   for (auto [key_start, record, group] : entries) {
     check_for_interrupts();
     if (record.payload.empty()) {
-      pack_group(group, packed_);
+      pack_group(*group, packed_);
       record.payload = packed_;
     }
     runs.append(record);
@@ -166,13 +175,13 @@ void GroupTable::spill_to(CombinedRuns& runs) {
 }
 
 // Two runs may have seen the same input of a DISTINCT aggregate, so that is worked out anew at the end.
-void GroupTable::pack_group(size_t group, std::string& payload) const {
+void GroupTable::pack_group(Group& group, std::string& payload) const {
   payload.clear();
-  const Bytes packed_key = packed_keys_[group];
+  const Bytes packed_key = group.packed_key;
   Encoder(payload).put(whole_group).put(static_cast<uint32_t>(packed_key.size())).put_raw(packed_key);
-  size_t position = group * plan_.aggregates.size();
+  const Accumulator* next = group.accumulators();
   for (const Aggregate& aggregate : plan_.aggregates) {
-    const Accumulator& accumulator = accumulators_[position++];
+    const Accumulator& accumulator = *next++;
     if (!aggregate.call.distinct) write_accumulator(accumulator, payload);
   }
 }
@@ -201,9 +210,9 @@ void GroupTable::load_one_group(CombinedRuns& runs, bool& has_record) {
   clear();
   Decoder group(runs.record().payload);
   CHECK(group.get<uint32_t>() == whole_group);
-  add_group(group.get_raw(group.get<uint32_t>()));
+  Accumulator* const accumulators = add_group({}, group.get_raw(group.get<uint32_t>())).accumulators();
   for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
-    if (!plan_.aggregates[index].call.distinct) accumulators_[index] = read_accumulator(group);
+    if (!plan_.aggregates[index].call.distinct) accumulators[index] = read_accumulator(group);
   }
   while ((has_record = runs.next())) {
     Decoder input(runs.record().payload);
@@ -211,7 +220,7 @@ void GroupTable::load_one_group(CombinedRuns& runs, bool& has_record) {
     if (index == whole_group) break;
     const auto& [call, slot] = plan_.aggregates[index];
     unpack_slots(input.rest(), {&slot, 1}, frame_);
-    call.add(accumulators_[index], frame_[slot]);
+    call.add(accumulators[index], frame_[slot]);
   }
 }
 
@@ -220,8 +229,7 @@ void GroupTable::clear() {
     if (!groups_[shard].empty()) groups_[shard] = {};
     if (!distinct_inputs_[shard].empty()) distinct_inputs_[shard] = {};
   }
-  packed_keys_.clear();
-  accumulators_.clear();
+  destroy_groups();
   arena_.reset();
   memory_.release();
   is_full_ = false;

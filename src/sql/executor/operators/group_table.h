@@ -21,6 +21,9 @@ class GroupTable {
   static size_t shard_of_key(Bytes key);
 
   GroupTable(const Aggregation& plan, Execution& execution, size_t memory_limit_bytes);
+  GroupTable(const GroupTable&) = delete;
+  GroupTable& operator=(const GroupTable&) = delete;
+  ~GroupTable() { destroy_groups(); }
 
   // Takes the grouping values and each aggregate's input from their slots. `key` is the encoding of those
   // values. Returns false, and does nothing, if the table is closed and lacks that group.
@@ -31,7 +34,7 @@ class GroupTable {
   bool add_partial_group(const Record& record);
   void clear();
 
-  size_t size() const { return packed_keys_.size(); }
+  size_t size() const { return groups_in_order_.size(); }
   bool is_full() const { return is_full_; }
   // From now on it takes no new groups. It is full again only if those that it has go on growing.
   void close();
@@ -45,22 +48,37 @@ class GroupTable {
   void load_one_group(CombinedRuns& runs, bool& has_record);
 
  private:
-  struct KeyHash {
-    size_t operator()(Bytes key) const;
-  };
-  // One large table would keep the worker for many milliseconds whenever it grew.
-  template <typename Mapped>
-  using ShardedMap = std::array<HashMap<Bytes, Mapped, KeyHash>, shard_count>;
+  // Its accumulators follow it in memory, and then its key. So a row that finds its group misses the
+  // processor's cache once, and not three times.
+  struct alignas(Accumulator) Group {
+    Accumulator* accumulators() { return reinterpret_cast<Accumulator*>(this + 1); }
+    Bytes key() const { return {reinterpret_cast<const char*>(this) + key_offset, key_bytes}; }
 
-  size_t add_group(Bytes packed_key);
-  // Where its accumulators begin. Nothing if the table is closed and lacks it.
+    Bytes packed_key;
+    size_t key_offset;
+    size_t key_bytes;
+  };
+  struct KeyHash {
+    using is_transparent = void;
+    size_t operator()(Bytes key) const;
+    size_t operator()(const Group* group) const { return (*this)(group->key()); }
+  };
+  struct SameKey {
+    using is_transparent = void;
+    bool operator()(const Group* group, Bytes key) const { return group->key() == key; }
+    bool operator()(const Group* group, const Group* other) const { return group == other; }
+  };
+
+  Group& add_group(Bytes key, Bytes packed_key);
+  // Null if the table is closed and lacks it.
   template <typename PackKey>
-  std::optional<size_t> find_or_add_group(Bytes key, PackKey pack_key);
+  Group* find_or_add_group(Bytes key, PackKey pack_key);
   template <typename Change>
-  void accumulate(size_t position, Change change);
+  void accumulate(Accumulator& accumulator, Change change);
   bool is_new_input(Bytes group_key, size_t aggregate);
+  void destroy_groups();
   void use_memory(size_t bytes);
-  void pack_group(size_t group, std::string& payload) const;
+  void pack_group(Group& group, std::string& payload) const;
 
   const Aggregation& plan_;
   Value* const frame_;
@@ -73,10 +91,10 @@ class GroupTable {
   bool is_full_ = false;
   bool is_closed_ = false;
   Arena arena_;
-  ShardedMap<size_t> groups_;
-  ShardedMap<Bytes> distinct_inputs_;  // The payloads of their records.
-  std::deque<Bytes> packed_keys_;
-  std::deque<Accumulator> accumulators_;
+  // One large table would keep the worker for many milliseconds whenever it grew.
+  std::array<HashSet<Group*, KeyHash, SameKey>, shard_count> groups_;
+  std::array<HashMap<Bytes, Bytes, KeyHash>, shard_count> distinct_inputs_;  // The payloads of their records.
+  std::deque<Group*> groups_in_order_;
 };
 
 }  // namespace spillway::sql
