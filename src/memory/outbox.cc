@@ -36,7 +36,7 @@ bool Outbox::defer(const Operation& fetch) {
   CHECK(fetch.action == Action::fetch && fetch.body.empty());
   std::unique_lock lock(latch_);
   if (!is_open_ || deferred_.size() >= max_deferred_fetches) return false;
-  deferred_.push_back(fetch);
+  deferred_.emplace_back(fetch).is_for_scan = true;
   hurry_if_deferred_can_go(std::move(lock));
   return true;
 }

@@ -47,7 +47,7 @@ class Outbox {
   explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
 
   bool add(const Operation& operation);
-  // For the fetch of a whole page. Later operations may overtake it.
+  // For a scan's fetch of a whole page. Later operations may overtake it.
   bool defer(const Operation& fetch);
   // Waits until all that has been added so far is answered. It fails if the outbox is closed first.
   Status flush(io::Deadline deadline);

@@ -10,7 +10,8 @@ struct OperationHeader {
   Lsn version;
   uint32_t body_size;
   Action action;
-  std::array<uint8_t, 3> reserved;
+  uint8_t is_for_scan;
+  std::array<uint8_t, 2> reserved;
 };
 
 static_assert(sizeof(OperationHeader) == 24);
@@ -23,7 +24,8 @@ void write_operation(std::string& request, const Operation& operation) {
   const OperationHeader header{.page = operation.page,
                                .version = operation.version,
                                .body_size = static_cast<uint32_t>(operation.body.size()),
-                               .action = operation.action};
+                               .action = operation.action,
+                               .is_for_scan = operation.is_for_scan};
   Encoder(request).put(header).put_raw(operation.body);
 }
 
@@ -33,7 +35,7 @@ std::optional<Operation> read_operation(Decoder& request) {
   const Bytes body = request.get_raw(header.body_size);
   if (header.action < Action::fetch || header.action > Action::list) request.fail();
   if (!request.ok()) return std::nullopt;
-  return Operation{header.action, header.page, header.version, body};
+  return Operation{header.action, header.page, header.version, body, /*tag=*/0, header.is_for_scan != 0};
 }
 
 Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisitor visit) {

@@ -90,7 +90,8 @@ struct Operation {
   PageId page{};
   Lsn version{};
   Bytes body;
-  uint64_t tag = 0;  // Of a fetch. It is not sent, but the listener gets it back.
+  uint64_t tag = 0;          // Of a fetch. It is not sent, but the listener gets it back.
+  bool is_for_scan = false;  // Of a fetch. It then gives the node no reason to keep the page.
 
   size_t encoded_size() const;
 };

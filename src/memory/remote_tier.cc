@@ -182,6 +182,11 @@ bool RemoteTier::submit(Holder holder, const Operation& operation) {
   return link != nullptr && link->holder() == holder && link->submit(operation);
 }
 
+bool RemoteTier::is_full(Holder holder) const {
+  const Link* const link = link_in(holder.slot());
+  return link != nullptr && link->occupancy().held_pages >= link->occupancy().capacity_pages;
+}
+
 bool RemoteTier::defer(Holder holder, const Operation& fetch) {
   Link* link = link_in(holder.slot());
   return link != nullptr && link->holder() == holder && link->defer(fetch);

@@ -47,6 +47,8 @@ class RemoteTier {
   Holder resolve(PageId id, Holder holder) const;
   // A holder whose node has restarted since is down.
   Health health_of(Holder holder) const;
+  // By its last reply. It would then give up a page for each new one.
+  bool is_full(Holder holder) const;
   bool is_steady(Holder holder) const {
     return health_of(holder) != Health::down && link_in(holder.slot())->is_steady();
   }

@@ -145,7 +145,7 @@ void Service::prefetch(std::span<const Operation> operations) const {
 
 Outcome Service::perform(const Operation& operation, std::string& copies) {
   if (operation.action == Action::list) return list(operation, copies);
-  CheckedPage* const copy = cache_.find(operation.page);
+  CheckedPage* const copy = operation.is_for_scan ? cache_.peek(operation.page) : cache_.find(operation.page);
   if (copy == nullptr) return perform_without_copy(operation, copies);
   const std::optional<Lsn> held = copy->version();
   if (!held) return Outcome::damaged;

@@ -79,6 +79,15 @@ TEST_F(MemoryService, AGuestGetsWhateverCopyThereIsAndChangesNothing) {
   EXPECT_EQ(held_version(7), Lsn{100});
 }
 
+TEST_F(MemoryService, TheFetchOfAScanDoesNotCountAsUse) {
+  for (uint64_t id = 1; id <= 4; ++id) ASSERT_EQ(park(id, 100), Outcome::done);
+  for (uint64_t id = 1; id <= 3; ++id) ASSERT_EQ(fetch(id, 100), Outcome::done);
+  ASSERT_EQ(perform({.action = Action::fetch, .page = PageId{4}, .is_for_scan = true}), Outcome::done);
+  ASSERT_EQ(park(5, 100), Outcome::done);
+  EXPECT_EQ(fetch(1, 100), Outcome::done);
+  EXPECT_EQ(fetch(4, 100), Outcome::absent);
+}
+
 TEST_F(MemoryService, GivesBackOnlyTheVersionThatWasAskedFor) {
   EXPECT_EQ(fetch(7, 100), Outcome::absent);
   ASSERT_EQ(park(7, 100), Outcome::done);

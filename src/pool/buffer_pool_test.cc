@@ -159,6 +159,19 @@ TEST(BufferPool, NeitherAScanNorAStreamOfColdMissesDisplacesTheHotPages) {
   });
 }
 
+TEST(BufferPool, AScanParksNothingOnAFullNode) {
+  SimulatedPool::run({.pages = 1000, .node_pages = 100}, [](SimulatedPool& rig) {
+    const auto pages_parked_by_reading_all = [&rig](const Need& need) {
+      const double before = rig.metric("parked_pages_total");
+      for (uint64_t id = 0; id < 1000; ++id) EXPECT_OK(rig.pages().check_whole(PageId{id}, need));
+      return rig.metric("parked_pages_total") - before;
+    };
+    EXPECT_GT(pages_parked_by_reading_all(Need::whole()), 500);
+    EXPECT_LE(pages_parked_by_reading_all(Need::scan()), 32);  // Those that were in the cache before.
+    EXPECT_EQ(pages_parked_by_reading_all(Need::scan()), 0);
+  });
+}
+
 TEST(BufferPool, LongWorkThatUsesEachPageOftenDoesNotDisplaceTheHotPages) {
   SimulatedPool::run({.frames = 64, .pages = 1000}, [](SimulatedPool& rig) {
     const auto use_each_ten_times = [&rig](uint64_t first, uint64_t end) {

@@ -124,6 +124,8 @@ void Evictor::park(PageId id, Entry& entry) {
   if (holder == home || home == Holder::nobody() || directory_.withheld().contains(id, page.lsn())) return;
   if (page.is_confidential()) return;
   if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
+  // An audit of a ledger that is larger than remote memory would otherwise replace all that is there.
+  if (Frame::of(page).has_only_been_scanned() && remote_.is_full(home)) return;
   page.seal();
   // The answer may come, and disown the copy, as soon as it is submitted.
   entry.holder = home;

@@ -38,6 +38,11 @@ struct Frame {
   size_t extent() const { return is_small() ? small_bytes - bookkeeping_bytes : page::page_bytes; }
 
   bool is_hot() const { return heat.load(std::memory_order_relaxed) >= max_heat; }
+  // Under the owner's latch.
+  bool has_only_been_scanned() const {
+    return standing.load(std::memory_order_relaxed) == Standing::passing &&
+           heat.load(std::memory_order_relaxed) == 0 && page.lsn() == base_version;
+  }
 
   // A fetch that was begun ahead of time has no waiter, so it counts for the first task that uses the page.
   void count_use() {

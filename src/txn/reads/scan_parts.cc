@@ -1,7 +1,5 @@
 #include "txn/reads/scan_parts.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <iterator>
 #include <mutex>
@@ -51,8 +49,10 @@ Result<std::optional<ScanParts::Part>> ScanParts::take(io::Deadline deadline) {
   }
   if (stock_.empty()) return std::optional<Part>();
 
-  absl::InlinedVector<PageId, 2 * most_leaves_of_a_part> wanted;
-  while (parts_ahead_ < stock_.size() && leaves_ahead_ < window_leaves_) {
+  // Topping up only when half is used gives each memory node many pages to send in one message.
+  std::vector<PageId> wanted;
+  const size_t goal = leaves_ahead_ <= window_leaves_ / 2 ? window_leaves_ : 0;
+  while (parts_ahead_ < stock_.size() && leaves_ahead_ < goal) {
     const std::vector<PageId>& leaves = stock_[parts_ahead_++].leaves;
     wanted.insert(wanted.end(), leaves.begin(), leaves.end());
     leaves_ahead_ += leaves.size();
@@ -62,7 +62,7 @@ Result<std::optional<ScanParts::Part>> ScanParts::take(io::Deadline deadline) {
   --parts_ahead_;
   leaves_ahead_ -= part->leaves.size();
   held.unlock();
-  pool_.prefetch(std::span<const PageId>(wanted.data(), wanted.size()));
+  pool_.prefetch(std::span<const PageId>(wanted));
   return part;
 }
 
