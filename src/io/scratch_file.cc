@@ -1,5 +1,7 @@
 #include "io/scratch_file.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -89,15 +91,16 @@ Status ScratchFile::read(uint64_t position, std::span<char> out) const {
 
 Status ScratchFile::read_from_disk(uint64_t position, std::span<char> out) const {
   const auto refusal = MemoryRefusal::forbidden();
-  std::string blocks;
   while (!out.empty()) {
     const uint64_t first = position / content_bytes;
     const uint64_t last = (position + out.size() - 1) / content_bytes;
     const uint64_t count = std::min(last - first + 1, longest_run_from(first));
-    blocks.resize(count * block_bytes);
-    RETURN_IF_ERROR(file_->read(offset_of(first), blocks));
+    // An old snapshot reads one small record at a time, millions of times.
+    absl::FixedArray<char, 2 * block_bytes> buffer(count * block_bytes);
+    RETURN_IF_ERROR(file_->read(offset_of(first), {buffer.data(), buffer.size()}));
+    const Bytes blocks(buffer.data(), buffer.size());
     for (uint64_t index = 0; index < count; ++index) {
-      const Bytes content = Bytes(blocks).substr(index * block_bytes, content_bytes);
+      const Bytes content = blocks.substr(index * block_bytes, content_bytes);
       if (load<uint32_t>(&blocks[index * block_bytes + content_bytes]) !=
           checksum_of(first + index, content)) {
         return error(Code::corrupt,

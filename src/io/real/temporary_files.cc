@@ -1,6 +1,8 @@
 #include "io/real/temporary_files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
@@ -34,8 +36,11 @@ Result<int64_t> perform(BlockingCalls& calls, std::string_view action, const std
 
 class TemporaryFile final : public File {
  public:
-  TemporaryFile(BlockingCalls& calls, Descriptor file, std::string name)
-      : calls_(calls), file_(std::make_shared<Descriptor>(std::move(file))), name_(std::move(name)) {}
+  TemporaryFile(BlockingCalls& calls, Descriptor file, std::string name, bool is_in_memory)
+      : calls_(calls),
+        file_(std::make_shared<Descriptor>(std::move(file))),
+        name_(std::move(name)),
+        read_flags_(is_in_memory ? 0 : RWF_NOWAIT) {}
 
   // Closing it frees its blocks, which takes too long to do on a worker.
   ~TemporaryFile() override {
@@ -121,7 +126,7 @@ class TemporaryFile final : public File {
     // What the kernel has in its cache comes without a wait, and costs far less than a turn of another
     // thread.
     const iovec part{buffer.data(), buffer.size()};
-    const ssize_t cached = preadv2(file_->number(), &part, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+    const ssize_t cached = preadv2(file_->number(), &part, 1, static_cast<off_t>(offset), read_flags_);
     if (cached > 0) return static_cast<size_t>(cached);
 
     const auto copy = std::make_shared<std::string>(buffer.size(), '\0');
@@ -136,6 +141,7 @@ class TemporaryFile final : public File {
   BlockingCalls& calls_;
   std::shared_ptr<Descriptor> file_;
   const std::string name_;
+  const int read_flags_;  // A tmpfs refuses RWF_NOWAIT, and has no disk to wait for.
   std::atomic<bool> has_late_change_ = false;
 };
 
@@ -146,12 +152,15 @@ TemporaryFiles::TemporaryFiles() : calls_(most_threads_for_temporary_files) {}
 Result<std::unique_ptr<File>> TemporaryFiles::open(const std::string& directory) {
   const std::string name = "a temporary file in " + directory;
   const auto file = std::make_shared<std::optional<Descriptor>>();
-  const auto call = [file, directory] {
-    return file->emplace(::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600)).number();
+  const auto facts = std::make_shared<struct statfs>();
+  const auto call = [file, facts, directory] {
+    const int number =
+        file->emplace(::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600)).number();
+    return number < 0 ? number : fstatfs(number, facts.get());
   };
   RETURN_IF_ERROR(perform(calls_, "opening", name, call).status());
   CHECK(file->has_value());
-  return std::make_unique<TemporaryFile>(calls_, std::move(**file), name);
+  return std::make_unique<TemporaryFile>(calls_, std::move(**file), name, facts->f_type == TMPFS_MAGIC);
 }
 
 Result<uint64_t> TemporaryFiles::free_bytes(const std::string& directory) {
