@@ -69,7 +69,9 @@ void Explanation::detail(std::string_view label, Expressions expressions) {
 
 void Explanation::helpers_of(const Operator& scan) {
   const size_t helpers = profile_ == nullptr ? 0 : profile_->find(scan).helpers;
-  if (helpers > 0) detail("Workers Launched", std::to_string(helpers));
+  if (helpers == 0) return;
+  end_step();
+  detail("Workers Launched", std::to_string(helpers));
 }
 
 void Explanation::input(const Operator& input) {
