@@ -99,20 +99,16 @@ class SingleGroupRows final : public Rows {
   bool is_done_ = false;
 };
 
-// For each row, it leaves the grouping values and the aggregates' inputs in their slots, and passes their
-// key.
+// For each row, it leaves the grouping values and the aggregates' inputs in their slots.
 template <typename AddRow>
 void group_input(const Aggregation& plan, Execution& execution, AddRow add_row) {
   Evaluation evaluation(execution);
   Value* const frame = execution.frame();
-  std::string key;
   const std::unique_ptr<Rows> input = plan.input->open(execution);
   for (input->start(); input->next(); evaluation.reset()) {
     evaluation.assign(plan.keys);
     evaluate_inputs(plan.aggregates, evaluation, frame);
-    key.clear();
-    for (const auto& [slot, value] : plan.keys) append_key({value->type}, frame[slot], key);
-    add_row(key);
+    add_row();
   }
 }
 
@@ -135,7 +131,7 @@ class GroupedRows final : public Rows {
   void read_input() {
     own_.emplace(plan_, execution_, execution_.settings().work_memory_bytes());
     AggregatedInput consumer(plan_, execution_, [this](ScanHelpers& helpers) { employ(helpers); });
-    group_input(plan_, execution_, [this](Bytes key) { own_->add_row(key); });
+    group_input(plan_, execution_, [this] { own_->add_row(); });
     if (shared_) share_own_groups();
   }
 
@@ -149,8 +145,8 @@ class GroupedRows final : public Rows {
     share_own_groups();
     helpers.run([&](Execution& helper) {
       GroupTable table(plan_, helper, memory_bytes_ / helpers.count());
-      group_input(plan_, helper, [&](Bytes key) {
-        table.add_row(key);
+      group_input(plan_, helper, [&] {
+        table.add_row();
         if (table.is_full()) [[unlikely]] {
           shared_->take(table);
         }

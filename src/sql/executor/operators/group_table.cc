@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 
 #include "base/codec.h"
@@ -19,6 +20,9 @@ constexpr uint32_t whole_group = UINT32_MAX;
 // Its slot in a hash table that is half empty, and its place in the list that is sorted for a spill.
 constexpr size_t bytes_around_an_entry = 96;
 constexpr size_t bytes_around_a_group = 72;
+
+constexpr size_t least_shortcuts = 16;
+constexpr size_t most_shortcuts = 64 * 1024;
 
 // A hash table uses the low bits.
 size_t shard_of_hash(size_t hash) { return (hash >> 56) % GroupTable::shard_count; }
@@ -55,15 +59,38 @@ void GroupTable::accumulate(Accumulator& accumulator, Change change) {
   if (const size_t after = accumulator.value_bytes.capacity(); after > before) use_memory(after - before);
 }
 
-bool GroupTable::add_row(Bytes key) {
-  Group* const group = find_or_add_group(key, [this] {
+GroupTable::Group* GroupTable::group_by_encoded_key() {
+  group_key_.clear();
+  for (const auto& [slot, value] : plan_.keys) append_key({value->type}, frame_[slot], group_key_);
+  return find_or_add_group(group_key_, [this] {
     pack_slots(frame_, key_slots_, packed_);
     return Bytes(packed_);
   });
+}
+
+GroupTable::Group* GroupTable::group_of_row() {
+  const Value key = key_slots_.size() == 1 ? frame_[key_slots_.front()] : Value::null();
+  if (key.is_null() || key.has_bytes() || key.scale() != 0) return group_by_encoded_key();
+  if (shortcuts_.size() <= size() && shortcuts_.size() < most_shortcuts) [[unlikely]] {
+    const size_t count = std::bit_ceil(size() + least_shortcuts);
+    use_memory((count - shortcuts_.size()) * sizeof(Shortcut));
+    shortcuts_.assign(count, {});
+  }
+  // Ids that follow each other do not collide.
+  const auto bits = static_cast<uint64_t>(key.integer());
+  Shortcut& shortcut = shortcuts_[(bits + (bits >> 20) + (bits >> 44)) & (shortcuts_.size() - 1)];
+  if (shortcut.value != key.integer() || shortcut.group == nullptr) [[unlikely]] {
+    shortcut = {key.integer(), group_by_encoded_key()};
+  }
+  return shortcut.group;
+}
+
+bool GroupTable::add_row() {
+  Group* const group = group_of_row();
   if (group == nullptr) return false;
   for (size_t index = 0; index < plan_.aggregates.size(); ++index) {
     const Aggregate& aggregate = plan_.aggregates[index];
-    if (aggregate.call.distinct && !is_new_input(key, index)) continue;
+    if (aggregate.call.distinct && !is_new_input(group->key(), index)) continue;
     accumulate(group->accumulators()[index],
                [&](Accumulator& state) { aggregate.call.add(state, frame_[aggregate.slot]); });
   }
@@ -230,6 +257,7 @@ void GroupTable::clear() {
     if (!distinct_inputs_[shard].empty()) distinct_inputs_[shard] = {};
   }
   destroy_groups();
+  shortcuts_ = std::vector<Shortcut>();
   arena_.reset();
   memory_.release();
   is_full_ = false;

@@ -25,9 +25,9 @@ class GroupTable {
   GroupTable& operator=(const GroupTable&) = delete;
   ~GroupTable() { destroy_groups(); }
 
-  // Takes the grouping values and each aggregate's input from their slots. `key` is the encoding of those
-  // values. Returns false, and does nothing, if the table is closed and lacks that group.
-  bool add_row(Bytes key);
+  // Takes the grouping values and each aggregate's input from their slots. Returns false, and does nothing,
+  // if the table is closed and lacks that group.
+  bool add_row();
   void add_empty_group();
   // These two move groups between tables, as the records of a spill. No aggregate may be DISTINCT.
   void for_each_partial_group(size_t shard, absl::FunctionRef<void(const Record&)> visit);
@@ -68,7 +68,13 @@ class GroupTable {
     bool operator()(const Group* group, Bytes key) const { return group->key() == key; }
     bool operator()(const Group* group, const Group* other) const { return group == other; }
   };
+  struct Shortcut {
+    int64_t value = 0;
+    Group* group = nullptr;
+  };
 
+  Group* group_of_row();
+  Group* group_by_encoded_key();
   Group& add_group(Bytes key, Bytes packed_key);
   // Null if the table is closed and lacks it.
   template <typename PackKey>
@@ -83,6 +89,7 @@ class GroupTable {
   const Aggregation& plan_;
   Value* const frame_;
   std::vector<Slot> key_slots_;
+  std::string group_key_;
   std::string key_;
   std::string packed_;
 
@@ -95,6 +102,9 @@ class GroupTable {
   std::array<HashSet<Group*, KeyHash, SameKey>, shard_count> groups_;
   std::array<HashMap<Bytes, Bytes, KeyHash>, shard_count> distinct_inputs_;  // The payloads of their records.
   std::deque<Group*> groups_in_order_;
+  // A direct-mapped cache, for grouping by one number or date. It spares encoding, hashing and comparing the
+  // key.
+  std::vector<Shortcut> shortcuts_;
 };
 
 }  // namespace spillway::sql

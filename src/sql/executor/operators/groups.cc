@@ -10,9 +10,9 @@
 
 namespace spillway::sql {
 
-void Groups::add_row(Bytes key) {
+void Groups::add_row() {
   GroupTable* table = &first_groups_;
-  if (!table->add_row(key)) (table = &later_groups())->add_row(key);
+  if (!table->add_row()) (table = &later_groups())->add_row();
   if (table->is_full()) [[unlikely]] {
     make_room_in(*table);
   }

@@ -20,7 +20,7 @@ class Groups {
         first_groups_(plan, execution, memory_limit_bytes) {}
 
   // As in GroupTable.
-  void add_row(Bytes key);
+  void add_row();
   void add_partial_group(const Record& record);
 
   // Leaves the next group in the frame.
