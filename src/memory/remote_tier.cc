@@ -201,6 +201,7 @@ void RemoteTier::keep_watch() {
   while (io::sleep_for(watch_period).ok()) {
     const std::lock_guard lock(membership_mutex_);
     pace_links();
+    add_up_capacity();
     damp_flapping();
     std::vector<NodeSlot> left_out = nodes_to_leave_out();
     if (left_out == left_out_) continue;
@@ -218,6 +219,13 @@ void RemoteTier::pace_links() {
   const io::Duration median = lower_median(round_trips);
   context_.typical_round_trip = median;
   context_.send_interval = send_interval_for(median, round_trips.size());
+}
+
+void RemoteTier::add_up_capacity() {
+  uint64_t pages = 0;
+  for (const auto& [name, seat] : seats_)
+    pages += seat.member ? link_in(seat.slot)->occupancy().capacity_pages : 0;
+  capacity_pages_ = pages;
 }
 
 void RemoteTier::damp_flapping() {

@@ -49,6 +49,7 @@ class RemoteTier {
   Health health_of(Holder holder) const;
   // By its last reply. It would then give up a page for each new one.
   bool is_full(Holder holder) const;
+  uint64_t capacity_pages() const { return capacity_pages_; }  // Of all members, a moment ago.
   bool is_steady(Holder holder) const {
     return health_of(holder) != Health::down && link_in(holder.slot())->is_steady();
   }
@@ -99,12 +100,14 @@ class RemoteTier {
   std::vector<NodeSlot> nodes_to_leave_out() const;
   void place_pages();
   void pace_links();
+  void add_up_capacity();
   void damp_flapping();
 
   LinkContext context_;
   Placement placement_;
   std::array<std::atomic<Link*>, Holder::max_nodes + 1> links_by_slot_{};
   std::atomic<size_t> member_count_ = 0;
+  std::atomic<uint64_t> capacity_pages_ = 0;
 
   mutable std::mutex membership_mutex_;
   std::map<std::string, Seat> seats_;

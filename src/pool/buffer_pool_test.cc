@@ -159,16 +159,19 @@ TEST(BufferPool, NeitherAScanNorAStreamOfColdMissesDisplacesTheHotPages) {
   });
 }
 
-TEST(BufferPool, AScanParksNothingOnAFullNode) {
+TEST(BufferPool, FullNodesTakeANewHotSetAndKeepItThroughAScanAndColdMisses) {
   SimulatedPool::run({.pages = 1000, .node_pages = 100}, [](SimulatedPool& rig) {
-    const auto pages_parked_by_reading_all = [&rig](const Need& need) {
-      const double before = rig.metric("parked_pages_total");
-      for (uint64_t id = 0; id < 1000; ++id) EXPECT_OK(rig.pages().check_whole(PageId{id}, need));
-      return rig.metric("parked_pages_total") - before;
+    const auto read = [&rig](uint64_t first, uint64_t end, const Need& need) {
+      for (uint64_t id = first; id < end; ++id) EXPECT_OK(rig.pages().check_whole(PageId{id}, need));
     };
-    EXPECT_GT(pages_parked_by_reading_all(Need::whole()), 500);
-    EXPECT_LE(pages_parked_by_reading_all(Need::scan()), 32);  // Those that were in the cache before.
-    EXPECT_EQ(pages_parked_by_reading_all(Need::scan()), 0);
+    for (int round = 0; round < 20; ++round) read(0, 100, Need::whole());
+    const double parked = rig.metric("parked_pages_total");
+    for (int round = 0; round < 5; ++round) read(100, 160, Need::scan());
+    read(160, 1000, Need::whole());
+    EXPECT_EQ(rig.metric("parked_pages_total"), parked);
+    const uint64_t storage_reads = rig.statistics().storage_reads;
+    read(0, 100, Need::whole());
+    EXPECT_EQ(rig.statistics().storage_reads, storage_reads);
   });
 }
 

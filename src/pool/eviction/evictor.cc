@@ -117,6 +117,12 @@ bool Evictor::try_evict_latched(Entry& entry, Frame& frame, uint16_t own_pins) {
   return true;
 }
 
+bool Evictor::is_worth_a_place(PageId id, const Frame& frame) {
+  if (frame.has_only_been_scanned()) return false;
+  return frame.standing.load(std::memory_order_relaxed) == Standing::protected_ ||
+         parking_.admits(id, remote_.capacity_pages(), [this] { return counters_.remote_reads.value(); });
+}
+
 void Evictor::park(PageId id, Entry& entry) {
   page::Page& page = *entry.residence.page();
   const Holder holder = entry.holder;
@@ -124,8 +130,7 @@ void Evictor::park(PageId id, Entry& entry) {
   if (holder == home || home == Holder::nobody() || directory_.withheld().contains(id, page.lsn())) return;
   if (page.is_confidential()) return;
   if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
-  // An audit of a ledger that is larger than remote memory would otherwise replace all that is there.
-  if (Frame::of(page).has_only_been_scanned() && remote_.is_full(home)) return;
+  if (remote_.is_full(home) && !is_worth_a_place(id, Frame::of(page))) return;
   page.seal();
   // The answer may come, and disown the copy, as soon as it is submitted.
   entry.holder = home;

@@ -4,11 +4,13 @@
 //   E2. A page whose home has a copy is not sent: the forwarded redo has kept that copy current.
 //   E3. A page that no node will take leaves all the same. Storage can rebuild it (R4).
 //   E4. A wait for a frame ends with an error once no page at all has left for some seconds (R11).
+//   E5. A node that is full is sent only pages that are likely to be missed again, and never those of a scan.
 #pragma once
 
 #include "log/tail_view.h"
 #include "memory/remote_tier.h"
 #include "pool/eviction/forwarder.h"
+#include "pool/eviction/parking_policy.h"
 #include "pool/eviction/slabs.h"
 #include "pool/local/counters.h"
 #include "pool/local/digests.h"
@@ -54,6 +56,7 @@ class Evictor {
   // Gives the page's home a current copy, if it lacks one.
   void park(PageId id, Entry& entry);
   bool may_leave(const page::Page& page) const { return page.lsn() < forwarded(); }
+  bool is_worth_a_place(PageId id, const Frame& frame);  // E5.
 
   Directory& directory_;
   Frames& frames_;
@@ -64,6 +67,7 @@ class Evictor {
   memory::RemoteTier& remote_;
   Counters& counters_;
   Slabs slabs_;
+  ParkingPolicy parking_;
   std::atomic<size_t> waiting_ = 0;
 };
 
