@@ -12,11 +12,15 @@ using memory::Holder;
 
 constexpr uint64_t pages_per_stretch = 256;
 constexpr uint64_t stretches_per_step = 16;
+// For CS2. The walk spreads its stretches evenly, so its beginning is a fair sample.
+constexpr uint64_t least_strays_of_a_sample = 16 * 1024;
+constexpr uint64_t least_pages_of_a_sample = 1024 * 1024;
 constexpr io::Duration rest = std::chrono::microseconds(100);
 
 // What the census finds of the pages that have one home.
 struct HomeTally {
   Holder home;
+  bool has_room = false;
   uint64_t placed = 0;
   uint64_t presumed = 0;
   uint64_t strays = 0;
@@ -78,8 +82,19 @@ std::vector<uint8_t> plan_passes(const Census& census, uint64_t worthwhile) {
 }
 
 Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
+  const auto has_room = [&](const memory::RemoteTier::Connection& node) {
+    return room_on(parts.remote, node.holder) > 0;
+  };
+  if (std::ranges::none_of(parts.remote.steady_connections(), has_room)) return Census();
+
   std::vector<HomeTally> tallies(Holder::max_nodes + 1);
-  RETURN_IF_ERROR(walk_directory(parts.versions.end(), [&](PageId first, PageId end) {
+  const uint64_t all_pages = raw(parts.versions.end());
+  uint64_t seen_pages = 0;
+  uint64_t seen_strays = 0;
+  const auto has_sample = [&] {
+    return has_inventory && seen_pages >= least_pages_of_a_sample && seen_strays >= least_strays_of_a_sample;
+  };
+  const Status walked = walk_directory(PageId{all_pages}, [&](PageId first, PageId end) {
     for (PageId id = first; id < end; id = id + 1) {
       Entry& entry = parts.directory[id];
       const Holder holder = entry.holder.load(std::memory_order_relaxed);
@@ -91,23 +106,27 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
       } else if (holder == Holder::presumed() && !has_inventory) {
         ++tally.presumed;
       } else if (const std::optional<Stray> stray = find_stray(parts.directory, id, holder, home)) {
-        ++tally.strays;
+        if (tally.strays++ == 0) tally.has_room = home != Holder::nobody() && room_on(parts.remote, home) > 0;
+        seen_strays += tally.has_room ? 1 : 0;
         ++tally.strays_by_heat[stray->heat];
       }
     }
-    return Status();
-  }));
+    seen_pages += raw(end) - raw(first);
+    return has_sample() ? Status(Code::cancelled, "that is enough") : Status();
+  });
+  if (!has_sample()) RETURN_IF_ERROR(walked);
+  const auto of_all = [&](uint64_t count) { return count == 0 ? 0 : count * all_pages / seen_pages; };
 
   Census census;
   for (const HomeTally& tally : tallies) {
     if (tally.home == Holder::nobody()) continue;
     const uint64_t held = parts.remote.occupancy_of(tally.home).held_pages;
     const uint64_t unaccounted = held - std::min(tally.placed, held);
-    const uint64_t lacking = tally.strays + tally.presumed - std::min(unaccounted, tally.presumed);
+    const uint64_t lacking = of_all(tally.strays) + tally.presumed - std::min(unaccounted, tally.presumed);
     const uint64_t room = room_on(parts.remote, tally.home);
     census.pages += std::min(lacking, room);
     for (size_t heat = 0; room > 0 && heat < census.strays_by_heat.size(); ++heat) {
-      census.strays_by_heat[heat] += tally.strays_by_heat[heat];
+      census.strays_by_heat[heat] += of_all(tally.strays_by_heat[heat]);
     }
   }
   return census;

@@ -1,6 +1,9 @@
 // Finding the pages that are not at their homes. Nothing lists them, since after a restart of all memory
 // nodes that would be every page. They are read off the directory instead, whenever they are needed.
 //   CS1. A walk over the directory rests every 100 us or so, and takes no memory that grows with it.
+//   CS2. A census takes no longer for cold data that the nodes have no room for. If all are full it does not
+//   walk,
+//        and if many pages have strayed it counts those in a sample.
 #pragma once
 
 #include <absl/functional/function_ref.h>
