@@ -5,7 +5,7 @@ find_package(OpenSSL REQUIRED)
 # The static library, so that the linker can send its allocations through parser/library.cc.
 find_library(PG_QUERY_ARCHIVE libpg_query.a REQUIRED)
 set(supervised palloc pstrdup MemoryContextAllocZero MemoryContextAllocZeroAligned
-               pg_query__parse_result__get_packed_size)
+               pg_query__parse_result__get_packed_size pthread_key_create)
 list(TRANSFORM supervised PREPEND "LINKER:--wrap=")
 
 spillway_library(sql

@@ -1,6 +1,7 @@
 #include "sql/parser/library.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <bit>
@@ -30,6 +31,7 @@ void pg_query_exit_memory_context(void* context);
 // The linker chooses these names.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 void* __real_palloc(size_t bytes);
+int __real_pthread_key_create(pthread_key_t* key, void (*destructor)(void*));
 void* __real_MemoryContextAllocZero(void* context, size_t bytes);
 char* __real_pstrdup(const char* text);
 size_t __real_pg_query__parse_result__get_packed_size(const PgQuery__ParseResult* tree);
@@ -38,6 +40,8 @@ size_t __real_pg_query__parse_result__get_packed_size(const PgQuery__ParseResult
 
 namespace spillway::sql {
 namespace {
+
+constinit thread_local bool is_entering_library = false;
 
 // A chain of set operations nests without a node between its links.
 constexpr TreeDepth deepest{.nodes = max_tree_depth, .messages = max_set_operations + 4 * max_tree_depth};
@@ -127,7 +131,9 @@ SqlState state_of(std::string_view message) {
 }  // namespace
 
 PackedTree::PackedTree(const char* text, ParsingThread thread, absl::FunctionRef<void(size_t)> on_growth) {
+  is_entering_library = true;
   void* const context = pg_query_enter_memory_context();
+  is_entering_library = false;
   const absl::Cleanup free_trees = [&] { pg_query_exit_memory_context(context); };
   Supervisor supervisor(context, thread, on_growth);
   const PgQueryGrammarResult parsed = pg_query_raw_parse(text);
@@ -154,6 +160,16 @@ void fail_too_deep() {
 // beside the nodes and the text that they hold.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" {
+
+// The library makes its one key anew on each thread. After a thousand long statements the process would have
+// none left, and OpenSSL could not start. Sanitizers call this before they are ready.
+[[clang::disable_sanitizer_instrumentation]] int __wrap_pthread_key_create(pthread_key_t* key,
+                                                                           void (*destructor)(void*)) {
+  if (!spillway::sql::is_entering_library) return __real_pthread_key_create(key, destructor);
+  static const int result = __real_pthread_key_create(key, destructor);
+  return result;
+}
+
 // After the grammar, it allocates only the nodes of the second tree.
 void* __wrap_palloc(size_t bytes) {
   Supervisor* const supervisor = Supervisor::current();

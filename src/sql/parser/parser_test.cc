@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <climits>
+#include <thread>
 
 #include "base/memory_account.h"
 #include "io/real/environment.h"
@@ -179,6 +183,14 @@ TEST(Parser, DeparsedExpressionMeansTheSame) {
     EXPECT_THAT(evaluate_sql(text), testing::HasSubstr("::")) << text;
     EXPECT_EQ(evaluate_sql(deparsed), evaluate_sql(text)) << text << " became " << deparsed;
   }
+}
+
+TEST(Parser, ThreadsThatParseDoNotUseUpTheKeysOfTheProcess) {
+  for (int count = 0; count < PTHREAD_KEYS_MAX; ++count)
+    std::thread([] { const ParseTree tree("SELECT 1"); }).join();
+  pthread_key_t key{};
+  ASSERT_EQ(pthread_key_create(&key, nullptr), 0);
+  pthread_key_delete(key);
 }
 
 }  // namespace
