@@ -62,6 +62,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Why can a remote copy be trusted?](directory-and-fencing.md) | The primary knows every page's exact version |
 | [What travels to and from a memory node?](what-crosses-the-wire.md) | Redo goes out, and slices of leaves come in |
 | [Who talks to the memory nodes, and when?](links-and-batching.md) | One shared link to each, about once in a round trip |
+| [Which pages does a full memory node get?](admission-to-remote-memory.md) | Those that are missed twice, or all while the hot set moves |
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
 | [How does a pipeline run?](pipelines-in-one-step.md) | All its keys are fetched first, and then each statement runs in one step, in warm memory |
 | [Where does a prepared statement lose its time?](short-path.md) | In cold memory, so state is loaded ahead and each leaf is found once |
@@ -80,6 +81,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 |---|---|
 | [How is the B+tree latched and reshaped?](btree.md) | One latch at a time, and splits apart from commits |
 | [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once |
+| [How is a whole ledger audited while it trades?](audit-in-one-snapshot.md) | A scan that proves long shares the rest with all workers |
 | [Where are old versions of rows?](versions-from-the-log.md) | Nowhere: they are worked out from the log |
 - [Reading the past without cliffs, and spilling groups](reading-the-past.md)
 | [Where are uncommitted writes?](commit-and-recovery.md) | In private, so recovery has nothing to undo |
