@@ -26,6 +26,17 @@ refused one returns. So it compares the two. That is the last column, and what w
 
 The directory's two bits of heat were considered in place of the marks, and not measured. Under uniform traffic they rise as fast as they fade, so most pages would pass.
 
+## Measured
+
+The main job at scale 2048, with 400 MiB of remote memory for 0.8 GiB of data, at 10,000 transactions a second. Each figure is for one transaction, over 5 s of one run.
+
+| | Parking all | Now |
+|---|---|---|
+| `uniform`: KB sent to memory nodes | 19.1 | 1.3 |
+| `uniform`: reads from storage | 1.14 | 1.18 |
+| `regulars`, 6 s after they have begun: KB sent | 4.1 | 0.5 |
+| `regulars`: reads from storage | 0.23 | 0.24 |
+
 ## What failed
 
 - The first estimate took the probes for an eighth of the candidates. While all others are parked they become a larger share, so the policy,

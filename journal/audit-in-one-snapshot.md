@@ -1,1 +1,45 @@
-# x
+# How is a whole ledger audited while it trades?
+
+## The problem
+
+One task scanned 1.1 GiB a second, so a pass over 1.5 TB would take at least 20 minutes, while a snapshot lasted for 8 GiB of log, which is under six.
+`verify-rows` took 41 s for 1.1 million rows.
+
+## Parallel scans
+
+| Option | Verdict |
+|---|---|
+| A Gather that the planner places | Small queries would pay for each wrong estimate, and rows would be copied between tasks |
+| A transaction for each helper, on a shared snapshot | It would not see the statement's own writes, and its locks could queue behind DDL that waits for the owner |
+| Equal ranges, fixed beforehand | The busiest worker would set the pace |
+| **A scan begins alone, and after 8 MB hands out parts of 16 leaves** | Built. A short scan pays one subtraction for a row. Helpers live only while the owner waits, so they share its write set without a lock |
+
+Helpers empty their small tables of groups into shared partitions, so temporary files do not multiply by their number.
+
+The runs below had 12 cores for the whole cluster and its clients, its files in a tmpfs, and compilers on the machine's other 20 cores. The data is the standard rig's:
+2.8 GiB of wallets and 3.5 GiB of payments. Times are in seconds, and are medians of three.
+
+| Step | Workers | Sum of wallets | Sum of payments | Payments by merchant | The yardstick's audit |
+|---|---|---|---|---|---|
+| Helpers | 8 | 0.61 | 0.85 | 1.18 | 2.77 |
+| A direct-mapped cache from a number to its group | 10 | 0.60 | 0.81 | 1.10 | 3.14 |
+| PostgreSQL 15, all in RAM | | 0.66 | 1.07 | 2.18 | 2.75 |
+
+Two guesses gained nothing that could be measured, at a quarter of that size. With a group's key beside its state, and with reading ahead in bursts,
+GROUP BY took 0.26 s as before. The bursts raised the pages in a message from about 7.5 to 9. A link lets only 16 of a scan's pages be under way, for the payments' sake.
+
+Workers beyond six do not make a plain sum faster. What remains is mostly moving memory: the node's checksums, the socket, the frame, and the reader's copy of the leaf.
+
+## Old snapshots
+
+The limit rose to 256 GiB. That called for three more changes. The file gives back at once what nobody needs. A full disk fails only the oldest snapshot, where it
+failed all. And a short commit no longer waits for a saver that has been behind for a second, which replaces an estimate of the disk's speed.
+
+The first audit in a snapshot of 20 s took 104 s. A tmpfs refuses `RWF_NOWAIT`, so each record went through another thread. Without that, one in a snapshot of 30 s took 6.4 s.
+History that has left the kernel's cache takes the slow way too, and a real disk was not measured. Half of the time that remains goes to the few leaves of the hottest merchants,
+since each leaf's chain of edits must be walked in order.
+
+## `verify-rows`
+
+It looked up each row and each entry on the other side. It now compares sums of hashes, from one parallel pass over each tree. For 36 million rows and one index
+that took 1.6 s, where building the index took 17.5. Sorting the expected entries would have cost what the build does.
