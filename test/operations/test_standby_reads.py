@@ -4,6 +4,7 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -202,3 +203,32 @@ def test_readers_miss_to_memory_nodes_beside_writers_and_the_standby_still_takes
     assert cluster.sql("SELECT sum(balance) FROM account") == [(rows,)]
     assert cluster.metrics(standby)["spillway_started_warm"] == 1
     assert recovery_by_read_dsn(cluster) == "f"
+
+
+def test_functions_read_here_as_the_primary_has_just_defined_them_and_cannot_write(cluster):
+    with cluster.connect() as primary, first_reader(cluster) as standby:
+        fill(primary, "summed", 10)
+        primary.execute("""CREATE SEQUENCE drawn;
+            CREATE FUNCTION run(command text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
+            CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN sum(scaled(balance)) FROM summed; END'""")
+        for factor in range(1, 20):
+            primary.execute(f"CREATE OR REPLACE FUNCTION scaled(n bigint) RETURNS bigint LANGUAGE sql AS 'SELECT n * {factor}'")
+            primary.execute(f"UPDATE summed SET balance = {factor}")
+            assert one(standby, "SELECT total()") == 10 * factor * factor
+        for command in ["DELETE FROM summed", "SELECT FROM summed FOR UPDATE", "SELECT nextval('drawn')", "DROP FUNCTION total",
+                        "LOCK TABLE summed", "TRUNCATE summed", "CREATE ROLE made_on_a_standby", "CREATE TYPE pair AS (n int)"]:
+            with pytest.raises(errors.ReadOnlySqlTransaction):
+                standby.execute("SELECT run(%s)", [command])
+        standby.execute("DO $$BEGIN DELETE FROM summed; EXCEPTION WHEN read_only_sql_transaction THEN ASSERT total() = 3610; END$$")
+
+
+def test_a_function_keeps_to_one_state_while_the_primary_rewrites_its_table(cluster):
+    with cluster.connect() as primary, first_reader(cluster) as standby, ThreadPoolExecutor() as pool:
+        fill(primary, "rewritten", 1000)
+        changes = pool.submit(lambda: [primary.execute(f"ALTER TABLE rewritten ALTER balance TYPE {kind} USING balance + 1")
+                                       for kind in ["numeric", "bigint"] * 15])
+        while not changes.done():
+            with suppress(errors.SerializationFailure):
+                standby.execute("""DO $$DECLARE first numeric := (SELECT sum(balance) FROM rewritten); BEGIN FOR i IN 1..20 LOOP
+                    ASSERT (SELECT sum(balance) FROM rewritten) = first; END LOOP; END$$""")
+        changes.result()

@@ -244,10 +244,12 @@ std::string TableDraft::choose_name(std::string_view middle, std::string_view la
   }
 }
 
-// pgbench sets fillfactor, which in PostgreSQL too changes nothing but the packing of pages.
+// pgbench sets fillfactor, which in PostgreSQL too changes nothing but the packing of pages. Schemas tune
+// autovacuum, which has nothing to do here.
 void check_storage_options(ast::List<ast::Option> options) {
   for (const ast::Option& option : options) {
-    if (option.name != "fillfactor") unsupported(fmt::format("the storage parameter {}", option.name));
+    if (option.name != "fillfactor" && !option.name.starts_with("autovacuum_"))
+      unsupported(fmt::format("the storage parameter {}", option.name));
   }
 }
 

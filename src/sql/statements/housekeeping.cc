@@ -76,7 +76,8 @@ std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
 
 std::unique_ptr<Command> plan_create_extension(const ast::CreateExtensionStmt& statement, Planner& planner) {
   // All that they offer here is built in, so there is nothing to add or remove.
-  constexpr std::array<std::string_view, 3> built_in = {"pg_stat_statements", "pgcrypto", "uuid-ossp"};
+  constexpr std::array<std::string_view, 4> built_in = {"pg_stat_statements", "pgcrypto", "plpgsql",
+                                                        "uuid-ossp"};
   if (std::ranges::count(built_in, statement.name) == 0)
     unsupported(fmt::format(R"(the extension "{}")", statement.name));
   planner.plan().writes_as = statement.tag;

@@ -233,3 +233,11 @@ RESET ROLE; ALTER FUNCTION lent OWNER TO teller
 SELECT lent()
 DROP ROLE teller
 DROP OWNED BY teller, banker CASCADE; DROP ROLE teller, banker
+CREATE EXTENSION IF NOT EXISTS plpgsql
+CREATE TABLE either (card int, iban text, CHECK (num_nonnulls(card, iban) = 1)) WITH (autovacuum_enabled = false)
+ALTER TABLE either SET (fillfactor = 70, toast.autovacuum_vacuum_scale_factor = 0.01), RESET (autovacuum_enabled)
+ALTER TABLE missing SET (fillfactor = 70)
+CREATE INDEX ON either (num_nulls(card, iban))
+INSERT INTO either VALUES (1, 'x')
+INSERT INTO either VALUES (1, NULL) RETURNING num_nulls(card, iban, NULL, 'x', ROW(NULL)), num_nonnulls(ARRAY[NULL])
+SELECT num_nulls()

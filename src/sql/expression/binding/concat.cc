@@ -91,26 +91,38 @@ Value format_values(const Expression& call, EvaluationContext& context) {
   return Value::of_bytes(context.arena->copy(out));
 }
 
+template <bool is_null>
+Value count_arguments(const Expression& call, EvaluationContext& context) {
+  return Value::of_integer(std::ranges::count_if(call.arguments, [&](const Expression* argument) {
+    return argument->evaluate(context).is_null() == is_null;
+  }));
+}
+
 // They take arguments of any type.
-struct SpellingFunction {
+struct UntypedFunction {
   std::string_view name;
   Evaluator evaluator;
   size_t least_arguments;
   size_t most_arguments;
   bool begins_with_text;
+  TypeId result = TypeId::text;
 };
 
-constexpr SpellingFunction spelling_functions[] = {
-    {"concat", concat, 1, SIZE_MAX, false},          {"concat_ws", concat_with_separator, 2, SIZE_MAX, true},
-    {"format", format_values, 1, SIZE_MAX, true},    {"quote_literal", quoted_or_null, 1, 1, false},
+constexpr UntypedFunction untyped_functions[] = {
+    {"concat", concat, 1, SIZE_MAX, false},
+    {"concat_ws", concat_with_separator, 2, SIZE_MAX, true},
+    {"format", format_values, 1, SIZE_MAX, true},
+    {"quote_literal", quoted_or_null, 1, 1, false},
     {"quote_nullable", quoted_or_null, 1, 1, false},
+    {"num_nulls", count_arguments<true>, 1, SIZE_MAX, false, TypeId::int4},
+    {"num_nonnulls", count_arguments<false>, 1, SIZE_MAX, false, TypeId::int4},
 };
 
 }  // namespace
 
 const Expression* make_concat(std::string_view name, Expressions arguments, Binder& binder) {
-  const auto* function = std::ranges::find(spelling_functions, name, &SpellingFunction::name);
-  if (function == std::end(spelling_functions)) return nullptr;
+  const auto* function = std::ranges::find(untyped_functions, name, &UntypedFunction::name);
+  if (function == std::end(untyped_functions)) return nullptr;
   if (arguments.size() < function->least_arguments || arguments.size() > function->most_arguments)
     no_such_routine(ExpressionKind::function, name, arguments);
   std::vector<const Expression*> passed(arguments.begin(), arguments.end());
@@ -118,8 +130,8 @@ const Expression* make_concat(std::string_view name, Expressions arguments, Bind
     passed[0] = pass_as(passed[0], TypeId::text, binder);
   if (passed[0] == nullptr) no_such_routine(ExpressionKind::function, name, arguments);
   return make_node({.kind = ExpressionKind::function,
-                    .stability = Stability::stable,
-                    .type = TypeId::text,
+                    .stability = function->result == TypeId::text ? Stability::stable : Stability::immutable,
+                    .type = function->result,
                     .evaluator = function->evaluator,
                     .name = function->name},
                    passed, binder.arena());

@@ -170,9 +170,14 @@ struct DropIdentity {
   bool if_exists;
 };
 
-struct AlterAction
-    : OneOf<AddColumn, AddConstraint, DropColumn, DropConstraint, ValidateConstraint, SetColumnType,
-            SetColumnDefault, SetColumnNotNull, Rename, AddIdentity, SetIdentity, DropIdentity> {};
+// SET (...) or RESET (...).
+struct SetStorageOptions {
+  List<Option> options;
+};
+
+struct AlterAction : OneOf<AddColumn, AddConstraint, DropColumn, DropConstraint, ValidateConstraint,
+                           SetColumnType, SetColumnDefault, SetColumnNotNull, Rename, AddIdentity,
+                           SetIdentity, DropIdentity, SetStorageOptions> {};
 
 // The word after DROP, ALTER or COMMENT ON.
 enum class ObjectType : uint8_t {

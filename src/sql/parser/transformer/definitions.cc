@@ -253,6 +253,9 @@ ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command
       return make<AlterAction>(set_identity(name, items_of(*command.def)));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       return make<AlterAction>(ast::DropIdentity{name, missing_ok});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return make<AlterAction>(ast::SetStorageOptions{options(items_of(*command.def))});
     default:
       unsupported("ALTER TABLE ... " + feature_name(command.subtype));
   }
