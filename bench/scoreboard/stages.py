@@ -81,7 +81,7 @@ def read_workloads(kind: str) -> Callable[[Result], Samples]:
 def main_job_stages(cores: int, seeks_peak: bool) -> list[Stage]:
     """Idle workers spin, so CPU time is measured with few enough to be saturated. On few cores `spillway up` gives no more."""
     rates = ["uniform" if seeks_peak else "uniform-flat-out"]
-    if cores * 3 // 8 <= SATURATED_WORKERS:
+    if cores * 7 // 16 <= SATURATED_WORKERS:
         return [Stage("main", "main_job", rates, read_rates_and_cpu, ("--curve",), has_peer=True, is_short=True)]
     return [Stage("main", "main_job", rates, read_rates, ("--curve",), has_peer=True, is_short=True),
             Stage("main", "main_job", ["uniform-flat-out"], read_cpu, (f"--up-flag=--database-workers={SATURATED_WORKERS}",),

@@ -29,9 +29,11 @@ Forwarder::Forwarder(io::Environment& environment, Directory& directory, log::Ta
       position_(tail.durable()),
       tasks_(environment) {}
 
-// Worker 0 has the log's writer, and should not be kept from it.
+// Not among clients: there each step would wait for a queue of a hundred payments, and fall behind all
+// workers' redo. Pages could then not be evicted, and at last the log would overtake us. Its steps are too
+// short to endanger the lease (R11).
 void Forwarder::start() {
-  tasks_.spawn_on(1, [this] { follow_log(); });
+  tasks_.spawn_on(io::reserved_worker_index, [this] { follow_log(); });
 }
 
 Status Forwarder::wait_for_lag(uint64_t most_bytes, io::Deadline deadline) const {
