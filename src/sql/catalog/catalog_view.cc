@@ -144,7 +144,7 @@ void CatalogView::keep_past_savepoints(const Sequence& sequence) {
 
 ObjectId CatalogView::new_id(ObjectId parent) {
   if (!is_temporary(parent)) return catalog_.new_id();
-  if (last_temporary_id_ == INT32_MAX)
+  if (last_temporary_id_ + 1 == row_array_oid_bit)
     fail(sqlstate::program_limit_exceeded, "the session has run out of object ids");
   return ObjectId{++last_temporary_id_};
 }

@@ -30,7 +30,7 @@ inline constexpr ObjectId information_schema_id{13000};
 
 // A session's temporary objects have the ids from this one on (temporaries.h). They too must fit a Type's
 // modifier.
-inline constexpr ObjectId temporary_namespace_id{0x7000'0000};
+inline constexpr ObjectId temporary_namespace_id{0x3000'0000};
 inline constexpr std::string_view temporary_namespace_name = "pg_temp";
 constexpr bool is_temporary(ObjectId id) { return id >= temporary_namespace_id; }
 

@@ -73,3 +73,4 @@ CREATE TEMP TABLE pairs AS SELECT 1 AS a, 'b' AS b
 SELECT pairs::text, to_json(pairs)::text FROM pairs
 DO $$ DECLARE p pairs%ROWTYPE; BEGIN SELECT * INTO p FROM pairs; INSERT INTO pairs VALUES (p.a + 1, p.b); END $$
 TABLE pairs
+SELECT pg_typeof(pairs)::text, (SELECT array_agg(p)::text FROM pairs p WHERE a = 1) FROM pairs
