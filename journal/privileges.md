@@ -21,6 +21,8 @@ A GRANT does not lock its grantee, or any owner could hold up DROP ROLE. Such co
 
 Plans for each role would multiply the cache, and a check at planning would miss a REVOKE. So a shared plan lists what it needs, and remembers the last 16
 authorities that have met it. An authority is one role at one version of the sealed rows, and all its sessions share it. The administrator takes the same path.
+With the main job run as a role that has only its grants (76,000 tps, 128 clients, scale 16384, one profile of 6 s), the two functions into which the check is
+inlined, `Execution::start` and `SessionState::begin_statement`, had 205 of the database node's 82,635 samples, their other work included.
 
 ## Users of 0.2.0
 

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "sql/catalog/role.h"
 #include "sql/executor/command.h"
 #include "sql/planner/planner.h"
 
