@@ -164,6 +164,17 @@ ExclusivePage BufferPool::try_exclusive(PageId id, const Need& need) {
   return page;
 }
 
+void BufferPool::preload_page(PageId id) {
+  constexpr size_t usual_slice_bytes = 10 * cache_line_bytes;
+  const Residence seen = parts_->directory[id].residence.glance();
+  if (!seen.is_resident()) return;
+  const char* const page = seen.page()->data();
+  const char* const end = page + (seen.may_be_slice() ? usual_slice_bytes : cache_line_bytes);
+  for (const char* line = page - Frame::bookkeeping_bytes; line < end; line += cache_line_bytes)
+    preload_shared(line);
+  if (!seen.may_be_slice()) seen.page()->prefetch_fences();
+}
+
 InnerPages BufferPool::inner_pages() { return InnerPages(parts_->directory); }
 void BufferPool::count_local_hits(uint64_t pages) { parts_->counters.local_hits.add(pages); }
 

@@ -97,6 +97,9 @@ class BufferPool {
   // hold other latches, in any order.
   ExclusivePage try_exclusive(PageId id, const Need& need);
 
+  // Asks the processor for the beginning of the page, if that is resident.
+  void preload_page(PageId id);
+
   // For many descents at once. Whoever reads pages that way counts them.
   InnerPages inner_pages();
   void count_local_hits(uint64_t pages);

@@ -34,6 +34,19 @@ void Context::preload() const {
   spillway::preload(std::to_address(locker_->rows.end()), 4 * sizeof(RowHold));
 }
 
+PageId Context::take_leaf_hint(RowName row) {
+  constexpr size_t rows_in_a_stage = 3;
+  const PageId leaf = leaf_hints_.take(row);
+  if (leaf == btree::no_hint) return leaf;
+  if (const LeafHints::Hint* const near = leaf_hints_.ahead(rows_in_a_stage)) {
+    locks().preload(near->row);
+    pool().preload_page(near->leaf);
+    if (const LeafHints::Hint* const far = leaf_hints_.ahead(2 * rows_in_a_stage))
+      pool().preload_state_of(far->leaf);
+  }
+  return leaf;
+}
+
 void Context::open(const TransactionOptions& options) {
   options_ = options;
   is_open_ = true;

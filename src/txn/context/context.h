@@ -36,6 +36,8 @@ class Context {
   WriteSet& writes() { return writes_; }
   ReadSet& reads() { return reads_; }
   LeafHints& leaf_hints() { return leaf_hints_; }
+  // In a batch, it also asks the processor for what the next rows will need.
+  PageId take_leaf_hint(RowName row);
   const TransactionOptions& options() const { return options_; }
   void set_options(const TransactionOptions& options) { options_ = options; }
 

@@ -14,6 +14,11 @@ namespace spillway::txn {
 
 class LeafHints {
  public:
+  struct Hint {
+    RowName row;
+    PageId leaf;
+  };
+
   // Once it is full, each takes the place of the oldest.
   void add(RowName row, PageId leaf) {
     if (hints_.size() < capacity) [[likely]] {
@@ -36,6 +41,11 @@ class LeafHints {
     return found->leaf;
   }
 
+  // That of the row which will probably be used so many after the last. Null if there is none.
+  const Hint* ahead(size_t rows) const {
+    return last_taken_ + rows < hints_.size() ? &hints_[last_taken_ + rows] : nullptr;
+  }
+
   void clear() {
     hints_.clear();
     last_taken_ = oldest_ = 0;
@@ -44,11 +54,6 @@ class LeafHints {
 
  private:
   static constexpr size_t capacity = 256;  // A statement looks ahead in its table, and in its indexes.
-
-  struct Hint {
-    RowName row;
-    PageId leaf;
-  };
 
   std::vector<Hint> hints_;
   uint32_t last_taken_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/preload.h"
 #include "io/tasks/preemption.h"
 #include "txn/context/staging.h"
 
@@ -25,8 +26,12 @@ Workspace& WriteSet::workspace() {
 }
 
 char* WriteSet::allocate(size_t bytes) {
-  char* const piece = workspace().try_allocate(bytes);
-  return piece != nullptr ? piece : memory_.allocate(bytes);
+  if (char* const piece = workspace().try_allocate(bytes)) return piece;
+  char* const piece = memory_.allocate(bytes);
+  // The next row's lock would otherwise wait for this row's bytes to reach memory that has long been cold.
+  constexpr size_t bytes_ahead = 1 * KiB;
+  preload(piece + bytes_ahead, std::min(bytes, bytes_ahead));
+  return piece;
 }
 
 Draft WriteSet::new_draft(Tree& tree, Draft::Kind kind) {

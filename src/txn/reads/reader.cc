@@ -221,7 +221,7 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   if (key.size() > max_key_bytes) return false;
   ASSIGN_OR_RETURN(const Stack stack, stack_of(view, *tree));
   const Bytes stored_key = make_row_key(key, stored_key_);
-  const PageId leaf = context_.leaf_hints().take(context_.locks().name_of(tree_id, key));
+  const PageId leaf = context_.take_leaf_hint(context_.locks().name_of(tree_id, key));
   ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, &past_rows()));
   context_.gate().depend_on(found.depends_on);
   if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
@@ -396,7 +396,7 @@ bool Reader::fetch_keys_led_to(std::span<const TreeKey> keys) {
   std::vector<TreeKey> further;
   for (const auto& [tree, key, leads_to] : keys) {
     if (!leads_to || key.size() > max_key_bytes) continue;
-    const PageId leaf = context_.leaf_hints().take(context_.locks().name_of(tree, key));
+    const PageId leaf = context_.take_leaf_hint(context_.locks().name_of(tree, key));
     std::string& value = values[further.size()];
     if (context_.prefetcher().glimpse_value(leaf, make_row_key(key, stored_key_), value) &&
         tag_of(value) == Tag::whole) {

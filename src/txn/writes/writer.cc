@@ -56,7 +56,7 @@ Status Writer::choose_tree_and_key(TreeId tree, Bytes key, LockWait wait) {
 Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
   RETURN_IF_ERROR(choose_tree_and_key(tree, key, wait));
   row_.name = context_.locks().name_of(tree, key);
-  row_.found = {.leaf = context_.leaf_hints().take(row_.name)};
+  row_.found = {.leaf = context_.take_leaf_hint(row_.name)};
   row_.former_overlay = no_root;
   row_.changed_since_snapshot = false;
   if (uses_one_snapshot()) reader_.transaction_snapshot();
