@@ -10,7 +10,7 @@
 namespace spillway::btree {
 namespace {
 
-// A group holds all its latches for about half a microsecond a leaf, and whoever wants one of them spins.
+// A group holds all its latches for about a microsecond a leaf, and whoever wants one of them spins.
 constexpr size_t most_leaves_beside_short_commits = 4096;
 constexpr size_t most_leaves = 32'768;
 constexpr size_t absent_leaves_for_a_resident_one = 4;

@@ -21,6 +21,11 @@ Status too_much_redo() { return error(Code::too_large, "the batch makes more red
 void preload_coming_leaves(std::span<const BatchPlan::Run> runs, std::span<const page::Page* const> pages,
                            size_t now) {
   constexpr size_t runs_in_a_stage = 4;
+  if (now + runs_in_a_stage < runs.size()) {
+    const Mutation& coming = runs[now + runs_in_a_stage].mutations.front();
+    preload_shared(coming.key.data());
+    preload_shared(coming.value.value_or("").data());
+  }
   if (const size_t far = now + 2 * runs_in_a_stage; far < runs.size() && pages[far] != nullptr) {
     pages[far]->preload_slots(runs[far].mutations.front().key);
   }
@@ -183,8 +188,12 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
     edit_bytes_ = group.redo().size();
     return std::optional<Lsn>();
   }
+  group.release_early();
   ASSIGN_OR_RETURN(const Lsn end, validator != nullptr ? group.commit_if(*validator) : group.commit());
-  for (const Run* run : shrinking) merger_.suggest_if_sparse(group[run->leaf], run->mutations.front());
+  for (const Run* run : shrinking) {
+    const pool::SharedPage leaf = workshop_.pool.try_shared(run->leaf, need_of(run->mutations));
+    if (leaf) merger_.suggest_if_sparse(*leaf, run->mutations.front());
+  }
   return std::optional(end);
 }
 

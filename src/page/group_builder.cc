@@ -60,6 +60,14 @@ void GroupBuilder::clear() {
   record_start_ = 0;
 }
 
+void GroupBuilder::reserve(size_t bytes) {
+  bytes_.reserve(bytes);
+  const size_t size = bytes_.size();
+  if (bytes <= 2 * max_record_bytes || bytes <= size) return;
+  bytes_.resize(bytes);
+  bytes_.resize(size);
+}
+
 void GroupBuilder::begin_record(PageId page, Lsn previous, RootId root, RecordKind kind) {
   end_record();
   record_start_ = bytes_.size();

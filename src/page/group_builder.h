@@ -16,7 +16,8 @@ class GroupBuilder {
 
   GroupBuilder() { clear(); }
   void clear();
-  void reserve(size_t bytes) { bytes_.reserve(bytes); }
+  // For a large group it also touches the memory, so that no page fault comes under the latches.
+  void reserve(size_t bytes);
 
   // Followed by add_entry(), in the order of keys.
   void begin_format(PageId page, const Shape& shape, const Ancestry& ancestry = {});

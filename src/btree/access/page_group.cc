@@ -9,6 +9,7 @@
 namespace spillway::btree {
 namespace {
 
+constexpr size_t most_members_searched = 32;
 constexpr auto id_of = [](const auto& member) { return member.id; };
 
 }  // namespace
@@ -46,6 +47,11 @@ Status PageGroup::reserve_log(size_t bytes) {
 void PageGroup::latch(Members& members) {
   std::ranges::sort(members, {}, id_of);
   members.erase(std::ranges::unique(members, {}, id_of).begin(), members.end());
+  if (members.size() > most_members_searched) {
+    CHECK(&members == &members_);
+    places_.reserve(members.size());
+    for (size_t place = 0; place < members.size(); ++place) places_[members[place].id] = place;
+  }
   for (Member& member : members) {
     if (!member.page) member.page = pool_.latch_wherever_it_is(member.id);
   }
@@ -63,6 +69,10 @@ Status PageGroup::prepare_to_format(PageId id) {
 }
 
 PageGroup::Member* PageGroup::member_of(Members& members, PageId id) {
+  if (members.size() > most_members_searched) {
+    const auto place = places_.find(id);
+    return place != places_.end() && members[place->second].page ? &members[place->second] : nullptr;
+  }
   const auto member = std::ranges::lower_bound(members, id, {}, id_of);
   return member != members.end() && member->id == id && member->page ? &*member : nullptr;
 }
@@ -80,8 +90,9 @@ const page::Page& PageGroup::operator[](PageId id) {
 }
 
 bool PageGroup::make_room(PageId id, size_t growth) {
-  CHECK(find(members_, id) != nullptr);
-  return pool_.make_room(std::ranges::lower_bound(members_, id, {}, id_of)->page, growth);
+  const Member* const member = member_of(members_, id);
+  CHECK(member != nullptr && member->page.is_resident());
+  return pool_.make_room(member->page, growth);
 }
 
 Lsn PageGroup::commit() {
@@ -99,7 +110,7 @@ size_t PageGroup::change_members(Bytes group, Lsn start, Members& members) {
   size_t others = 0;
   page::RecordReader reader(group, start);
   while (const std::optional<page::Record> record = reader.next()) {
-    const Member* const member = member_of(members, record->page);
+    Member* const member = member_of(members, record->page);
     if (member != nullptr && member->blind_bytes) {
       pool_.note_blind_write(*record, *member->blind_bytes);
     } else if (member != nullptr) {
@@ -108,6 +119,7 @@ size_t PageGroup::change_members(Bytes group, Lsn start, Members& members) {
             !pool::Frame::of(*member->page).is_small());
       CHECK_OK(page::apply(*record, *member->page));
     }
+    if (member != nullptr && releases_early_) member->page.release();
     if (!page::frees_page(record->kind)) {
       others += member == nullptr ? 1 : 0;
     } else if (&members == &members_) {
@@ -125,6 +137,9 @@ Lsn PageGroup::change_pages(Bytes group, Lsn start) {
   }
   const size_t other_records = change_members(group, start, members_);
   CHECK(other_records <= busy_pages);
+  if (releases_early_) {
+    for (Member& member : members_) member.page.release();
+  }
   return start + group.size();
 }
 

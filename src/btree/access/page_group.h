@@ -12,6 +12,7 @@
 //   A4. A page need not be pinned to be freed. It leaves the cache when the PageGroup ends.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -60,7 +61,9 @@ class PageGroup {
   page::GroupBuilder& redo() { return redo_; }
   bool is_within_reservation() const { return redo_.size() <= log_space_->bytes(); }
 
-  // Both return the position after the group. The latches on nodes last until the PageGroup ends.
+  // Makes commit() let go of each node as soon as that has changed.
+  void release_early() { releases_early_ = true; }
+  // Both return the position after the group. Otherwise the latches on nodes last until the PageGroup ends.
   Lsn commit();
   Result<Lsn> commit_if(absl::FunctionRef<Status(Lsn end)> allow);
 
@@ -75,8 +78,8 @@ class PageGroup {
   using Members = absl::InlinedVector<Member, 6>;
 
   void latch(Members& members);
-  static Member* member_of(Members& members, PageId id);
-  static page::Page* find(Members& members, PageId id);
+  Member* member_of(Members& members, PageId id);
+  page::Page* find(Members& members, PageId id);
   // Applies the records that are for `members`, and returns how many others there are, frees apart.
   size_t change_members(Bytes group, Lsn start, Members& members);
   Lsn change_pages(Bytes group, Lsn start);
@@ -89,6 +92,8 @@ class PageGroup {
   pool::FrameReservation frames_;
   std::optional<log::Tail::Reservation> log_space_;
   std::vector<std::pair<PageId, Lsn>> freed_;
+  absl::flat_hash_map<PageId, size_t> places_;  // In `members_`, if those are many.
+  bool releases_early_ = false;
   Members members_;  // These two come last, so that the latches go first.
   Members busy_members_;
 };
