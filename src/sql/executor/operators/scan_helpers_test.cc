@@ -1,6 +1,8 @@
 #include "base/memory_account.h"
+#include "base/testing/status_matchers.h"
 #include "io/real/environment.h"
 #include "io/testing/temporary_directory.h"
+#include "sql/repair/repairs.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -197,6 +199,7 @@ TEST(ScanHelpers, OnRealThreadsTheBooksBalanceBesideTransfersAndATimeoutStopsThe
     const ChargedTo connection(account.get());
     TestSession sql(engine);
     make_entries(sql);
+    sql.must("CREATE INDEX ON entry (account, amount)");
     const std::string total = sql("SELECT sum(amount) FROM entry");
     const auto transfer = [&] {
       TestSession clerk(engine);
@@ -216,6 +219,7 @@ TEST(ScanHelpers, OnRealThreadsTheBooksBalanceBesideTransfersAndATimeoutStopsThe
       EXPECT_EQ(sql("SELECT sum(s) FROM (SELECT sum(amount) s FROM entry GROUP BY id % 4000) g"), total);
       EXPECT_EQ(sql("SELECT id FROM entry WHERE id % 5000 = 0"), "5000;10000;20000");
       sql.must("ROLLBACK");
+      EXPECT_OK((*engine).repairs().check_rows());
     } while (clerks.size() > 0);
 
     // Some 60 GB of hashing, all of it in the helpers' parts.
