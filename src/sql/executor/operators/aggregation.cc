@@ -112,6 +112,59 @@ void group_input(const Aggregation& plan, Execution& execution, AddRow add_row) 
   }
 }
 
+// A helper's own groups. The pages that it reads push them out of the processor's cache, so it adds its rows
+// a few at a time, and their misses overlap.
+class HelperGroups {
+ public:
+  HelperGroups(const Aggregation& plan, Execution& helper, size_t memory_limit_bytes, SharedGroups& shared)
+      : frame_(helper.frame()), table_(plan, helper, memory_limit_bytes), shared_(shared) {
+    for (const Assignment& key : plan.keys) slots_.push_back(key.slot);
+    for (const Aggregate& aggregate : plan.aggregates) slots_.push_back(aggregate.slot);
+    if (plan.keys.size() == 1) waiting_.resize(rows_at_a_time * slots_.size());
+  }
+
+  void add_row() {
+    // Bytes would not outlast the row.
+    if (waiting_.empty() ||
+        std::ranges::any_of(slots_, [this](Slot slot) { return frame_[slot].has_bytes(); }))
+      return add_row_now();
+    table_.preload_shortcut(frame_[slots_.front()]);
+    for (const Slot slot : slots_) waiting_[waiting_count_++] = frame_[slot];
+    if (waiting_count_ == waiting_.size()) add_waiting_rows();
+  }
+
+  void finish() {
+    add_waiting_rows();
+    shared_.take(table_);
+  }
+
+ private:
+  static constexpr size_t rows_at_a_time = 32;
+
+  void add_row_now() {
+    table_.add_row();
+    if (table_.is_full()) [[unlikely]] {
+      shared_.take(table_);
+    }
+  }
+
+  void add_waiting_rows() {
+    const size_t count = std::exchange(waiting_count_, 0);
+    for (size_t next = 0; next < count; next += slots_.size()) table_.preload_group(waiting_[next]);
+    for (size_t next = 0; next < count;) {
+      for (const Slot slot : slots_) frame_[slot] = waiting_[next++];
+      add_row_now();
+    }
+  }
+
+  Value* const frame_;
+  GroupTable table_;
+  SharedGroups& shared_;
+  std::vector<Slot> slots_;
+  std::vector<Value> waiting_;  // The values of those slots, row after row.
+  size_t waiting_count_ = 0;
+};
+
 class GroupedRows final : public Rows {
  public:
   GroupedRows(const Aggregation& plan, Execution& execution) : plan_(plan), execution_(execution) {}
@@ -144,14 +197,9 @@ class GroupedRows final : public Rows {
     }
     share_own_groups();
     helpers.run([&](Execution& helper) {
-      GroupTable table(plan_, helper, memory_bytes_ / helpers.count());
-      group_input(plan_, helper, [&] {
-        table.add_row();
-        if (table.is_full()) [[unlikely]] {
-          shared_->take(table);
-        }
-      });
-      shared_->take(table);
+      HelperGroups groups(plan_, helper, memory_bytes_ / helpers.count(), *shared_);
+      group_input(plan_, helper, [&groups] { groups.add_row(); });
+      groups.finish();
     });
   }
 

@@ -68,6 +68,25 @@ GroupTable::Group* GroupTable::group_by_encoded_key() {
   });
 }
 
+// Ids that follow each other do not collide.
+size_t GroupTable::shortcut_of(Value key) const {
+  const auto bits = static_cast<uint64_t>(key.integer());
+  return (bits + (bits >> 20) + (bits >> 44)) & (shortcuts_.size() - 1);
+}
+
+void GroupTable::preload_shortcut(Value key) const {
+  if (!shortcuts_.empty()) __builtin_prefetch(&shortcuts_[shortcut_of(key)]);
+}
+
+void GroupTable::preload_group(Value key) const {
+  if (Group* const group = shortcuts_.empty() ? nullptr : shortcuts_[shortcut_of(key)].group) {
+    for (const Accumulator& state : std::span(group->accumulators(), plan_.aggregates.size())) {
+      __builtin_prefetch(&state);
+      __builtin_prefetch(reinterpret_cast<const char*>(&state + 1) - 1);
+    }
+  }
+}
+
 GroupTable::Group* GroupTable::group_of_row() {
   const Value key = key_slots_.size() == 1 ? frame_[key_slots_.front()] : Value::null();
   if (key.is_null() || key.has_bytes() || key.scale() != 0) return group_by_encoded_key();
@@ -76,9 +95,7 @@ GroupTable::Group* GroupTable::group_of_row() {
     use_memory((count - shortcuts_.size()) * sizeof(Shortcut));
     shortcuts_.assign(count, {});
   }
-  // Ids that follow each other do not collide.
-  const auto bits = static_cast<uint64_t>(key.integer());
-  Shortcut& shortcut = shortcuts_[(bits + (bits >> 20) + (bits >> 44)) & (shortcuts_.size() - 1)];
+  Shortcut& shortcut = shortcuts_[shortcut_of(key)];
   if (shortcut.value != key.integer() || shortcut.group == nullptr) [[unlikely]] {
     shortcut = {key.integer(), group_by_encoded_key()};
   }

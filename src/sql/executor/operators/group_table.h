@@ -28,6 +28,9 @@ class GroupTable {
   // Takes the grouping values and each aggregate's input from their slots. Returns false, and does nothing,
   // if the table is closed and lacks that group.
   bool add_row();
+  // Two steps that hide the two cache misses of a later add_row(), whose first grouping value this is.
+  void preload_shortcut(Value key) const;
+  void preload_group(Value key) const;
   void add_empty_group();
   // These two move groups between tables, as the records of a spill. No aggregate may be DISTINCT.
   void for_each_partial_group(size_t shard, absl::FunctionRef<void(const Record&)> visit);
@@ -73,6 +76,7 @@ class GroupTable {
     Group* group = nullptr;
   };
 
+  size_t shortcut_of(Value key) const;
   Group* group_of_row();
   Group* group_by_encoded_key();
   Group& add_group(Bytes key, Bytes packed_key);
