@@ -23,12 +23,22 @@ The runs below had 12 cores for the whole cluster and its clients, its files in 
 |---|---|---|---|---|---|
 | Helpers | 8 | 0.61 | 0.85 | 1.18 | 2.77 |
 | A direct-mapped cache from a number to its group | 10 | 0.60 | 0.81 | 1.10 | 3.14 |
+| Convoys, which were not kept | 8 | 0.64 | 0.90 | 1.24 | 3.44 |
 | PostgreSQL 15, all in RAM | | 0.66 | 1.07 | 2.18 | 2.75 |
+| The same, right after the convoys | | 0.73 | 1.20 | 2.40 | 6.13 |
+
+The last column thus follows the machine's other load more than the code. With convoys, a scan waited for a slower one of the same table, to share its fetches.
+An audit still fetched 630,000 pages for its 415,000, which is no better than the 1.36 times that scans reached by themselves at a quarter of the size.
+
+Hashing was not what made GROUP BY slow. Its time went to two cache misses for each row, since the pages push the groups out. Adding 32 rows at a time,
+with prefetches, cut the primary's CPU for a row from 156 to 84 ns (11,700 groups, a cached table, on busy cores).
 
 Two guesses gained nothing that could be measured, at a quarter of that size. With a group's key beside its state, and with reading ahead in bursts,
 GROUP BY took 0.26 s as before. The bursts raised the pages in a message from about 7.5 to 9. A link lets only 16 of a scan's pages be under way, for the payments' sake.
 
 Workers beyond six do not make a plain sum faster. What remains is mostly moving memory: the node's checksums, the socket, the frame, and the reader's copy of the leaf.
+
+Beside 40,000 transactions a second, audits raised the p99 from 10 to 16 ms at a quarter of the size, and in one run on the standard rig from 74 to 196 ms.
 
 ## Old snapshots
 
