@@ -11,11 +11,23 @@
 
 namespace spillway::sql {
 
+namespace {
+
+void append_value_of(const KeyPart& part, Value value, std::string& key) {
+  if (part.is_row_key) [[unlikely]] {
+    key.append(value.bytes());
+  } else {
+    append_key(part.field, value, key);
+  }
+}
+
+}  // namespace
+
 bool append_key_parts(std::span<const KeyPart> parts, EvaluationContext& context, std::string& key) {
   for (const KeyPart& part : parts) {
     const Value value = part.value->evaluate(context);
     if (value.is_null() && !part.finds_null) return false;
-    append_key(part.field, value, key);
+    append_value_of(part, value, key);
   }
   return true;
 }
@@ -112,7 +124,7 @@ void KeyRanges::compute_prefixes(std::span<const KeyPart> parts, EvaluationConte
   for (size_t i = 0; i < array.size(); ++i) {
     check_for_interrupts();
     if (array[i].is_null()) continue;
-    append_key(list->field, array[i], prefixes_.emplace_back(before));
+    append_value_of(*list, array[i], prefixes_.emplace_back(before));
     prefixes_.back().append(after);
   }
   sort_prefixes();

@@ -24,6 +24,7 @@ struct KeyPart {
   const Expression* value = nullptr;
   bool is_list = false;     // The value is an array of alternatives.
   bool finds_null = false;  // For IS NULL. Otherwise a NULL equals nothing.
+  bool is_row_key = false;  // The value is a ctid, which is a key as it stands.
 };
 
 struct KeyBound {

@@ -16,6 +16,21 @@ namespace {
 // Bounds the work of planning an OR, and of telling its parts apart in each row.
 constexpr size_t max_split_conditions = 2000;
 
+std::vector<bool> used_columns(const TableSlots& slots, const Planner& planner) {
+  std::vector<bool> used;
+  for (Slot slot = slots.first; slot < slots.key(); ++slot) used.push_back(planner.is_used(slot));
+  return used;
+}
+
+// A lookup by a unique key, which a write is likely to follow, still checks the entry against its row.
+std::optional<EntryReader> reader_of_entries(const TableSlots& slots, const AccessPath& path,
+                                             const Planner& planner) {
+  if (path.index == nullptr || path.index->is_primary() || path.has_unique_keys() ||
+      planner.is_used(slots.key()))
+    return std::nullopt;
+  return EntryReader::of(*slots.table, *path.index, used_columns(slots, planner));
+}
+
 class PathChooser {
  public:
   PathChooser(Planner& planner, const TableSlots& slots, const RowRequest& request)
@@ -35,9 +50,11 @@ class PathChooser {
     // it.
     const auto by_keys = std::ranges::find_if(paths_, &AccessPath::has_unique_keys);
     if (by_keys != paths_.end()) return *by_keys;
+    if (std::optional<AccessPath> by_ctid = path_by_ctid(slots_, request_.conditions))
+      return *std::move(by_ctid);
     const auto is_ideal = [&](const AccessPath& path) {
       return path.remaining.empty() && path.ordered_keys >= request_.order.size() &&
-             (path.index->is_primary() ||
+             (!fetches_rows(path) ||
               (request_.is_limited() && request_.window.offset == nullptr && !request_.counts_groups));
     };
     if (const auto ideal = std::ranges::find_if(paths_, is_ideal); ideal != paths_.end()) return *ideal;
@@ -75,10 +92,19 @@ class PathChooser {
       estimate.startup +=
           (estimate.total - estimate.startup) / estimator_.groups_among(estimate.rows, {&key, 1});
     }
+    // The rows that the filter rejects may all come first.
+    constexpr double chance_of_that = 0.005;
+    if (request_.is_limited() && path.alternatives.empty() && !path.remaining.empty())
+      estimate.startup +=
+          chance_of_that * std::max(0.0, entries_read(path) - estimate.rows) * cost::scanned_row;
     return estimate;
   }
 
  private:
+  bool fetches_rows(const AccessPath& path) const {
+    return path.index != nullptr && !path.index->is_primary() && !reader_of_entries(slots_, path, planner_);
+  }
+
   double cost_of(const AccessPath& path) {
     const bool is_ordered = path.ordered_keys >= request_.order.size();
     return is_ordered && !request_.is_limited() ? cost_of_all_rows(path)
@@ -89,7 +115,7 @@ class PathChooser {
     double total = 0;
     for (const AccessPath& one : path.alternatives) total += cost::subquery_start + cost_of_all_rows(one);
     if (!path.alternatives.empty()) return total;
-    double per_row = path.index == nullptr || path.index->is_primary() ? cost::scanned_row : cost::descent;
+    double per_row = fetches_rows(path) ? cost::fetched_row : cost::scanned_row;
     for (const Expression* condition : path.remaining) {
       sql::visit(*condition, [&](const Expression& node) {
         if (node.kind == ExpressionKind::subquery && node.depends_on.columns)
@@ -115,7 +141,8 @@ class PathChooser {
   }
 
   std::optional<double> probe(const AccessPath& path) {
-    if (path.has_unique_keys()) return count_ranges(path.search);
+    if (path.has_unique_keys() || (path.index == nullptr && !path.searched.empty()))
+      return count_ranges(path.search);
     if (path.index == nullptr || (path.searched.empty() && path.index->predicate.empty()))
       return unpruned_rows();
     const std::optional<double> found =
@@ -129,22 +156,23 @@ class PathChooser {
   double entries_read(const AccessPath& path) {
     if (const std::optional<double> found = probe(path)) return *found;
     const KeySearch& search = path.search;
+    if (!search.any_of.empty())
+      return estimator_.table_rows(table_) * estimator_.selectivity(path.searched, &slots_);
+    Conditions equalities;
+    Conditions bounds;
+    for (const Expression* condition : path.searched) {
+      const bool is_bound = condition->comparison != Comparison::equal || condition->name == "~~" ||
+                            condition->kind == ExpressionKind::is_not_null;
+      (is_bound ? bounds : equalities).push_back(condition);
+    }
     const std::optional<double> per_prefix =
-        search.any_of.empty() && std::ranges::none_of(search.equal, &KeyPart::finds_null)
+        std::ranges::none_of(search.equal, &KeyPart::finds_null)
             ? estimator_.rows_per_prefix(table_, *path.index, search.equal.size())
             : std::nullopt;
-    if (!per_prefix) return estimator_.table_rows(table_) * estimator_.selectivity(path.searched, &slots_);
-    Conditions bounds = path.searched;
-    std::erase_if(bounds, [](const Expression* condition) {
-      return condition->comparison == Comparison::equal && condition->name != "~~";
-    });
-    // Two bounds that follow the outer row most often enclose a day, or the like.
-    const auto varies = [](const KeyBound& bound) {
-      return bound.value != nullptr && bound.value->depends_on.columns;
-    };
-    const double share =
-        varies(search.lower) && varies(search.upper) ? 0.005 : estimator_.selectivity(bounds, &slots_);
-    return std::min(estimator_.table_rows(table_), count_ranges(search) * *per_prefix * share);
+    const double all = estimator_.table_rows(table_);
+    const double equal =
+        per_prefix ? count_ranges(search) * *per_prefix : all * estimator_.selectivity(equalities, &slots_);
+    return std::min(all, equal) * estimator_.selectivity(bounds, &slots_);
   }
 
   // Those that pass all conditions. The narrowest probe speaks for the conditions that it has searched.
@@ -265,8 +293,7 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
     return all;
   }
   if (slots.table->is_partitioned()) return make_partition_scan(slots, alias, path, planner);
-  std::vector<bool> wanted;
-  for (Slot slot = slots.first; slot < slots.key(); ++slot) wanted.push_back(planner.is_used(slot));
+  std::vector<bool> wanted = used_columns(slots, planner);
   if (path.index != nullptr && !path.index->is_primary()) {
     for (const uint16_t column : planner.plan().format_of(*slots.table, *path.index).columns())
       wanted[column] = true;
@@ -276,6 +303,7 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
   if (!planner.is_used(slots.value())) scan->unwanted_parts = parts_beyond(*slots.table, wanted);
   scan->alias = alias;
   scan->index = path.index;
+  scan->entry_reader = reader_of_entries(slots, path, planner);
   scan->search = path.search;
   scan->direction = path.direction;
   scan->searched = planner.all_of(path.searched);

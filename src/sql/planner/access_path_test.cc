@@ -44,7 +44,7 @@ TEST(AccessPath, KeysServeAnOrAndIsNull) {
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM wallet WHERE owner IS NULL ORDER BY id"),
                 AllOf(HasSubstr("wallet_owner_key"), Not(HasSubstr("Sort"))));
     EXPECT_THAT(sql("EXPLAIN SELECT * FROM payment WHERE merchant IS NULL AND wallet = 1"),
-                HasSubstr("payment_pkey"));
+                HasSubstr("Index Cond: ((merchant IS NULL) AND (wallet = 1))"));
     EXPECT_THAT(sql("EXPLAIN UPDATE wallet SET balance = b "
                     "FROM unnest('{1}'::int[], '{2}'::int[]) AS u (w, b) WHERE id = w"),
                 testing::ContainsRegex("unnest.*wallet_pkey"));

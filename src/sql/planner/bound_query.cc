@@ -136,39 +136,44 @@ const Expression* BoundQuery::in_terms_of(const Expression& value,
   return is_whole ? result : nullptr;
 }
 
+BoundQuery::Division BoundQuery::divide(const RowRequest& request) {
+  Division division;
+  for (const Expression* condition : request.conditions) {
+    (accepts(*condition) ? division.accepted : division.others).push_back(condition);
+    if (division.limit.count == nullptr) division.limit.count = last_row_passing(*condition);
+  }
+  return division;
+}
+
 Estimate BoundQuery::estimate(const RowRequest& request) {
   check_room_to_plan();
-  Conditions accepted;
-  Conditions others;
-  for (const Expression* condition : request.conditions)
-    (accepts(*condition) ? accepted : others).push_back(condition);
+  const Division division = divide(request);
+  const RowRequest inner = division.inner(request);
   const auto is_same = [&](const KnownEstimate& known) {
-    return known.count == request.window.count && same_order(known.order, request.order) &&
-           std::ranges::equal(known.conditions, accepted, [](const Expression* one, const Expression* other) {
-             return equivalent(*one, *other);
-           });
+    return known.count == inner.window.count && same_order(known.order, request.order) &&
+           std::ranges::equal(
+               known.conditions, division.accepted,
+               [](const Expression* one, const Expression* other) { return equivalent(*one, *other); });
   };
   const size_t position = std::ranges::find_if(known_, is_same) - known_.begin();
   if (position == known_.size()) {
     planner_.spend_effort();
-    const Estimate fresh =
-        estimate_accepted({accepted, request.order, request.window, request.counts_groups});
-    known_.push_back({accepted, {request.order.begin(), request.order.end()}, request.window.count, fresh});
+    const Estimate fresh = estimate_accepted(inner);
+    known_.push_back(
+        {division.accepted, {request.order.begin(), request.order.end()}, inner.window.count, fresh});
   }
   Estimate result = known_[position].estimate;
-  result.rows *= planner_.estimator().selectivity(others);
+  result.rows *= planner_.estimator().selectivity(division.others);
   return result;
 }
 
 Joined BoundQuery::plan(const RowRequest& request) {
   check_room_to_plan();
   planner_.spend_effort();
-  Conditions accepted;
-  Conditions others;
-  for (const Expression* condition : request.conditions)
-    (accepts(*condition) ? accepted : others).push_back(condition);
-  Joined rows = plan_accepted({accepted, request.order, request.window, request.counts_groups});
-  rows.root = with_filter(std::move(rows.root), planner_.all_of(others));
+  const Division division = divide(request);
+  const RowRequest inner = division.inner(request);
+  Joined rows = plan_accepted(inner);
+  rows.root = with_filter(with_limit(std::move(rows.root), division.limit), planner_.all_of(division.others));
   return rows;
 }
 

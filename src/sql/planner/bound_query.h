@@ -72,6 +72,20 @@ class BoundQuery {
     Estimate estimate;
   };
 
+  // How many of its first rows are the only ones that can pass. Null unless the condition says so.
+  virtual const Expression* last_row_passing(const Expression& /*condition*/) const { return nullptr; }
+
+  // What becomes of a request.
+  struct Division {
+    Conditions accepted;
+    Conditions others;
+    RowWindow limit;
+    RowRequest inner(const RowRequest& whole) const {
+      return {accepted, whole.order, limit.count != nullptr ? limit : whole.window, whole.counts_groups};
+    }
+  };
+  Division divide(const RowRequest& request);
+
   // These get only conditions that it accepts.
   virtual Estimate estimate_accepted(const RowRequest& request) = 0;
   virtual Joined plan_accepted(const RowRequest& request) = 0;

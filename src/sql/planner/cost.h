@@ -18,6 +18,7 @@ using Conditions = std::vector<const Expression*>;
 namespace cost {
 inline constexpr double descent = 700;  // To one key, or to the start of a range.
 inline constexpr double scanned_row = 60;
+inline constexpr double fetched_row = 550;  // By an entry of a secondary index.
 // Reading all of a table conflicts with every writer under SERIALIZABLE, and the table may hold any number of
 // the transaction's own rows, which no estimate counts. So an index wins even on a small table.
 inline constexpr double whole_table = 100'000;

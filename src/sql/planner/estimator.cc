@@ -293,6 +293,12 @@ double Estimator::sampled_selectivity(Expressions conditions, const TableSlots& 
 
 double Estimator::usual_selectivity(const Expression& condition) {
   return combine_shares(condition, [&](const Expression& test) {
+    // A bound that a subquery or another table gives most often marks off the newest rows. And an index costs
+    // ten times too much at worst if that is wrong, while a whole table may cost any multiple.
+    constexpr double share_beyond_unknown_bound = 0.05;
+    const bool is_bound = test.kind == ExpressionKind::comparison && test.comparison > Comparison::not_equal;
+    if (is_bound && std::ranges::none_of(test.arguments, is_known_at_start))
+      return share_beyond_unknown_bound;
     const bool is_list = test.kind == ExpressionKind::any;
     if ((test.kind != ExpressionKind::comparison && !is_list) || test.comparison != Comparison::equal)
       return guess_selectivity(test);

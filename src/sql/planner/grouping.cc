@@ -76,10 +76,7 @@ std::vector<const Expression*> Grouping::keys() const {
 }
 
 Estimate Grouping::estimate(const RowRequest& of_rows) const {
-  if (const size_t scans = paths_to_extremes(of_rows.conditions).size(); scans > 0) {
-    const double total = 2 * cost::descent * static_cast<double>(scans);
-    return {1, total, total};
-  }
+  if (const std::optional<double> total = cost_of_extremes(of_rows.conditions)) return {1, *total, *total};
   Estimate estimate = estimate_joins(from_, of_rows, planner_);
   estimate.total += estimate.rows * (has_keys() ? cost::hash_probe : cost::passed_row);
   estimate.rows = planner_.estimator().groups_among(estimate.rows, keys());
@@ -121,33 +118,55 @@ bool Grouping::is_determined_by_keys(const SlotOrigin& origin) const {
          });
 }
 
-std::vector<AccessPath> Grouping::paths_to_extremes(Expressions pushed) const {
-  if (has_keys() || from_.relations().size() != 1 || from_.relations().front().table == nullptr) return {};
+bool Grouping::for_each_extreme(Expressions pushed, absl::FunctionRef<bool(const RowRequest&)> visit) const {
+  constexpr size_t most_plans_of_joins = 4;
   const auto is_extreme = [](const Aggregate& each) {
     return (each.call.name == "min" || each.call.name == "max") && each.call.filter == nullptr;
   };
-  if (!std::ranges::all_of(aggregates_, is_extreme)) return {};
-  std::vector<AccessPath> paths;
-  for (const auto& [call, slot] : aggregates_) {
-    Conditions conditions = from_.group().conditions;
-    conditions.insert(conditions.end(), pushed.begin(), pushed.end());
-    conditions.push_back(make_null_test(ExpressionKind::is_not_null, call.argument, planner_.arena()));
-    const OrderKey order{call.argument, call.name == "max"};
-    paths.push_back(choose_access_path(planner_, from_.relations().front().table_slots(),
-                                       {conditions, {&order, 1}, first_row_only()}));
-    if (paths.back().ordered_keys == 0) return {};
-  }
-  return paths;
+  if (has_keys() || aggregates_.empty() || from_.relations().empty() ||
+      !std::ranges::all_of(aggregates_, is_extreme))
+    return false;
+  const auto is_computed = [](const Aggregate& each) {
+    return each.call.argument->kind != ExpressionKind::column;
+  };
+  if (!reads_one_table() && (has_side_effects_ || aggregates_.size() > most_plans_of_joins ||
+                             !planner_.has_effort_left() || std::ranges::any_of(aggregates_, is_computed)))
+    return false;
+  return std::ranges::all_of(aggregates_, [&](const Aggregate& each) {
+    Conditions conditions(pushed.begin(), pushed.end());
+    conditions.push_back(make_null_test(ExpressionKind::is_not_null, each.call.argument, planner_.arena()));
+    const OrderKey order{each.call.argument, each.call.name == "max"};
+    return visit({conditions, {&order, 1}, first_row_only()});
+  });
+}
+
+std::optional<double> Grouping::cost_of_extremes(Expressions pushed) const {
+  double total = 0;
+  const bool are_ordered = for_each_extreme(pushed, [&](const RowRequest& request) {
+    const Estimate estimate = estimate_joins(from_, request, planner_);
+    total += planner_.estimator().cost_of(estimate, request);
+    return estimate.ordered_keys > 0;
+  });
+  return are_ordered && total < estimate_joins(from_, {pushed}, planner_).total ? std::optional(total)
+                                                                                : std::nullopt;
 }
 
 OperatorPointer Grouping::read_only_extremes(Expressions pushed) const {
-  std::vector<OperatorPointer> scans;
-  for (const AccessPath& path : paths_to_extremes(pushed)) {
-    const Relation& relation = from_.relations().front();
-    scans.push_back(
-        with_limit(make_scan(relation.table_slots(), relation.alias, path, planner_), first_row_only()));
-  }
-  return scans.empty() ? nullptr : concatenate(std::move(scans));
+  const auto has_ordered_path = [&](const RowRequest& request) {
+    return choose_access_path(planner_, from_.relations().front().table_slots(), request).ordered_keys > 0;
+  };
+  Conditions all = from_.group().conditions;
+  all.insert(all.end(), pushed.begin(), pushed.end());
+  if (reads_one_table() ? !for_each_extreme(all, has_ordered_path) : !cost_of_extremes(pushed))
+    return nullptr;
+
+  std::vector<OperatorPointer> firsts;
+  const bool are_ordered = for_each_extreme(pushed, [&](const RowRequest& request) {
+    Joined rows = plan_joins(from_, request, planner_);
+    firsts.push_back(with_limit(std::move(rows.root), first_row_only()));
+    return rows.ordered_keys > 0;
+  });
+  return are_ordered ? concatenate(std::move(firsts)) : nullptr;
 }
 
 }  // namespace spillway::sql

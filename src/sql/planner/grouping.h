@@ -42,6 +42,8 @@ class Grouping {
   // Rows that give the same minima and maxima as all do. Null unless that is all that is wanted, and indexes
   // hold them in order.
   OperatorPointer read_only_extremes(Expressions pushed) const;
+  // Then the joins must run once, and to their end.
+  void note_side_effects() { has_side_effects_ = true; }
   OperatorPointer plan(OperatorPointer rows);
   Estimate estimate(const RowRequest& of_rows) const;
 
@@ -53,7 +55,13 @@ class Grouping {
   const Expression* resolve_grouping_call(const Expression& node) const;
   void repeat_for_sets(Aggregation& aggregation);
   bool is_determined_by_keys(const SlotOrigin& origin) const;
-  std::vector<AccessPath> paths_to_extremes(Expressions pushed) const;
+  // Calls `visit` with the request for each one's row, for as long as that returns true.
+  bool for_each_extreme(Expressions pushed, absl::FunctionRef<bool(const RowRequest&)> visit) const;
+  // Nothing unless reading just those rows is possible, and cheaper.
+  std::optional<double> cost_of_extremes(Expressions pushed) const;
+  bool reads_one_table() const {
+    return from_.relations().size() == 1 && from_.relations().front().table != nullptr;
+  }
 
   const FromClause& from_;
   Planner& planner_;
@@ -63,6 +71,7 @@ class Grouping {
   std::set<Slot> named_keys_;     // Those of GROUP BY.
   std::set<Slot> optional_keys_;  // Those of them that some set lacks.
   const Expression* set_number_ = nullptr;
+  bool has_side_effects_ = false;
 };
 
 }  // namespace spillway::sql

@@ -35,9 +35,15 @@ std::optional<size_t> column_in(const TableSlots& slots, const Expression& expre
   return is_own ? std::optional<size_t>(expression.index - slots.first) : std::nullopt;
 }
 
+bool is_ctid_of(const TableSlots& slots, const Expression& value) {
+  return value.kind == ExpressionKind::column && value.index == slots.key();
+}
+
 bool is_known_before_scan(const TableSlots& slots, const Expression& expression) {
   bool known = !expression.depends_on.is_volatile;
-  sql::visit(expression, [&](const Expression& node) { return known = known && !column_in(slots, node); });
+  sql::visit(expression, [&](const Expression& node) {
+    return known = known && !column_in(slots, node) && !is_ctid_of(slots, node);
+  });
   return known;
 }
 
@@ -422,6 +428,22 @@ void require_literals_for_indexes(const IndexedValues& values, Expressions condi
 }
 
 }  // namespace
+
+std::optional<AccessPath> path_by_ctid(const TableSlots& slots, Expressions conditions) {
+  for (const Expression* condition : conditions) {
+    const bool is_list = condition->kind == ExpressionKind::any;
+    if ((condition->kind != ExpressionKind::comparison && !is_list) ||
+        condition->comparison != Comparison::equal)
+      continue;
+    const size_t own = is_list || is_ctid_of(slots, condition->argument(0)) ? 0 : 1;
+    const Expression* value = condition->arguments[1 - own];
+    if (!is_ctid_of(slots, condition->argument(own)) || !is_known_before_scan(slots, *value)) continue;
+    return AccessPath{.search = {{{.value = value, .is_list = is_list, .is_row_key = true}}},
+                      .searched = {condition},
+                      .remaining = {conditions.begin(), conditions.end()}};
+  }
+  return std::nullopt;
+}
 
 KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions conditions, const Index& key) {
   const IndexedValues values(slots, planner);

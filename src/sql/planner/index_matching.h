@@ -1,6 +1,7 @@
 // Finding the ways in which a table's indexes can serve some conditions and an order.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "sql/planner/access_path.h"
@@ -10,5 +11,8 @@ namespace spillway::sql {
 // One for each index that narrows the rows down or gives some of the order.
 std::vector<AccessPath> paths_through_indexes(Planner& planner, const TableSlots& slots,
                                               const RowRequest& request);
+
+// For `ctid =` and `ctid IN`.
+std::optional<AccessPath> path_by_ctid(const TableSlots& slots, Expressions conditions);
 
 }  // namespace spillway::sql

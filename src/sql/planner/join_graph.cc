@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sql/expression/comparison.h"
+#include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 
 namespace spillway::sql {
@@ -50,7 +51,18 @@ class GraphBuilder {
   // A group's own conditions come first, since that of a merged view may guard a column which others compute.
   void add_conditions(Expressions tests) {
     std::vector<JoinCondition> added;
-    for (const Expression* test : tests) added.push_back({test, from_.relations_in(*test) & graph_.members});
+    for (const Expression* test : tests) {
+      const RelationSet relations = from_.relations_in(*test);
+      const Conditions common = std::popcount(relations) > 1
+                                    ? common_to_alternatives(*test, relations & graph_.members)
+                                    : Conditions();
+      for (const Expression* each : common)
+        added.push_back({each, from_.relations_in(*each) & graph_.members});
+      const auto joins = [&](const Expression* each) { return from_.relations_in(*each) == relations; };
+      const bool is_implied =
+          std::ranges::any_of(common, joins) || std::ssize(common) >= std::max(2, std::popcount(relations));
+      added.push_back({.test = test, .relations = relations & graph_.members, .is_implied = is_implied});
+    }
     graph_.conditions.insert(graph_.conditions.begin(), added.begin(), added.end());
   }
 
@@ -117,6 +129,40 @@ class GraphBuilder {
     RelationSet found = 0;
     for (const Expression* test : tests) found |= from_.relations_in(*test);
     return found;
+  }
+
+  // JG4.
+  Conditions common_to_alternatives(const Expression& either, RelationSet relations) const {
+    constexpr uint32_t most_weight = 1000;
+    if (either.kind != ExpressionKind::logical_or || either.depends_on.is_volatile ||
+        either.weight > most_weight)
+      return {};
+    std::vector<Conditions> parts;
+    for (const Expression* part : either.arguments) {
+      std::erase_if(parts.emplace_back(conjuncts_of(*part)),
+                    [](const Expression* test) { return !never_fails_on(*test, [](Slot) { return true; }); });
+    }
+    Conditions common;
+    for (const Expression* test : Conditions(parts.front())) {
+      const auto is_same = [&](const Expression* other) { return equivalent(*test, *other); };
+      if (!std::ranges::all_of(parts,
+                               [&](const Conditions& part) { return std::ranges::any_of(part, is_same); }))
+        continue;
+      common.push_back(test);
+      for (Conditions& part : parts) std::erase_if(part, is_same);
+    }
+    for (; relations != 0; relations &= relations - 1) {
+      Conditions choices;
+      for (Conditions part : parts) {
+        std::erase_if(part, [&](const Expression* test) {
+          return from_.relations_in(*test) != (relations & -relations);
+        });
+        choices.push_back(planner_.all_of(part));
+      }
+      if (std::ranges::count(choices, nullptr) == 0)
+        common.push_back(make_connective(ExpressionKind::logical_or, choices, planner_.arena()));
+    }
+    return common;
   }
 
   void add_left_join(const JoinItem& item) {

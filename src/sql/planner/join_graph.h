@@ -4,6 +4,8 @@
 //   JG2. A left join whose added rows a condition would reject is an inner join. One that can neither add a
 //        column nor repeat a row is left out.
 //   JG3. What holds for one of several equal columns is tested for each, so that any of them may come first.
+//   JG4. What all parts of an OR over several relations say, of one of them or of their join, is tested alone
+//   too.
 #pragma once
 
 #include <memory>
@@ -31,7 +33,7 @@ struct JoinCondition {
   const Expression* test;
   RelationSet relations;
   std::optional<Slot> equal_columns = {};  // Stands for the set of equal columns that it joins or restricts.
-  bool is_implied = false;                 // It compares two columns that both equal one value.
+  bool is_implied = false;                 // Others leave it little or nothing to reject.
 };
 
 struct JoinGraph {

@@ -27,7 +27,8 @@ bool reads_only(const Expression& expression, const Relation& relation) {
 }
 
 // For an equality between the part alone and others: which argument is the part's.
-std::optional<size_t> hashed_side(const Expression& test, const JoinPart& part, const FromClause& from) {
+std::optional<size_t> hashed_side(const Expression& test, const JoinPart& part, const FromClause& from,
+                                  bool lasts) {
   if (test.kind != ExpressionKind::comparison || test.comparison != Comparison::equal ||
       test.depends_on.is_volatile)
     return std::nullopt;
@@ -35,10 +36,8 @@ std::optional<size_t> hashed_side(const Expression& test, const JoinPart& part, 
     const Expression& own = test.argument(side);
     const Expression& other = test.argument(1 - side);
     if (from.relations_in(own) != part.members || (from.relations_in(other) & part.members) != 0) continue;
-    // The table of a fixed relation outlasts the row of an outer query, so that row may give the probe, but
-    // no part of the key.
-    if (part.relation->is_fixed ? other.depends_on.columns && reads_only(own, *part.relation)
-                                : from.relations_in(other) != 0)
+    // Then the row of an outer query may give the probe, but no part of the key.
+    if (lasts ? other.depends_on.columns && reads_only(own, *part.relation) : from.relations_in(other) != 0)
       return side;
   }
   return std::nullopt;
@@ -222,7 +221,7 @@ class JoinSearch {
     if (!is_new) return approach;
     const Relation& relation = *part.relation;
     approach.tests = graph_.tests_of(part, joined);
-    const HashedTests hashed(part, approach.tests, from_);
+    const HashedTests hashed(part, approach.tests, from_, relation.is_fixed);
     approach.alone = estimate_reading(relation, {hashed.on_input});
     approach.has_join_tests = hashed.on_input.size() < approach.tests.size();
     approach.may_hash = !hashed.equalities.empty() || relation.table == nullptr;
@@ -271,8 +270,8 @@ class JoinSearch {
     const std::vector<const JoinCondition*> completed = graph_.completed_by(part, joined);
     std::set<Slot> counted;
     for (const JoinCondition* condition : completed) {
-      if (!condition->equal_columns || std::has_single_bit(condition->relations)) continue;
-      if (condition->is_implied || !counted.insert(*condition->equal_columns).second)
+      const bool joins_equal_columns = condition->equal_columns && !std::has_single_bit(condition->relations);
+      if (condition->is_implied || (joins_equal_columns && !counted.insert(*condition->equal_columns).second))
         std::erase(joining, condition->test);
     }
     for (const JoinCondition* condition : completed) {
@@ -284,16 +283,22 @@ class JoinSearch {
 
     // The columns of a compound key are not independent: together they have no more values than there are
     // rows.
-    double values = 1;
-    double most_values = 1;
+    struct Key {
+      double values = 1;
+      double most_values = 1;
+    };
+    std::map<RelationSet, Key> keys;  // By the relation on the other side.
     for (const auto& [test, side] : hashed.equalities) {
       if (std::erase(joining, test) == 0) continue;
       const auto [own_values, own_rows] = spread_of(test->argument(side));
       const auto [other_values, other_rows] = spread_of(test->argument(1 - side));
-      most_values = std::max({most_values, own_rows, other_rows});
-      values = std::min(most_values, values * std::max({own_values, other_values, 1.0}));
+      Key& key = keys[from_.relations_in(test->argument(1 - side))];
+      key.most_values = std::max({key.most_values, own_rows, other_rows});
+      key.values = std::min(key.most_values, key.values * std::max({own_values, other_values, 1.0}));
     }
-    return rows / values * estimator_.selectivity(joining);
+    double matches = rows * estimator_.selectivity(joining);
+    for (const auto& [other, key] : keys) matches /= key.values;
+    return matches;
   }
 
   // How many different values it has, among how many rows.
@@ -321,13 +326,13 @@ class JoinSearch {
 
 }  // namespace
 
-HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClause& from) {
+HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClause& from, bool lasts) {
   const Relation& relation = *part.relation;
   for (const Expression* test : tests) {
-    if (relation.is_fixed ? reads_only(*test, relation) && !test->depends_on.is_volatile
-                          : (from.relations_in(*test) & ~part.members) == 0) {
+    if (lasts ? reads_only(*test, relation) && !test->depends_on.is_volatile
+              : (from.relations_in(*test) & ~part.members) == 0) {
       on_input.push_back(test);
-    } else if (const std::optional<size_t> side = hashed_side(*test, part, from)) {
+    } else if (const std::optional<size_t> side = hashed_side(*test, part, from, lasts)) {
       equalities.emplace_back(test, *side);
     } else {
       on_matches.push_back(test);

@@ -38,7 +38,8 @@ std::optional<std::vector<JoinStep>> obvious_join_order(const JoinGraph& graph, 
 
 // The tests of one relation, as a hash table of its rows would apply them.
 struct HashedTests {
-  HashedTests(const JoinPart& part, Expressions tests, const FromClause& from);
+  // A table that `lasts` is kept for the whole statement, whatever becomes of the rows of outer queries.
+  HashedTests(const JoinPart& part, Expressions tests, const FromClause& from, bool lasts);
 
   Conditions on_input;
   std::vector<std::pair<const Expression*, size_t>> equalities;  // With the position of the relation's side.

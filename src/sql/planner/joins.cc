@@ -7,6 +7,7 @@
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/join_order.h"
 
 namespace spillway::sql {
@@ -31,9 +32,10 @@ class JoinBuilder {
       const Conditions tests = graph.tests_of(part, members);
       const Starts inner_starts{step.starts, starts.is_once && joined.has_one_row};
       const RowRequest of_part = request_for(step, members, part.right ? Expressions() : tests, request);
-      Joined inner = part.right               ? build(*part.right, of_part, inner_starts)
-                     : is_hashed(step, tests) ? read_through_hash(step, of_part)
-                                              : look_up(*part.relation, of_part, inner_starts.is_once);
+      const Hashing hashing = part.right ? Hashing::none : hashing_for(step, of_part, inner_starts.is_once);
+      Joined inner = part.right                 ? build(*part.right, of_part, inner_starts)
+                     : hashing == Hashing::none ? look_up(*part.relation, of_part, inner_starts.is_once)
+                                                : read_through_hash(step, of_part, hashing);
       join(joined, members, inner, step);
       if (part.right) joined.root = with_filter(std::move(joined.root), planner_.all_of(tests));
       members |= part.members;
@@ -43,6 +45,8 @@ class JoinBuilder {
   }
 
  private:
+  enum class Hashing : uint8_t { none, for_join, for_statement };
+
   // The outer side's order holds, or the inner side's if there is only one outer row.
   [[gnu::noinline]] void join(Joined& outer, RelationSet outer_members, Joined& inner,
                               const JoinStep& step) const {
@@ -72,16 +76,33 @@ class JoinBuilder {
     }
   }
 
-  bool is_hashed(const JoinStep& step, Expressions tests) const {
-    return step.is_hashed ||
-           (step.part->relation->is_fixed && !HashedTests(*step.part, tests, from_).equalities.empty());
+  [[gnu::noinline]] Hashing hashing_for(const JoinStep& step, const RowRequest& request,
+                                        bool starts_once) const {
+    const Relation& relation = *step.part->relation;
+    if (step.is_hashed) return relation.is_fixed ? Hashing::for_statement : Hashing::for_join;
+    if ((!relation.is_fixed && (relation.table == nullptr || !starts_once)) ||
+        HashedTests(*step.part, request.conditions, from_, /*lasts=*/true).equalities.empty()) {
+      return Hashing::none;
+    }
+    if (relation.is_fixed) return Hashing::for_statement;
+    // A correlated subquery would otherwise read the same rows in each of its runs.
+    const AccessPath path = choose_access_path(planner_, relation.table_slots(), request);
+    return path.searched.empty() && path.alternatives.empty() && path.ordered_keys == 0
+               ? Hashing::for_statement
+               : Hashing::none;
   }
 
-  [[gnu::noinline]] Joined read_through_hash(const JoinStep& step, const RowRequest& request) {
+  [[gnu::noinline]] Joined read_through_hash(JoinStep step, const RowRequest& request, Hashing hashing) {
     const Relation& relation = *step.part->relation;
-    const HashedTests tests(*step.part, request.conditions, from_);
     auto lookup = std::make_unique<HashLookup>();
-    lookup->lasts_for_statement = relation.is_fixed;
+    lookup->lasts_for_statement = hashing == Hashing::for_statement;
+    if (lookup->lasts_for_statement && relation.table != nullptr) {
+      const double each =
+          planner_.estimator().cost_of(estimate_access(planner_, relation.table_slots(), request), request);
+      step.lookups_before_hashing =
+          2 + planner_.estimator().table_rows(*relation.table) * cost::hashed_row / each;
+    }
+    const HashedTests tests(*step.part, request.conditions, from_, lookup->lasts_for_statement);
     lookup->input = look_up(relation, {tests.on_input}, /*starts_once=*/true).root;
     lookup->filter = planner_.all_of(tests.on_matches);
     lookup->keeps_duplicates = step.part->kind == JoinKind::inner || !tests.on_matches.empty();

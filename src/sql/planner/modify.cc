@@ -8,6 +8,7 @@
 #include "sql/planner/joins.h"
 #include "sql/planner/table_rules.h"
 #include "sql/planner/where_clause.h"
+#include "sql/planner/with.h"
 
 namespace spillway::sql {
 namespace {
@@ -48,12 +49,13 @@ class ModificationPlanner {
     change_ = plan_set_clause(targets, target_, names_at(target_.slots.first), planner_);
   }
 
-  std::unique_ptr<Command> plan(ast::List<ast::SelectItem> returning) {
+  std::unique_ptr<Command> plan(ast::List<ast::SelectItem> returning, WithScope& with) {
     Returning results =
         plan_returning(returning, names_at(change_ ? change_->new_row : target_.slots.first), planner_);
     if (!change_) planner_.require(target_.table, Privileges::delete_rows);
 
     where_ = where_clause_->split(WhereClause::Joins::rechecked, others_);
+    with.close();
     Conditions rechecks = where_.conditions;
     rechecks.insert(rechecks.end(), where_.rechecks.begin(), where_.rechecks.end());
     Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
@@ -111,6 +113,7 @@ class ModificationPlanner {
 
   void find_rows_alone(Modification::Parts& parts) {
     leave_long_columns_unread(parts);
+    planner_.mark_used(target_.slots.key());
     const AccessPath path = choose_access_path(planner_, target_.slots, {where_.conditions});
     parts.scan = make_scan(target_.slots, target_.alias, path, planner_);
     if (path.finds_one_row() && path.index->is_primary() && path.remaining.empty()) {
@@ -200,15 +203,15 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
   return change;
 }
 
-std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, Planner& planner) {
+std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, WithScope& with, Planner& planner) {
   ModificationPlanner steps(update.target, update.from, update.where, planner);
   steps.bind_set_clause(update.set);
-  return steps.plan(update.returning);
+  return steps.plan(update.returning, with);
 }
 
-std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, Planner& planner) {
+std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, WithScope& with, Planner& planner) {
   ModificationPlanner steps(deletion.target, deletion.using_items, deletion.where, planner);
-  return steps.plan(deletion.returning);
+  return steps.plan(deletion.returning, with);
 }
 
 }  // namespace spillway::sql

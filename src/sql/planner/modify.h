@@ -8,8 +8,11 @@
 
 namespace spillway::sql {
 
-std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, Planner& planner);
-std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, Planner& planner);
+class WithScope;
+
+// These close `with`.
+std::unique_ptr<Command> plan_update(const ast::UpdateStmt& update, WithScope& with, Planner& planner);
+std::unique_ptr<Command> plan_delete(const ast::DeleteStmt& deletion, WithScope& with, Planner& planner);
 
 // The table that a statement writes, with a row of it in the frame.
 struct TargetTable {

@@ -59,6 +59,16 @@ void limit_lists(const ast::SelectStmt& select) {
   limit_list(select.distinct_on.size(), "DISTINCT ON");
 }
 
+// Two jsonb values may be equal although ->> tells them apart, as 1.0 and 1.00.
+bool has_unequal_twins(const Expression* value) { return value->type.is(TypeId::jsonb); }
+
+bool runs_subquery_for_each_row(const Expression& node) {
+  return node.depends_on.columns && (node.kind == ExpressionKind::subquery ||
+                                     std::ranges::any_of(node.arguments, [](const Expression* one) {
+                                       return runs_subquery_for_each_row(*one);
+                                     }));
+}
+
 // For EXISTS (... LIMIT n).
 Value admits_a_row(const Expression& node, EvaluationContext& context) {
   const Value count = node.argument(0).evaluate(context);
@@ -151,6 +161,9 @@ class SelectPlanner final : public BoundSelect {
     add_conditions(where);
     with_.close();
     has_side_effects_ = planner_.side_effects() > earlier_side_effects_;
+    if (has_side_effects_) grouping_.note_side_effects();
+    having_ = planner_.fold(having_);
+    if (having_ != nullptr && !has_side_effects_) test_keys_before_grouping();
   }
 
   bool accepts(const Expression& condition) override {
@@ -262,6 +275,59 @@ class SelectPlanner final : public BoundSelect {
     rechecks_ = std::move(parts.rechecks);
   }
 
+  void test_keys_before_grouping() {
+    if (std::ranges::any_of(grouping_.keys(), has_unequal_twins)) return;
+    for (const Expression* condition : conjuncts_of(*having_)) {
+      const Expression* of_rows = grouping_.over_rows(*condition);
+      if (of_rows != nullptr && never_fails_on(*of_rows, [](Slot) { return true; }))
+        from_.add_folded_conditions({&of_rows, 1});
+    }
+  }
+
+  const Expression* last_row_passing(const Expression& condition) const override {
+    using enum Comparison;
+    if (condition.kind != ExpressionKind::comparison || !is_transparent() || is_distinct_ ||
+        !order_.empty() ||
+        (condition.comparison != less && condition.comparison != less_or_equal &&
+         condition.comparison != equal)) {
+      return nullptr;
+    }
+    const Expression& number = condition.argument(0);
+    const Expression* last = condition.arguments[1];
+    if (number.kind != ExpressionKind::column || !holds(number.index) || !is_integer(last->type) ||
+        !last->depends_on.same_for_all_rows() ||
+        !windows_.numbers_all_rows(*outputs_[number.index - first].value)) {
+      return nullptr;
+    }
+    Arena& arena = planner_.arena();
+    return make_extreme(Extreme::greatest, TypeId::int8,
+                        std::array{last, make_constant(TypeId::int8, Value::of_integer(0), arena)}, arena);
+  }
+
+  bool windows_leave_sorted(std::span<const SortedTarget> sorted) const {
+    const std::vector<OrderKey> given = windows_.last_order();
+    std::vector<OrderKey> wanted;
+    for (const auto& [target, descending, nulls_first] : sorted)
+      wanted.push_back({targets_[target].value, descending, nulls_first});
+    return !is_distinct_ && sets_.empty() && wanted.size() <= given.size() &&
+           same_order(wanted, std::span(given).first(wanted.size()));
+  }
+
+  void add_demand_of_windows(const RowRequest& request, Demand& demand) const {
+    const bool ends_sorted = windows_leave_sorted(demand.sorted);
+    if (!ends_sorted) demand.sorted = order_;
+    if (is_grouped() || has_side_effects_) return;
+    demand.order = windows_.first_order();
+    if (ends_sorted && windows_.has_one_order() && distinct_keys_ == 0)
+      demand.window = window_for(request, demand);
+  }
+
+  RowWindow window_for(const RowRequest& request, const Demand& demand) const {
+    return is_transparent() && (request.order.empty() || common_keys(demand.sorted, request) > 0)
+               ? request.window
+               : window_;
+  }
+
   bool is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot)> is_argument, bool keeps_output) const {
     const auto is_correlated = [&](const Expression* value) { return reads_column(*value, is_argument); };
     const auto is_joined_by_argument = [&](const JoinItem& item) {
@@ -288,9 +354,8 @@ class SelectPlanner final : public BoundSelect {
         (distinct_keys_ > 0 && std::ranges::count(distinct_keys, target, &SortedTarget::target) == 0)) {
       return nullptr;
     }
-    // Two jsonb values may be equal although ->> tells them apart, as 1.0 and 1.00.
     const bool merges_rows = is_grouped() || is_distinct_ || distinct_keys_ > 0 || !windows_.empty();
-    if (merges_rows && outputs_[target].value->type.is(TypeId::jsonb)) return nullptr;
+    if (merges_rows && has_unequal_twins(outputs_[target].value)) return nullptr;
     return is_grouped() ? grouping_.over_rows(*outputs_[target].value) : outputs_[target].value;
   }
 
@@ -312,13 +377,12 @@ class SelectPlanner final : public BoundSelect {
     Demand demand{.sorted = order_.empty() && is_transparent() ? as_targets(request.order) : order_};
     for (const Expression* condition : request.conditions)
       demand.conditions.push_back(over_source(*condition));
+    if (!windows_.empty()) add_demand_of_windows(request, demand);
     if (!windows_.empty() || !sets_.empty() || (is_grouped() && !grouping_.has_plain_keys())) return demand;
 
     const bool merges_rows = is_grouped() || is_distinct_;
-    const bool stops_with_reader =
-        is_transparent() && (request.order.empty() || common_keys(demand.sorted, request) > 0);
-    demand.window = stops_with_reader ? request.window : window_;
-    demand.counts_groups = merges_rows || distinct_keys_ > 0 || (stops_with_reader && request.counts_groups);
+    demand.window = window_for(request, demand);
+    demand.counts_groups = merges_rows || distinct_keys_ > 0 || (is_transparent() && request.counts_groups);
     if (merges_rows && demand.window.count == nullptr) return demand;
     for (const auto& [target, descending, nulls_first] : demand.sorted) {
       const Expression* value =
@@ -344,7 +408,8 @@ class SelectPlanner final : public BoundSelect {
     const Demand demand = demand_for(request);
     Estimate estimate = is_grouped() ? grouping_.estimate(demand.request())
                                      : estimate_joins(from_, demand.request(), planner_);
-    const bool is_presorted = !demand.order.empty() && estimate.ordered_keys > 0;
+    const bool is_presorted = !demand.order.empty() && estimate.ordered_keys > 0 &&
+                              (windows_.empty() || demand.window.count != nullptr);
     if (having_ != nullptr) estimate.rows *= guess_selectivity(*having_);
     if (!windows_.empty()) estimate.total += estimate.rows * cost::sorted_row;
     if (!sets_.empty()) estimate.rows *= estimator.set_size(*sets_.calls().front());
@@ -383,22 +448,25 @@ class SelectPlanner final : public BoundSelect {
     if (order_.empty() && presorted_keys == 0) demand.sorted.clear();  // The reader sorts no slower.
     const bool merges_rows = is_grouped() || is_distinct_;
     const bool has_one_group = is_grouped() && !grouping_.has_keys();
-    const bool is_sorted = windows_.empty() && sets_.empty() &&
-                           (has_one_group || (!merges_rows && presorted_keys == demand.sorted.size()));
+    const bool is_sorted =
+        !windows_.empty()
+            ? !has_side_effects_ && windows_leave_sorted(demand.sorted)
+            : sets_.empty() && (has_one_group || (!merges_rows && presorted_keys == demand.sorted.size()));
 
     std::unique_ptr<PresortedBatches> batches;
-    if (presorted_keys > 0 && !is_sorted && !rows.has_one_row) {
+    if (presorted_keys > 0 && !is_sorted && !rows.has_one_row && windows_.empty()) {
       batches = cut_into_batches(std::move(rows.root), std::span(demand.order).first(presorted_keys));
       rows.root = batches->make_reader();
     }
     rows.has_one_row = (rows.has_one_row || has_one_group) && sets_.empty();
-    OperatorPointer root = with_groups_and_windows(std::move(rows.root));
+    OperatorPointer root = with_groups_and_windows(
+        std::move(rows.root), presorted_keys > 0 && presorted_keys == demand.order.size());
 
     const absl::Cleanup restore = [this, outputs = outputs_]() mutable {
       outputs_ = std::move(outputs);
     };  // BQ2.
     std::vector<Assignment> postponed;
-    if (counts_as_sorted(is_sorted, rows.has_one_row)) postponed = postpone_volatile_outputs();
+    if (counts_as_sorted(is_sorted, rows.has_one_row)) postponed = postpone_outputs();
     root = with_projection(std::move(root), outputs_);
     if (is_distinct_) root = with_distinct(std::move(root));
     if (!demand.sorted.empty() && !is_sorted) root = with_sort(std::move(root), demand.sorted);
@@ -549,9 +617,9 @@ class SelectPlanner final : public BoundSelect {
            });
   }
 
-  // So that nextval numbers the rows in their final order. The columns that it reads are sorted along, and so
-  // are the volatile keys that it repeats.
-  std::vector<Assignment> postpone_volatile_outputs() {
+  // So that nextval numbers the rows in their final order, and a subquery runs only for those within the
+  // LIMIT. The columns that it reads are sorted along, and so are the volatile keys that it repeats.
+  std::vector<Assignment> postpone_outputs() {
     std::vector<Assignment> postponed;
     Arena& arena = planner_.arena();
     const auto carry = [&](const Expression& node) -> const Expression* {
@@ -562,7 +630,10 @@ class SelectPlanner final : public BoundSelect {
     };
     for (size_t i = 0; i < visible_; ++i) {
       const auto [slot, value] = outputs_[i];
-      if (!has_volatile_call(*value) || std::ranges::count(order_, i, &SortedTarget::target) > 0) continue;
+      const bool is_dear =
+          window_.count != nullptr && !has_side_effects_ && runs_subquery_for_each_row(*value);
+      if (!(is_dear || has_volatile_call(*value)) || std::ranges::count(order_, i, &SortedTarget::target) > 0)
+        continue;
       postponed.push_back({slot, rewrite(*value, arena, carry)});
       outputs_[i].value = make_constant(value->type, Value::null(), arena);
     }
@@ -580,11 +651,12 @@ class SelectPlanner final : public BoundSelect {
     return earliest ? output(*earliest) : nullptr;
   }
 
-  OperatorPointer with_groups_and_windows(OperatorPointer rows) {
-    if (is_grouped()) rows = with_filter(grouping_.plan(std::move(rows)), planner_.fold(having_));
+  OperatorPointer with_groups_and_windows(OperatorPointer rows, bool is_presorted) {
+    if (is_grouped()) rows = with_filter(grouping_.plan(std::move(rows)), having_);
     if (windows_.empty() && sets_.empty()) return rows;
     rows = windows_.plan(std::move(rows),
-                         is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members()));
+                         is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members()),
+                         is_presorted);
     if (!sets_.empty()) {
       auto expansion = std::make_unique<NestedLoop>();
       expansion->outer = std::move(rows);

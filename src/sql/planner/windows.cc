@@ -100,7 +100,20 @@ const Expression* Windows::over_drawn_keys(const Expression& expression) const {
   });
 }
 
-OperatorPointer Windows::plan(OperatorPointer input, std::vector<Slot> slots) {
+std::vector<OrderKey> Windows::Window::keys() const {
+  std::vector<OrderKey> all = partition;
+  all.insert(all.end(), order.begin(), order.end());
+  return all;
+}
+
+bool Windows::numbers_all_rows(const Expression& value) const {
+  return has_one_order() && windows_.front().partition.empty() && value.kind == ExpressionKind::column &&
+         std::ranges::any_of(windows_.front().outputs, [&](const WindowAggregation::Output& output) {
+           return output.slot == value.index && output.call.function == WindowFunction::row_number;
+         });
+}
+
+OperatorPointer Windows::plan(OperatorPointer input, std::vector<Slot> slots, bool has_first_order) {
   for (auto& [slot, key] : drawn_keys_) {
     key = planner_.fold(key);
     slots.push_back(slot);
@@ -124,8 +137,9 @@ OperatorPointer Windows::plan(OperatorPointer input, std::vector<Slot> slots) {
     for (const OrderKey& key : window.partition) partition.push_back(add_key(key));
     for (const OrderKey& key : window.order) order.push_back(add_key(key));
     std::vector<Slot> sorted_slots = sort->slots;
-    if (!keys.empty()) {
-      sort->input = with_projection(std::move(input), keys);
+    input = with_projection(std::move(input), keys);
+    if (!std::exchange(has_first_order, false) && !keys.empty()) {
+      sort->input = std::move(input);
       input = std::move(sort);
     }
     input =

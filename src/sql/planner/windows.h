@@ -25,11 +25,19 @@ class Windows {
   // none.
   bool draw_volatile_keys_once();
   const Expression* over_drawn_keys(const Expression& expression) const;
+  // The order in which it needs its input, and that in which it leaves the rows.
+  std::vector<OrderKey> first_order() const { return windows_.front().keys(); }
+  std::vector<OrderKey> last_order() const { return windows_.back().keys(); }
+  bool has_one_order() const { return windows_.size() == 1; }
+  // Whether the value is the position of a row in that order.
+  bool numbers_all_rows(const Expression& value) const;
+
   // `slots` are those of the input that must come through the sorts.
-  OperatorPointer plan(OperatorPointer input, std::vector<Slot> slots);
+  OperatorPointer plan(OperatorPointer input, std::vector<Slot> slots, bool has_first_order);
 
  private:
   struct Window {
+    std::vector<OrderKey> keys() const;
     std::vector<OrderKey> partition;
     std::vector<OrderKey> order;
     std::vector<WindowAggregation::Output> outputs = {};

@@ -21,7 +21,7 @@ bool writes(const ast::CommonTableExpr& entry) { return !entry.statement->is<ast
 std::unique_ptr<Command> plan_statement(const ast::Stmt& statement, Planner& planner, bool is_outermost) {
   const auto plan_under_with = [&](const ast::WithClause* clause, auto plan_body) {
     WithScope with(clause, planner, /*may_write=*/is_outermost);
-    return with.around(plan_body());
+    return with.around(plan_body(with));
   };
   if (const auto* select = statement.as<ast::SelectStmt>()) {
     // If nothing writes it is a plain query, which a portal computes only as far as it is fetched.
@@ -29,16 +29,18 @@ std::unique_ptr<Command> plan_statement(const ast::Stmt& statement, Planner& pla
       return plan_select(*select, planner);
     ast::SelectStmt body = *select;
     body.with = nullptr;
-    return plan_under_with(select->with, [&] { return plan_select(body, planner); });
+    return plan_under_with(select->with, [&](WithScope&) { return plan_select(body, planner); });
   }
   if (const auto* insert = statement.as<ast::InsertStmt>()) {
-    return plan_under_with(insert->with, [&] { return plan_insert(*insert, planner); });
+    return plan_under_with(insert->with, [&](WithScope&) { return plan_insert(*insert, planner); });
   }
   if (const auto* update = statement.as<ast::UpdateStmt>()) {
-    return plan_under_with(update->with, [&] { return plan_update(*update, planner); });
+    return plan_under_with(update->with,
+                           [&](WithScope& with) { return plan_update(*update, with, planner); });
   }
   if (const auto* deletion = statement.as<ast::DeleteStmt>()) {
-    return plan_under_with(deletion->with, [&] { return plan_delete(*deletion, planner); });
+    return plan_under_with(deletion->with,
+                           [&](WithScope& with) { return plan_delete(*deletion, with, planner); });
   }
   if (const auto* merge = statement.as<ast::MergeStmt>()) {
     reject(!is_outermost, "MERGE in WITH");
@@ -281,8 +283,6 @@ BoundPointer read_common_table(std::string_view name, Planner& planner) {
   // A subquery without arguments runs only once for the statement, and would keep an answer from other rows.
   if (table->varies)
     planner.pass_inward(make_column(table->handle, TypeId::int8, name, planner.arena()), name, table->level);
-  // A subquery may run many times, and the entry must not.
-  if (table->query && planner.enclosing_queries().size() > table->level) table->query->may_be_inlined = false;
   return std::make_shared<CommonTableReader>(*table, planner);
 }
 

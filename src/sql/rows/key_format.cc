@@ -47,13 +47,16 @@ void append_text_prefix(const KeyField& field, std::string_view beginning, std::
   key.pop_back();
 }
 
+bool take_null_mark(const KeyField& field, Bytes& key) {
+  if (!field.nullable) return false;
+  if (key.empty()) fail_damaged_row();
+  const bool is_null = key.front() != not_null;
+  key.remove_prefix(1);
+  return is_null;
+}
+
 void skip_key(const KeyField& field, Bytes& key) {
-  if (field.nullable) {
-    if (key.empty()) fail_damaged_row();
-    const bool is_null = key.front() != not_null;
-    key.remove_prefix(1);
-    if (is_null) return;
-  }
+  if (take_null_mark(field, key)) return;
   if (key.empty()) fail_damaged_row();
   const size_t size = order_of(field.type).key_size(field.type, key, field.descending ? '\xff' : 0);
   if (size > key.size()) fail_damaged_row();

@@ -26,6 +26,8 @@ void append_not_null_prefix(const KeyField& field, std::string& key);
 // What every text with this beginning begins with.
 void append_text_prefix(const KeyField& field, std::string_view beginning, std::string& key);
 
+// Removes what says whether the field is NULL, and tells that.
+bool take_null_mark(const KeyField& field, Bytes& key);
 // Removes one field from the front of `key`.
 void skip_key(const KeyField& field, Bytes& key);
 

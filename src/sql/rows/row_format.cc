@@ -315,20 +315,26 @@ void RowReader::read(Bytes key, Bytes value, Value* row) const {
 
 void RowReader::read_key(Bytes key, Value* row) const {
   for (const auto [column, part, type] : key_steps_) {
-    if (key.empty()) fail_damaged_row();
-    if (part == KeyRecovery::integer) {
-      const char* at = take_front(key, 1 + integer_key_bytes(key.front())).data();
-      row[column] = Value::of_integer(take_integer_key(at));
-      if (!is_possible(type, row[column].integer())) fail_damaged_row();
-    } else if (part == KeyRecovery::text) {
-      row[column] = take_bytes(key, key.find('\0'));
-      key.remove_prefix(1);
-    } else if (part == KeyRecovery::sixteen_bytes) {
-      row[column] = take_bytes(key, wide_bytes);
+    if (part != KeyRecovery::impossible) {
+      row[column] = take_key_value(part, type, key);
     } else {
       skip_key({.type = table_->columns[column].type, .nullable = false}, key);
     }
   }
+}
+
+Value take_key_value(KeyRecovery form, TypeId type, Bytes& key) {
+  if (key.empty()) fail_damaged_row();
+  if (form == KeyRecovery::integer) {
+    const char* at = take_front(key, 1 + integer_key_bytes(key.front())).data();
+    const int64_t number = take_integer_key(at);
+    if (!is_possible(type, number)) fail_damaged_row();
+    return Value::of_integer(number);
+  }
+  if (form == KeyRecovery::sixteen_bytes) return take_bytes(key, wide_bytes);
+  const Value text = take_bytes(key, key.find('\0'));
+  key.remove_prefix(1);
+  return text;
 }
 
 void encode_row_id(int64_t row_id, std::string& key) {

@@ -80,6 +80,9 @@ class RowReader {
 // The parts that can be left out by whoever needs only the `wanted` columns, and be written back unread.
 PartSet parts_beyond(const Table& table, const std::vector<bool>& wanted);
 
+// Removes an ascending value that is not NULL from the front of a key.
+Value take_key_value(KeyRecovery form, TypeId type, Bytes& key);
+
 // The key of a row in a table without a primary key.
 void encode_row_id(int64_t row_id, std::string& key);
 

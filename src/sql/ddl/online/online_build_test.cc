@@ -17,10 +17,11 @@ constexpr std::string_view create_table =
 
 // By the table, and then by the index on that column.
 void expect_index_agrees(TestSession& sql, std::string_view column) {
-  const std::string by_index = fmt::format("SELECT id, {0} FROM t WHERE {0} >= 0 ORDER BY {0}, id", column);
+  const std::string by_index =
+      fmt::format("SELECT id, {0}, memo FROM t WHERE {0} >= 0 ORDER BY {0}, id", column);
   sql.must("SET enable_seqscan = off");
   ASSERT_THAT(sql("EXPLAIN " + by_index), HasSubstr("Index Scan")) << column;
-  EXPECT_TRUE(sql(by_index) == sql(fmt::format("SELECT id, {0} FROM t ORDER BY {0} + 0, id", column)))
+  EXPECT_TRUE(sql(by_index) == sql(fmt::format("SELECT id, {0}, memo FROM t ORDER BY {0} + 0, id", column)))
       << column;
 }
 

@@ -114,16 +114,13 @@ class HashLookupRows final : public Rows {
   }
 
   void start() override {
-    if (!table_ && (!fallback_ || starts_++ == lookup_.fallback->first_starts)) {
-      table_ = lookup_.lasts_for_statement ? shared_table() : build();
-      if (fallback_) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
-    }
-    if (!table_) return fallback_->start();
+    if (table_ == nullptr) build_when_due();
+    if (table_ == nullptr) return fallback_->start();
     next_ = encode(lookup_.probe) ? table_->find(key_) : nullptr;
   }
 
   bool next() override {
-    if (!table_) return fallback_->next();
+    if (table_ == nullptr) return fallback_->next();
     while (next_ != nullptr) {
       check_for_interrupts();
       unpack_slots(std::exchange(next_, next_->next)->packed(), lookup_.slots, execution_.frame());
@@ -134,19 +131,31 @@ class HashLookupRows final : public Rows {
   }
 
  private:
+  struct Progress {
+    uint64_t starts = 0;
+    std::unique_ptr<JoinTable> table;
+  };
+
   bool encode(std::span<const KeyPart> parts) {
     key_.clear();
     evaluation_.reset();
     return append_key_parts(parts, evaluation_.context(), key_);
   }
 
-  std::shared_ptr<JoinTable> shared_table() {
-    return execution_.cache().object_of<JoinTable>(&lookup_, [&] { return build(); });
+  void build_when_due() {
+    const auto make = [] { return std::make_shared<Progress>(); };
+    if (!progress_)
+      progress_ =
+          lookup_.lasts_for_statement ? execution_.cache().object_of<Progress>(&lookup_, make) : make();
+    if (!progress_->table && (!fallback_ || progress_->starts++ == lookup_.fallback->first_starts))
+      progress_->table = build();
+    table_ = progress_->table.get();
+    if (fallback_) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
   }
 
   // Null if it does not fit, and there is a fallback.
-  std::shared_ptr<JoinTable> build() {
-    auto table = std::make_shared<JoinTable>(execution_.workspace());
+  std::unique_ptr<JoinTable> build() {
+    auto table = std::make_unique<JoinTable>(execution_.workspace());
     const std::unique_ptr<Rows> input = lookup_.input->open(execution_);
     std::string packed;
     for (input->start(); input->next();) {
@@ -161,8 +170,8 @@ class HashLookupRows final : public Rows {
   Execution& execution_;
   Evaluation evaluation_;
   std::unique_ptr<Rows> fallback_;
-  uint64_t starts_ = 0;
-  std::shared_ptr<JoinTable> table_;
+  std::shared_ptr<Progress> progress_;
+  const JoinTable* table_ = nullptr;
   std::string key_;
   const JoinTable::Entry* next_ = nullptr;
 };

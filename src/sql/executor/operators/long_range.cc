@@ -53,7 +53,7 @@ std::optional<std::string> filter_part(const Scan& scan, Execution& helper, size
 }  // namespace
 
 std::optional<int64_t> LongRange::threshold_bytes(const Scan& scan, Execution& execution) {
-  if (scan.is_secondary() || scan.direction != Direction::forward || ScanHelpers::most_for(execution) == 0)
+  if (scan.fetches_rows() || scan.direction != Direction::forward || ScanHelpers::most_for(execution) == 0)
     return std::nullopt;
   if (willing_consumer(execution) == nullptr && (scan.filter == nullptr || !scan.is_parallel_safe()))
     return std::nullopt;

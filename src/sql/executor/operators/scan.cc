@@ -319,7 +319,7 @@ PartSet parts_left_out(const Execution& execution, PartSet unwanted) {
 
 std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {
   if (execution.scan_share() != nullptr) return std::make_unique<ScanRows<SharedEntries>>(*this, execution);
-  if (is_secondary()) return std::make_unique<ScanRows<IndexedRows>>(*this, execution);
+  if (fetches_rows()) return std::make_unique<ScanRows<IndexedRows>>(*this, execution);
   return std::make_unique<ScanRows<Entries>>(*this, execution);
 }
 
@@ -333,8 +333,9 @@ void Scan::explain(Explanation& explanation) const {
   const std::string target = alias == name ? name : fmt::format("{} {}", name, alias);
   const std::string_view backward = direction == Direction::backward ? " Backward" : "";
   explanation.step(index == nullptr
-                       ? fmt::format("Seq Scan on {}", target)
-                       : fmt::format("Index Scan{} using {} on {}", backward, index->name, target));
+                       ? fmt::format("{} Scan on {}", search.equal.empty() ? "Seq" : "Tid", target)
+                       : fmt::format("Index{} Scan{} using {} on {}", entry_reader ? " Only" : "", backward,
+                                     index->name, target));
   explanation.detail("Index Cond", searched);
   explanation.detail("Filter", filter);
   explanation.helpers_of(*this);

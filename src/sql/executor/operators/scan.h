@@ -5,6 +5,7 @@
 
 #include "sql/executor/key_search.h"
 #include "sql/executor/operator.h"
+#include "sql/rows/entry_reader.h"
 #include "sql/rows/row_format.h"
 
 namespace spillway::sql {
@@ -35,19 +36,24 @@ struct Scan final : Operator {
   bool is_parallel_safe() const override;
 
   void load_row(Bytes key, Bytes value, Value* frame) const {
+    if (entry_reader) {
+      frame[key_slot] = Value::of_bytes(entry_reader->read(key, value, frame + slots.first));
+      return;
+    }
     frame[key_slot] = Value::of_bytes(key);
     frame[key_slot + 1] = Value::of_bytes(value);
     reader.read(key, value, frame + slots.first);
   }
 
   TreeId tree() const { return index == nullptr ? slots.table->tree : index->tree; }
-  bool is_secondary() const { return index != nullptr && !index->is_primary(); }
+  bool fetches_rows() const { return index != nullptr && !index->is_primary() && !entry_reader; }
   bool has_whole_unique_key() const { return index != nullptr && search.names_unique_keys_of(*index); }
 
   const TableSlots slots;
   const Slot key_slot;
   PartSet unwanted_parts = 0;
   RowReader reader;  // It gives the columns of a secondary index too, which are checked against its entry.
+  std::optional<EntryReader> entry_reader;  // If the index's entries hold all that is wanted of the rows.
   std::string alias;
   const Index* index = nullptr;  // Null for the whole table, in no promised order.
   KeySearch search;

@@ -114,11 +114,15 @@ struct Lateral final : Operator {
 struct Concatenation final : Operator {
   struct Running final : Rows {
     void start() override {
-      for (const auto& input : inputs) input->start();
       position = 0;
+      if (!inputs.empty()) inputs.front()->start();
     }
+
+    // Each starts only when its turn has come, since two may be plans of the same query.
     bool next() override {
-      while (position < inputs.size() && !inputs[position]->next()) ++position;
+      while (position < inputs.size() && !inputs[position]->next()) {
+        if (++position < inputs.size()) inputs[position]->start();
+      }
       return position < inputs.size();
     }
 

@@ -1,6 +1,7 @@
 #include "sql/executor/operators/window.h"
 
 #include <deque>
+#include <functional>
 
 #include "sql/executor/explanation.h"
 #include "sql/executor/operators/tuple_store.h"
@@ -11,6 +12,10 @@ namespace {
 
 using FrameEdge = ast::WindowFrame::Edge;
 using FrameUnit = ast::WindowFrame::Unit;
+
+// Reads a partition until it has so many rows, and returns that number, or its size if that is less.
+using RowsUpTo = std::function<int64_t(int64_t)>;
+constexpr int64_t beyond_all_rows = int64_t{1} << 60;
 
 // A place in a stored partition. Each row there ends with the number of its group of peers.
 class PartitionCursor {
@@ -42,20 +47,23 @@ class PartitionCursor {
 // Finds one end of the frame for each row in turn. The end is the first row that is not in the frame.
 class BoundFinder {
  public:
-  BoundFinder(const WindowCall& call, bool is_end, int64_t offset, int64_t rows, PartitionCursor cursor)
+  BoundFinder(const WindowCall& call, bool is_end, int64_t offset, const RowsUpTo& rows_up_to,
+              PartitionCursor cursor)
       : call_(call),
         bound_(is_end ? call.end : call.start),
         edge_(is_end ? call.frame.end : call.frame.start),
         is_end_(is_end),
-        shift_(std::min(offset, rows) * (edge_ == FrameEdge::preceding ? -1 : 1)),
-        rows_(rows),
+        shift_(std::min(offset, beyond_all_rows) * (edge_ == FrameEdge::preceding ? -1 : 1)),
+        rows_up_to_(rows_up_to),
         cursor_(std::move(cursor)) {}
 
   int64_t find(int64_t position, const PartitionCursor& current) {
-    if (edge_ == FrameEdge::unbounded) return is_end_ ? rows_ : 0;
+    if (edge_ == FrameEdge::unbounded) return is_end_ ? rows_up_to_(beyond_all_rows) : 0;
     if (call_.frame.unit == FrameUnit::rows)
-      return std::clamp<int64_t>(position + shift_ + (is_end_ ? 1 : 0), 0, rows_);
-    while (found_ < rows_ && order_to_limit(cursor_.at(found_), current) < (is_end_ ? 1 : 0)) ++found_;
+      return rows_up_to_(std::max<int64_t>(position + shift_ + (is_end_ ? 1 : 0), 0));
+    while (found_ < rows_up_to_(found_ + 1) &&
+           order_to_limit(cursor_.at(found_), current) < (is_end_ ? 1 : 0))
+      ++found_;
     return found_;
   }
 
@@ -75,7 +83,7 @@ class BoundFinder {
   const FrameEdge edge_;
   const bool is_end_;
   const int64_t shift_;
-  const int64_t rows_;
+  const RowsUpTo& rows_up_to_;
   PartitionCursor cursor_;
   int64_t found_ = 0;
 };
@@ -118,11 +126,11 @@ class SlidingAggregate {
 class WindowEvaluator {
  public:
   WindowEvaluator(const WindowCall& call, std::array<int64_t, 2> offsets, const TupleStore& store,
-                  std::span<const Slot> slots)
+                  std::span<const Slot> slots, const RowsUpTo& rows_up_to)
       : call_(call),
-        rows_(static_cast<int64_t>(store.size())),
-        start_(call, false, offsets[0], rows_, {store, slots}),
-        end_(call, true, offsets[1], rows_, {store, slots}),
+        rows_up_to_(rows_up_to),
+        start_(call, false, offsets[0], rows_up_to, {store, slots}),
+        end_(call, true, offsets[1], rows_up_to, {store, slots}),
         cursor_(store, slots),
         entering_(store, slots) {}
 
@@ -134,14 +142,14 @@ class WindowEvaluator {
       const Value distance = arguments.size() > 1 ? current[arguments[1]] : Value::of_integer(1);
       if (distance.is_null()) return distance;
       const int64_t row = position + (call_.function == lag ? -distance.integer() : distance.integer());
-      if (row >= 0 && row < rows_) return cursor_.at(row)[arguments[0]];
+      if (row >= 0 && row < rows_up_to_(row + 1)) return cursor_.at(row)[arguments[0]];
       return arguments.size() > 2 ? current[arguments[2]] : Value::null();
     }
     const int64_t start = start_.find(position, current);
     const int64_t end = end_.find(position, current);
     // The planner has given these two the frame of the row's peers.
-    if (call_.function == percent_rank) return share(start, rows_ - 1);
-    if (call_.function == cume_dist) return share(end, rows_);
+    if (call_.function == percent_rank) return share(start, rows_up_to_(beyond_all_rows) - 1);
+    if (call_.function == cume_dist) return share(end, rows_up_to_(beyond_all_rows));
     if (call_.function == aggregate) return aggregate_.over(call_, start, end, cursor_, entering_, arena);
     int64_t row = call_.function == last_value ? end - 1 : start;
     if (call_.function == nth_value) {
@@ -165,14 +173,15 @@ class WindowEvaluator {
       if (count.integer() <= 0) fail(SqlState{"22014"}, "argument of ntile must be greater than zero");
       buckets_ = count.integer();
     }
-    const int64_t size = rows_ / buckets_;
-    const int64_t larger = rows_ % buckets_;
+    const int64_t rows = rows_up_to_(beyond_all_rows);
+    const int64_t size = rows / buckets_;
+    const int64_t larger = rows % buckets_;
     return Value::of_integer(
         1 + (position < larger * (size + 1) ? position / (size + 1) : (position - larger) / size));
   }
 
   const WindowCall& call_;
-  const int64_t rows_;
+  const RowsUpTo& rows_up_to_;
   BoundFinder start_;
   BoundFinder end_;
   PartitionCursor cursor_;
@@ -196,17 +205,21 @@ class WindowRows final : public Rows {
       offsets_.push_back({offset_of(call.start), offset_of(call.end)});
     input_->start();
     is_started_ = false;
+    is_partition_whole_ = true;
     position_ = rows_ = 0;
   }
 
   bool next() override {
-    if (position_ == rows_ && !load_partition()) return false;
+    if (position_ == rows_up_to(position_ + 1) && !begin_partition()) return false;
     evaluate_.reset();
-    Value* const frame = execution_.frame();
     const PartitionCursor& current = current_->at(position_);
+    // The frame is the input's for as long as more rows may be read.
+    results_.clear();
+    for (WindowEvaluator& evaluator : evaluators_)
+      results_.push_back(evaluator.at(position_, current, evaluate_.arena()));
+    Value* const frame = execution_.frame();
     for (size_t i = 0; i < plan_.slots.size(); ++i) frame[plan_.slots[i]] = current.row()[i];
-    for (size_t i = 0; i < evaluators_.size(); ++i)
-      frame[plan_.outputs[i].slot] = evaluators_[i].at(position_, current, evaluate_.arena());
+    for (size_t i = 0; i < results_.size(); ++i) frame[plan_.outputs[i].slot] = results_[i];
     ++position_;
     return true;
   }
@@ -232,33 +245,39 @@ class WindowRows final : public Rows {
     return last_key != key_;
   }
 
-  // It ends with the first row of the next partition in the frame, and keeps a copy of that.
-  bool load_partition() {
+  // Leaves the input's next row in `row_`. Its bytes stay the input's (O2).
+  void advance_input() {
     Value* const frame = execution_.frame();
-    if (std::exchange(is_started_, true)) {
-      if (has_next_) unpack_slots(next_row_, plan_.slots, frame);
-    } else if ((has_next_ = input_->next())) {
-      has_changed(plan_.partition, partition_key_);
+    for (size_t i = 0; is_started_ && i < plan_.slots.size(); ++i) frame[plan_.slots[i]] = row_[i];
+    is_started_ = true;
+    has_next_ = input_->next();
+    is_partition_whole_ = !has_next_ || has_changed(plan_.partition, partition_key_);
+    if (!has_next_) return;
+    if (has_changed(plan_.order, order_key_)) ++group_;
+    for (size_t i = 0; i < plan_.slots.size(); ++i) row_[i] = frame[plan_.slots[i]];
+    row_.back() = Value::of_integer(group_);
+  }
+
+  int64_t rows_up_to(int64_t wanted) {
+    for (; rows_ < wanted && !is_partition_whole_; ++rows_) {
+      store_->row(row_);
+      advance_input();
     }
+    return std::min(rows_, wanted);
+  }
+
+  bool begin_partition() {
+    if (!is_started_) advance_input();
     if (!has_next_) return false;
     evaluators_.clear();
     current_.reset();
-    TupleStore& store = store_.emplace(execution_, row_.size());
-    int64_t group = 0;
-    do {
-      if (has_changed(plan_.order, order_key_)) ++group;
-      for (size_t i = 0; i < plan_.slots.size(); ++i) row_[i] = frame[plan_.slots[i]];
-      row_.back() = Value::of_integer(group);
-      store.row(row_);
-    } while ((has_next_ = input_->next()) && !has_changed(plan_.partition, partition_key_));
-    if (has_next_) pack_slots(frame, plan_.slots, next_row_);
-
+    const TupleStore& store = store_.emplace(execution_, row_.size());
     current_.emplace(store, plan_.slots);
     for (size_t i = 0; i < plan_.outputs.size(); ++i)
-      evaluators_.emplace_back(plan_.outputs[i].call, offsets_[i], store, plan_.slots);
-    position_ = 0;
-    rows_ = static_cast<int64_t>(store.size());
-    return true;
+      evaluators_.emplace_back(plan_.outputs[i].call, offsets_[i], store, plan_.slots, rows_up_to_);
+    is_partition_whole_ = false;
+    position_ = rows_ = 0;
+    return rows_up_to(1) > 0;
   }
 
   const WindowAggregation& plan_;
@@ -270,7 +289,10 @@ class WindowRows final : public Rows {
   std::string key_;
   std::string partition_key_;
   std::string order_key_;
-  std::string next_row_;
+  std::vector<Value> results_;
+  const RowsUpTo rows_up_to_ = [this](int64_t wanted) { return rows_up_to(wanted); };
+  int64_t group_ = 0;
+  bool is_partition_whole_ = true;
   bool is_started_ = false;
   bool has_next_ = false;
   std::optional<TupleStore> store_;

@@ -1,5 +1,6 @@
 // The window functions that look at other rows than the current one.
-//   WN1. It keeps one partition at a time, which spills like any stored result.
+//   WN1. It keeps one partition at a time, which spills like any stored result. It reads that only as far as
+//        the present row's functions look.
 //   WN2. Both ends of a frame only move forward, so an aggregate takes constant time for each row on average,
 //        however wide its frame is. Only one whose start moves keeps a state for each row of its frame.
 #pragma once
