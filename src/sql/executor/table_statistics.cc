@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "sql/rows/key_format.h"
 #include "sql/rows/row_format.h"
+#include "sql/types/compare.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 
@@ -127,6 +128,21 @@ TableStatistics TableStatistics::gather(const Table& table, Transaction& transac
     if (error.state != sqlstate::data_corrupted) throw;
   }
   return statistics;
+}
+
+bool TableStatistics::rises_with_key(size_t column) const {
+  if (!is_ordered_as_integer(types[column])) return false;
+  // Rows of one leaf are often a little out of order, so those are not compared.
+  constexpr size_t step = most_sampled_rows / sampled_leaves;
+  size_t rises = 0;
+  size_t falls = 0;
+  for (size_t i = step; i < sampled_rows(); i += step) {
+    const int64_t earlier = sampled_row(i - step)[column].integer();
+    const int64_t later = sampled_row(i)[column].integer();
+    rises += earlier < later ? 1 : 0;
+    falls += earlier > later ? 1 : 0;
+  }
+  return rises > 20 * falls;
 }
 
 bool TableStatistics::is_recent() const { return io::recent_time() < taken + std::chrono::minutes(10); }

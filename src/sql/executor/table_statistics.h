@@ -24,6 +24,7 @@ struct TableStatistics {
   static TableStatistics gather(const Table& table, Transaction& transaction);
 
   bool is_recent() const;
+  bool rises_with_key(size_t column) const;
   size_t sampled_rows() const { return types.empty() ? 0 : sample.size() / types.size(); }
   const Value* sampled_row(size_t number) const { return &sample[number * types.size()]; }
 
@@ -32,7 +33,7 @@ struct TableStatistics {
   std::vector<Type> types;
   std::vector<double> distinct_values;  // Of each column.
   std::map<TreeId, OfTree> trees;
-  std::vector<Value> sample;  // Row after row. Long values have become NULL.
+  std::vector<Value> sample;  // Row after row, in key order. Long values have become NULL.
   Arena bytes;
 };
 

@@ -92,11 +92,13 @@ class PathChooser {
       estimate.startup +=
           (estimate.total - estimate.startup) / estimator_.groups_among(estimate.rows, {&key, 1});
     }
-    // The rows that the filter rejects may all come first.
-    constexpr double chance_of_that = 0.005;
-    if (request_.is_limited() && path.alternatives.empty() && !path.remaining.empty())
-      estimate.startup +=
-          chance_of_that * std::max(0.0, entries_read(path) - estimate.rows) * cost::scanned_row;
+    if (path.alternatives.empty() && !path.remaining.empty()) {
+      // The rows that the filter rejects may all come first.
+      double share = 0.005;
+      if (path.searched.empty() && (path.index == nullptr || path.index->is_primary()))
+        share += estimator_.share_before_first(path.remaining, slots_, path.direction);
+      estimate.startup += share * std::max(0.0, entries_read(path) - estimate.rows) * cost::scanned_row;
+    }
     return estimate;
   }
 

@@ -262,33 +262,61 @@ double Estimator::selectivity(Expressions conditions, const TableSlots* table) {
   return sampled.empty() ? share : share * sampled_selectivity(sampled, *table);
 }
 
-// They are tried together, since they may go together, as the two ends of a range do.
-double Estimator::sampled_selectivity(Expressions conditions, const TableSlots& table) {
-  const Expression* all = make_connective(ExpressionKind::logical_and, conditions, plan_.arena);
-  const auto& statistics = statistics_of(*table.table);
-  if (!statistics || statistics->sampled_rows() == 0) return usual_selectivity(*all);
-  const auto size = static_cast<double>(statistics->sampled_rows());
-  const double rows = statistics->rows;
-  const auto count = [all, first = table.first, weight = rows / size,
-                      weak = std::weak_ptr(statistics)](RunContext& run) {
+double Estimator::observe_sample(std::string_view kind, Expressions conditions, const TableSlots& table,
+                                 const std::function<size_t(const std::vector<bool>&)>& count) {
+  const Expression* all =
+      rewrite(*make_connective(ExpressionKind::logical_and, conditions, plan_.arena), plan_.arena,
+              [&](const Expression& node) {
+                return node.kind == ExpressionKind::column
+                           ? make_column(node.index - table.first, node.type, {}, plan_.arena)
+                           : nullptr;
+              });
+  const auto measure = [all, count, weak = std::weak_ptr(statistics_of(*table.table))](RunContext& run) {
     const std::shared_ptr<const TableStatistics> sample = weak.lock();
     if (!sample) return std::numeric_limits<double>::quiet_NaN();
-    const Expression* test =
-        rewrite(*with_known_values(*all, run, true), run.arena, [&](const Expression& node) {
-          return node.kind == ExpressionKind::column
-                     ? make_column(node.index - first, node.type, {}, run.arena)
-                     : nullptr;
-        });
+    const Expression* test = with_known_values(*all, run, true);
     EvaluationContext context = run.evaluation;
-    double passed = 0;
-    for (size_t i = 0; i < sample->sampled_rows(); ++i) {
+    std::vector<bool> passes(sample->sampled_rows());
+    for (size_t i = 0; i < passes.size(); ++i) {
       context.row = sample->sampled_row(i);
-      passed += test->holds(context) ? 1 : 0;
+      passes[i] = test->holds(context);
     }
-    return passed * weight;
+    return static_cast<double>(count(passes)) * sample->rows / static_cast<double>(passes.size());
   };
-  const double passed = observe(subject_of("sample", table.table->tree, conditions), 0, count);
-  return passed > 0 ? passed / rows : std::min(usual_selectivity(*all), 0.5 / size);
+  return observe(subject_of(kind, table.table->tree, conditions), 0, measure);
+}
+
+// They are tried together, since they may go together, as the two ends of a range do.
+double Estimator::sampled_selectivity(Expressions conditions, const TableSlots& table) {
+  const double usual = selectivity(conditions);
+  const auto& statistics = statistics_of(*table.table);
+  if (!statistics || statistics->sampled_rows() == 0) return usual;
+  const double passed = observe_sample("sample", conditions, table, [](const std::vector<bool>& passes) {
+    return std::ranges::count(passes, true);
+  });
+  return passed > 0 ? passed / statistics->rows
+                    : std::min(usual, 0.5 / static_cast<double>(statistics->sampled_rows()));
+}
+
+double Estimator::share_before_first(Expressions conditions, const TableSlots& table, Direction direction) {
+  const auto& statistics = statistics_of(*table.table);
+  if (!statistics || statistics->sampled_rows() == 0) return 0;
+  Conditions ranges;
+  std::ranges::copy_if(conditions, std::back_inserter(ranges), [&](const Expression* condition) {
+    return condition->depends_on.columns && suits_sample(*condition, table) &&
+           !reads_column(*condition,
+                         [&](Slot slot) { return !statistics->rises_with_key(slot - table.first); });
+  });
+  if (ranges.empty()) return 0;
+  const bool is_forward = direction == Direction::forward;
+  const auto rejected_at_first = [is_forward](const std::vector<bool>& passes) {
+    size_t rejected = 0;
+    while (rejected < passes.size() && !passes[is_forward ? rejected : passes.size() - 1 - rejected])
+      ++rejected;
+    return rejected == passes.size() ? rejected / 2
+                                     : rejected;  // A range between two of them may be anywhere.
+  };
+  return observe_sample(is_forward ? "before" : "after", ranges, table, rejected_at_first) / statistics->rows;
 }
 
 double Estimator::usual_selectivity(const Expression& condition) {

@@ -42,6 +42,9 @@ class Estimator {
   std::optional<double> rows_per_prefix(const Table& table, const Index& index, size_t columns);
   // The share of rows that pass. With a table, the columns of all others count as fixed.
   double selectivity(Expressions conditions, const TableSlots* table = nullptr);
+  // The share of the table that a scan in key order must pass before a row can meet the conditions. It goes
+  // by those on columns that rise with the key, as a time of creation does.
+  double share_before_first(Expressions conditions, const TableSlots& table, Direction direction);
   // Nothing unless it is a column of a table.
   std::optional<double> distinct_values(const Expression& value);
   double groups_among(double rows, Expressions keys);
@@ -67,6 +70,9 @@ class Estimator {
   // The same `subject` is measured only once. An error counts as `guess`.
   double observe(const std::string& subject, double guess, const Measure& measure);
 
+  // `count` is told which rows of the sample pass, and returns a number of them. This scales it to the table.
+  double observe_sample(std::string_view kind, Expressions conditions, const TableSlots& table,
+                        const std::function<size_t(const std::vector<bool>&)>& count);
   double sampled_selectivity(Expressions conditions, const TableSlots& table);
   double usual_selectivity(const Expression& condition);
 

@@ -115,7 +115,16 @@ class GraphBuilder {
       part.may_lead =
           part.kind == JoinKind::semi && !part.on.empty() && std::ranges::all_of(part.on, fixes_column);
       if (!part.may_lead) continue;
-      for (const Expression* test : part.on) graph_.conditions.push_back({test, from_.relations_in(*test)});
+      part.needs = 0;
+      for (const Expression* test : part.on) {
+        const size_t own = from_.relations_in(test->argument(0)) == part.members ? 0 : 1;
+        const Expression* value = equates_columns(*test) ? fixed_value_of(test->argument(1 - own)) : nullptr;
+        if (value != nullptr)
+          test = make_comparison(Comparison::equal, test->arguments[own], value, planner_.arena());  // JG3.
+        part.needs |=
+            graph_.conditions.emplace_back(JoinCondition{test, from_.relations_in(*test)}).relations &
+            ~part.members;
+      }
     }
   }
 
@@ -123,6 +132,19 @@ class GraphBuilder {
   static bool is_among(Expressions columns, const Expression& value) {
     return value.kind == ExpressionKind::column &&
            std::ranges::count(columns, value.index, &Expression::index) > 0;
+  }
+
+  // Null unless a condition gives it one.
+  const Expression* fixed_value_of(const Expression& column) const {
+    for (const JoinCondition& condition : graph_.conditions) {
+      const Expression& test = *condition.test;
+      if (test.kind != ExpressionKind::comparison || test.comparison != Comparison::equal) continue;
+      for (const size_t side : {0, 1}) {
+        if (equivalent(test.argument(side), column) && test.argument(1 - side).depends_on.same_for_all_rows())
+          return test.arguments[1 - side];
+      }
+    }
+    return nullptr;
   }
 
   RelationSet relations_in(Expressions tests) const {

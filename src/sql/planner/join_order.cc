@@ -147,7 +147,7 @@ class JoinSearch {
     if (lookup && (uses_index || !approach.may_hash))
       offer(join(prefix, step, *lookup, approach.finds_one_row));  // JO2.
     const bool fits = approach.hashed_rows <= most_hashed_rows;
-    if (!approach.may_hash || (uses_index && !fits)) return;
+    if (!approach.may_hash || (uses_index && !(fits && estimator_.may_prefer_whole_table()))) return;
 
     const double build = approach.alone.total + approach.alone.rows * cost::hashed_row * (fits ? 1 : 100);
     const double probe = cost::hash_probe + approach.rows_per_probe * cost::passed_row;
@@ -177,9 +177,11 @@ class JoinSearch {
     longer.has_one_row &= finds_one_row || kind > JoinKind::left;
     Estimate& estimate = longer.estimate;
     constexpr double beyond_any_size = 1e30;  // So that no product overflows.
-    estimate.rows = std::clamp(step.starts * factor, 1.0, beyond_any_size);
+    // Too few rows make all that follows look free. Less than one still says that it may never start.
+    constexpr double fewest_rows = 0.5;
+    estimate.rows = std::clamp(step.starts * factor, fewest_rows, beyond_any_size);
     estimate.total = std::min(estimate.total + step.starts * each.total, beyond_any_size);
-    estimate.startup = std::min(estimate.startup + each.startup, estimate.total);
+    estimate.startup = std::min(estimate.startup + std::min(step.starts, 1.0) * each.startup, estimate.total);
     if (outer.has_one_row && !longer.has_one_row)
       estimate.ordered_keys = step.takes_request ? each.ordered_keys : 0;
     return longer;
@@ -206,8 +208,17 @@ class JoinSearch {
     Estimate& estimate = entry->second;
     if (!is_new) return estimate;
     const RowRequest request = request_for(step, joined, approach.tests, request_);
-    if (step.takes_request || (approach.has_join_tests && approach.may_look_up))
+    if (kind_after(*step.part, joined) != step.part->kind) {
+      if (const std::optional<OrderKey> key = key_to_stream_by(step, request_, from_)) {
+        Estimate ordered =
+            estimate_reading(*step.part->relation, {approach.tests, {&*key, 1}, request_.window});
+        const double startup = ordered.startup;
+        make_distinct(*step.part, ordered);
+        if (ordered.ordered_keys > 0) estimate = {.startup = startup, .total = ordered.total};
+      }
+    } else if (step.takes_request || (approach.has_join_tests && approach.may_look_up)) {
       estimate = estimate_reading(*step.part->relation, request);
+    }
     if (kind_after(*step.part, joined) > JoinKind::left)
       estimate.total = estimator_.cost_of(estimate, request);
     if (step.part->relation->table == nullptr) estimate.total += cost::subquery_start;
@@ -345,6 +356,13 @@ RowRequest request_for(const JoinStep& step, RelationSet joined, Expressions tes
   if (kind_after(*step.part, joined) > JoinKind::left) return {tests, {}, first_row_only()};
   return step.takes_request ? RowRequest{tests, of_whole.order, of_whole.window, of_whole.counts_groups}
                             : RowRequest{tests};
+}
+
+std::optional<OrderKey> key_to_stream_by(const JoinStep& step, const RowRequest& of_whole,
+                                         const FromClause& from) {
+  if (!step.takes_request || !of_whole.is_limited() || !of_whole.order.empty()) return std::nullopt;
+  const Relation& relation = *step.part->relation;
+  return OrderKey{relation.query->column(from.used_slots(step.part->members).front() - relation.first)};
 }
 
 JoinOrder choose_join_order(const JoinGraph& graph, const RowRequest& request, Starts starts,

@@ -46,6 +46,10 @@ struct HashedTests {
   Conditions on_matches;
 };
 
+// For a semi join that leads under a LIMIT: the order in which it can drop duplicates as they come.
+std::optional<OrderKey> key_to_stream_by(const JoinStep& step, const RowRequest& of_whole,
+                                         const FromClause& from);
+
 // What is asked of one part for each outer row.
 RowRequest request_for(const JoinStep& step, RelationSet joined, Expressions tests,
                        const RowRequest& of_whole);

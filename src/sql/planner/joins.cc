@@ -5,6 +5,7 @@
 #include "sql/executor/operators/aggregation.h"
 #include "sql/executor/operators/join.h"
 #include "sql/executor/operators/lookahead.h"
+#include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/planner/estimator.h"
@@ -33,9 +34,10 @@ class JoinBuilder {
       const Starts inner_starts{step.starts, starts.is_once && joined.has_one_row};
       const RowRequest of_part = request_for(step, members, part.right ? Expressions() : tests, request);
       const Hashing hashing = part.right ? Hashing::none : hashing_for(step, of_part, inner_starts.is_once);
-      Joined inner = part.right                 ? build(*part.right, of_part, inner_starts)
-                     : hashing == Hashing::none ? look_up(*part.relation, of_part, inner_starts.is_once)
-                                                : read_through_hash(step, of_part, hashing);
+      Joined inner = part.right                     ? build(*part.right, of_part, inner_starts)
+                     : (part.needs & ~members) != 0 ? read_distinct(step, of_part)
+                     : hashing == Hashing::none     ? look_up(*part.relation, of_part, inner_starts.is_once)
+                                                    : read_through_hash(step, of_part, hashing);
       join(joined, members, inner, step);
       if (part.right) joined.root = with_filter(std::move(joined.root), planner_.all_of(tests));
       members |= part.members;
@@ -52,16 +54,15 @@ class JoinBuilder {
                               const JoinStep& step) const {
     const bool leads = (step.part->needs & ~outer_members) != 0;
     const JoinKind kind = leads ? JoinKind::inner : step.part->kind;
-    if (leads) inner = {distinct_rows_of(*step.part, std::move(inner.root))};
+
     if (!step.takes_request) inner.ordered_keys = 0;
     if (inner.has_one_row) inner.ordered_keys = all_keys;
-    if (!outer.root) {
-      CHECK(kind == JoinKind::inner);
+    if (!outer.root && kind == JoinKind::inner) {
       outer = std::move(inner);
       return;
     }
     auto loop = std::make_unique<NestedLoop>();
-    loop->outer = std::move(outer.root);
+    loop->outer = outer.root ? std::move(outer.root) : one_empty_row();
     loop->inner = std::move(inner.root);
     loop->kind = kind;
     if (kind != JoinKind::inner) loop->inner_slots = from_.used_slots(step.part->members);
@@ -138,13 +139,27 @@ class JoinBuilder {
             path.ordered_keys, path.depends_on_outer_row ? path.hint() : KeyHint()};
   }
 
-  OperatorPointer distinct_rows_of(const JoinPart& part, OperatorPointer input) const {
+  // For a semi join that leads.
+  [[gnu::noinline]] Joined read_distinct(const JoinStep& step, const RowRequest& request) {
+    const Relation& relation = *step.part->relation;
+    const std::optional<OrderKey> key = key_to_stream_by(step, request, from_);
+    Joined rows = look_up(
+        relation,
+        key ? RowRequest{request.conditions, {&*key, 1}, request.window} : RowRequest{request.conditions},
+        /*starts_once=*/true);
+    const std::vector<Slot> slots = from_.used_slots(step.part->members);
     auto distinct = std::make_unique<Aggregation>();
-    distinct->input = std::move(input);
+    distinct->input = std::move(rows.root);
     distinct->is_grouped = true;
-    for (const Slot slot : from_.used_slots(part.members))
-      distinct->keys.push_back({slot, part.relation->query->column(slot - part.relation->first)});
-    return distinct;
+    for (const Slot slot : slots)
+      distinct->keys.push_back({slot, relation.query->column(slot - relation.first)});
+    if (!key || rows.ordered_keys == 0) return {std::move(distinct)};
+
+    auto batches = std::make_unique<PresortedBatches>(std::move(distinct->input), std::span(&*key, 1), slots,
+                                                      planner_.add_slots(1));
+    distinct->input = batches->make_reader();
+    batches->body = std::move(distinct);
+    return {std::move(batches)};
   }
 
   const FromClause& from_;

@@ -455,7 +455,9 @@ class SelectPlanner final : public BoundSelect {
 
     std::unique_ptr<PresortedBatches> batches;
     if (presorted_keys > 0 && !is_sorted && !rows.has_one_row && windows_.empty()) {
-      batches = cut_into_batches(std::move(rows.root), std::span(demand.order).first(presorted_keys));
+      batches = std::make_unique<PresortedBatches>(
+          std::move(rows.root), std::span(demand.order).first(presorted_keys),
+          from_.used_slots(from_.group().members()), planner_.add_slots(1));
       rows.root = batches->make_reader();
     }
     rows.has_one_row = (rows.has_one_row || has_one_group) && sets_.empty();
@@ -478,15 +480,6 @@ class SelectPlanner final : public BoundSelect {
     if (!locks_.empty()) root = with_locks(std::move(root));
     rows.root = with_.around(with_limit(with_projection(std::move(root), std::move(postponed)), window_));
     check_depth(*rows.root);
-  }
-
-  std::unique_ptr<PresortedBatches> cut_into_batches(OperatorPointer rows, std::span<const OrderKey> order) {
-    auto batches = std::make_unique<PresortedBatches>();
-    batches->source = std::move(rows);
-    for (const OrderKey& key : order) batches->key.push_back({{key.value->type}, key.value});
-    batches->slots = from_.used_slots(from_.group().members());
-    batches->handle = planner_.add_slots(1);
-    return batches;
   }
 
   Clause with_aggregates(std::string_view title) {

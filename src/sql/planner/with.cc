@@ -44,7 +44,7 @@ std::unique_ptr<Command> plan_statement(const ast::Stmt& statement, Planner& pla
   }
   if (const auto* merge = statement.as<ast::MergeStmt>()) {
     reject(!is_outermost, "MERGE in WITH");
-    return plan_under_with(merge->with, [&] { return plan_merge(*merge, planner); });
+    return plan_under_with(merge->with, [&](WithScope&) { return plan_merge(*merge, planner); });
   }
   return nullptr;
 }

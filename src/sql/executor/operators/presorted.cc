@@ -159,6 +159,12 @@ class MergeAppendRows final : public Rows {
 
 }  // namespace
 
+PresortedBatches::PresortedBatches(OperatorPointer rows, std::span<const OrderKey> order,
+                                   std::vector<Slot> used, Slot spare)
+    : source(std::move(rows)), slots(std::move(used)), handle(spare) {
+  for (const OrderKey& each : order) key.push_back({{each.value->type}, each.value});
+}
+
 OperatorPointer PresortedBatches::make_reader() const { return std::make_unique<PresortedReader>(*this); }
 
 std::unique_ptr<Rows> PresortedBatches::make_rows(Execution& execution) const {

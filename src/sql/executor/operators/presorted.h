@@ -6,12 +6,15 @@
 
 #include "sql/executor/key_search.h"
 #include "sql/executor/operator.h"
+#include "sql/expression/order_key.h"
 
 namespace spillway::sql {
 
 // Cuts its source into batches, only where the key changes, and starts `body` once for each. That makes an
 // incremental sort of a sort, and a streaming aggregation of a hashed one.
 struct PresortedBatches final : Operator {
+  PresortedBatches(OperatorPointer rows, std::span<const OrderKey> order, std::vector<Slot> used, Slot spare);
+
   // The operator through which `body` reads the present batch.
   OperatorPointer make_reader() const;
 

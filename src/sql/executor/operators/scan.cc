@@ -1,6 +1,7 @@
 #include "sql/executor/operators/scan.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
@@ -218,6 +219,10 @@ class IndexedRows {
   bool next() {
     if (taken_ == keys_.size()) read_batch();
     if (keys_.empty()) return false;
+    if (neighbours_ && step_to(keys_[taken_].row)) {
+      ++taken_;
+      return true;
+    }
     if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++].row, value_,
                                       parts_left_out(execution_, scan_.unwanted_parts))))
       return true;
@@ -237,13 +242,49 @@ class IndexedRows {
   }
 
   Bytes key() const { return keys_[taken_ - 1].row; }
-  Bytes value() const { return value_; }
+  Bytes value() const { return neighbours_ ? neighbours_->value() : Bytes(value_); }
 
  private:
   struct Keys {
     std::string entry;
     std::string row;
   };
+
+  // As those of an index on the time of creation are. A cursor reads them in a third of the time.
+  bool has_neighbouring_rows() const {
+    if (keys_.size() < lookahead) return false;
+    const auto [low, high] = std::minmax<Bytes>({keys_.front().row, keys_.back().row});
+    if (low.size() != high.size() || low.size() < 2 || !high.starts_with(low.substr(0, low.size() - 2)))
+      return false;
+    const auto last_two_bytes = [](Bytes key) {
+      return size_t{static_cast<uint8_t>(key.end()[-2])} << 8 | static_cast<uint8_t>(key.back());
+    };
+    // Under SERIALIZABLE the rows between them would count as read.
+    const size_t spread = execution_.session().block.options().isolation == Isolation::serializable ? 1 : 3;
+    return last_two_bytes(high) - last_two_bytes(low) < spread * keys_.size() &&
+           (std::ranges::is_sorted(keys_, std::less(), &Keys::row) ||
+            std::ranges::is_sorted(keys_, std::greater(), &Keys::row));
+  }
+
+  void open_neighbours() {
+    const bool ascends = keys_.front().row < keys_.back().row;
+    const std::string end = (ascends ? keys_.back() : keys_.front()).row + '\0';
+    const KeyRange range{(ascends ? keys_.front() : keys_.back()).row, end};
+    neighbours_
+        .emplace(or_fail(execution_.view().scan(scan_.slots.table->tree, range,
+                                                ascends ? Direction::forward : Direction::backward)))
+        .leave_out(parts_left_out(execution_, scan_.unwanted_parts));
+  }
+
+  // If it fails, which may be for another row's sake, the lookup by key has the last word.
+  bool step_to(Bytes row) {
+    for (Result<bool> has_row = neighbours_->next(); has_row.ok() && *has_row;
+         has_row = neighbours_->next()) {
+      if (neighbours_->key() == row) return true;
+    }
+    neighbours_.reset();
+    return false;
+  }
 
   void read_batch() {
     const Table& table = *scan_.slots.table;
@@ -257,7 +298,9 @@ class IndexedRows {
                            std::string(row_key_in(table, *scan_.index, entries_.key(), entries_.value())));
       }
     }
+    neighbours_.reset();
     if (keys_.size() <= 1) return;
+    if (has_neighbouring_rows()) return open_neighbours();
     KeyBatch rows(execution_.transaction());
     for (const Keys& each : keys_) rows.add(table.tree, each.row);
     rows.fetch();
@@ -271,6 +314,7 @@ class IndexedRows {
   std::vector<Keys> keys_;
   size_t taken_ = 0;
   std::string value_;
+  std::optional<Cursor> neighbours_;  // Over the rows of this batch, if they lie together.
   std::string expected_;
 };
 

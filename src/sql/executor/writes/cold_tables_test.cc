@@ -20,7 +20,7 @@ class ColdTables {
  public:
   explicit ColdTables(TestEngine& engine) : sql(engine), database_(engine.database()) { sql.must(tables); }
 
-  void cool() { sql.must("SELECT count(*) FROM t WHERE owner > ''"); }
+  void cool() { sql.must("SET LOCAL enable_seqscan = off; SELECT count(amount) FROM t WHERE owner > ''"); }
 
   double overlap(std::string_view statement) {
     cool();
