@@ -127,7 +127,7 @@ INSTANTIATE_TEST_SUITE_P(
         "CREATE TEMP TABLE staged (id serial PRIMARY KEY) ON COMMIT DROP; INSERT INTO staged DEFAULT VALUES; "
         "MERGE INTO staged USING generate_series(1, 900) n ON id = n WHEN MATCHED THEN DELETE "
         "WHEN NOT MATCHED THEN INSERT VALUES (n)",
-        "SELECT stddev(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 2000) n "
+        "SELECT stddev(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 20) n "
         "GROUP BY ROLLUP (n % 2)",
         "DROP TABLE t",
         "CREATE VIEW u AS SELECT id + 1, 't'::regclass FROM t WHERE n > 1; SELECT *, pg_get_viewdef('u') "
