@@ -267,6 +267,21 @@ TEST_F(Trap, ACandidateThatCountsOnAHungDiskDeposesNobody) {
   });
 }
 
+TEST_F(Trap, NorDoesItIfTheDiskBeganToHangInSavingAPromise) {
+  run([&](SimulatedKeepers& keepers) {
+    keepers.elect().crash();
+    pass(3s);
+    keepers.node(0).machine.disk().set_hung(true);
+    SimulatedPrimary& primary = keepers.elect();
+    pass(2s);
+    SimulatedPrimary& rival = keepers.add_primary();
+    keepers.cut(rival, {2});
+    EXPECT_FALSE(rival.take_over(3s).ok());
+    EXPECT_OK(primary.commit("still leading"));
+    keepers.node(0).machine.disk().set_hung(false);
+  });
+}
+
 TEST_F(Trap, RecoveryDoesNotWaitForAHungNode) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();

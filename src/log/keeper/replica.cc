@@ -76,7 +76,10 @@ Status Replica::save(ControlState state) {
   CHECK(state.start <= state.durable && state.durable <= state.base);  // D1.
   CHECK(state.acceptor.promised >= saved_.acceptor.promised);          // AC1.
   CHECK(state.start >= saved_.start && state.durable >= saved_.durable);
-  RETURN_IF_ERROR(control_.save(state));
+  saving_since_ = io::now();
+  const Status outcome = control_.save(state);
+  saving_since_.reset();
+  RETURN_IF_ERROR(outcome);
   saved_ = std::move(state);
   return {};
 }

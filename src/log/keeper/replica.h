@@ -72,6 +72,7 @@ class Replica {
   void on_new_segment() { finish_step(); }
   // Since when synced() has stood still behind received().
   std::optional<io::Instant> unsynced_since() const;
+  std::optional<io::Instant> saving_since() const { return saving_since_; }  // The control file.
 
   // Adds synced log to `out`, up to `until` or the first damage, which it notes. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
@@ -116,6 +117,7 @@ class Replica {
   Lsn wanted_end_{};
   page::ClusterTime time_;
   io::Instant unsynced_since_;
+  std::optional<io::Instant> saving_since_;
   std::optional<Lsn> damage_;
 
   io::Mutex stepping_;
