@@ -192,10 +192,13 @@ void Node::hand_over() {
   spdlog::info("handing {} pages over to the other memory nodes", fewest);
   // The owner first walks its directory, which takes longer the more pages there are.
   const io::Duration patience = longest_pause_of_an_owner + io::Duration(2us) * fewest;
+  uint64_t sent = sender_.pages_sent();
   for (io::Deadline deadline = io::after(patience); fewest > 0 && io::now() < deadline;) {
     if (!io::sleep_for(20ms).ok()) return;
     const uint64_t held = occupancy().held_pages;
-    if (held < fewest) deadline = io::after(patience);
+    // Only transfers count. Evictions take pages away too, also when the others are full, but only by chance.
+    if (held < fewest && std::exchange(sent, sender_.pages_sent()) != sender_.pages_sent())
+      deadline = io::after(patience);
     fewest = std::min(fewest, held);
   }
   if (fewest > 0) spdlog::warn("{} pages were not handed over, and will come from storage", fewest);

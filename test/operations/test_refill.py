@@ -123,7 +123,6 @@ def test_freed_pages_leave_the_memory_nodes_and_not_even_a_new_primary_refills_t
 
 @pytest.mark.slow
 @pytest.mark.timing
-@known_bug("hand-over without room", case="full", strict=False)
 @pytest.mark.parametrize("remote_memory", ["256MiB", "36MiB"], ids=["roomy", "full"])
 def test_a_memory_node_that_is_told_to_stop_under_load_does_not_linger(start_cluster, remote_memory):
     cluster = start_cluster(memory_nodes=3, local_cache="4MiB", remote_memory=remote_memory)
