@@ -20,6 +20,24 @@ the payment which was just acknowledged, so its reads must be as fresh as the pr
 
 Without the revocation a reader could get a wrong answer and not only an error: once a freed root belongs to a new tree, undoing that tree's history gives an empty table.
 
+## An audit on a shared pool
+
+`bench/standby_reads audit` alternates between audits on the standby and pauses, ten times within one run of the main job flat out. There were two memory nodes in a pool.
+
+| | Payments beside an audit | The audit, s |
+|---|---|---|
+| The standby fetches as fast as the primary's nodes answer | 80% | 0.7 |
+| It spreads a scan's fetches, 80 us a page on each node | 97% | 2.5 |
+| It has its own pool, and no pace | 95% | 0.8 |
+
+The last row shares only the machine with the primary, so about 5% is what the method cannot tell apart. No other pace was tried. The pause is in the standby's outbox and not on the node, where it would also
+hold up the standby's key reads. Separate runs with and without audits, which we tried first, varied from 50,000 to 84,000 a second and showed nothing.
+
+## How it was checked
+
+The standbys' readers write into the same histories as the primary's clients, in the simulation and in `test/chaos`. The simulation's new seeds also found an older bug: a keeper whose disk hung while it saved a
+promise looked well, so a candidate that needed it deposed the working primary again and again.
+
 ## Wrong guesses
 
 - We first ended a user's sessions on a standby only if its rights differed. A drop and a new user of the same name look like a new password there, so that ends them too.

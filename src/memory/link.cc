@@ -183,7 +183,9 @@ Status Link::send_requests(io::Channel& channel) {
   return {};
 }
 
-io::Deadline Link::next_send_time() const {
+io::Deadline Link::next_send_time() const { return std::min(next_beat(), outbox_.end_of_pause()); }
+
+io::Deadline Link::next_beat() const {
   const Outbox::Haste haste = outbox_.haste();
   const bool is_suspect = health() == Health::late || last_sent_ < watched_until_;
   io::Duration interval = is_suspect ? ping_interval_when_late : ping_interval;

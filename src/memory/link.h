@@ -89,6 +89,7 @@ class Link {
 
   Status send_requests(io::Channel& channel);
   io::Deadline next_send_time() const;
+  io::Deadline next_beat() const;
   void take_requests(io::Instant now);
   void write_requests(io::Channel& channel);
   void judge_health(io::Instant now);

@@ -42,7 +42,8 @@ bool Outbox::defer(const Operation& fetch) {
 }
 
 bool Outbox::can_release_deferred() const {
-  return !deferred_.empty() && unanswered_deferred_ < limits_.deferred_fetches;
+  return !deferred_.empty() && end_of_pause_ == io::no_deadline &&
+         unanswered_deferred_ < limits_.deferred_fetches;
 }
 
 void Outbox::hurry_if_deferred_can_go(std::unique_lock<Latch> lock) {
@@ -119,10 +120,14 @@ void Outbox::close() {
 
 void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent) {
   const std::lock_guard lock(latch_);
+  if (end_of_pause_ != io::no_deadline && io::now() >= end_of_pause_) end_of_pause_ = io::no_deadline;
+  const size_t unanswered_before = unanswered_deferred_;
   for (; can_release_deferred(); deferred_.pop_front()) {
     ++append(deferred_.front()).deferred_fetches;
     ++unanswered_deferred_;
   }
+  const io::Duration pause = limits_.time_per_deferred_fetch * (unanswered_deferred_ - unanswered_before);
+  if (pause > io::Duration::zero()) end_of_pause_ = io::after(pause);
   gathered.swap(gathered_);
   haste_.store(Haste::empty, std::memory_order_release);
   while (!spent.empty() && spare_.size() < max_spare_requests) {

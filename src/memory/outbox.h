@@ -4,6 +4,7 @@
 //   O3. The sender is woken once for a batch, not once for each operation.
 //   O4. A fetch that can wait is deferred until only a few of its kind are unanswered. So whatever scans
 //       ask for, another fetch finds only those few pages ahead of it, at the node and on the wire.
+//   O5. A guest also spreads those over time, so that its scans take only a small share of the node.
 #pragma once
 
 #include <array>
@@ -42,6 +43,7 @@ class Outbox {
   struct Limits {
     size_t backlog_bytes = 0;
     size_t deferred_fetches = 0;
+    io::Duration time_per_deferred_fetch{};  // O5.
   };
 
   explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
@@ -66,6 +68,8 @@ class Outbox {
   Haste haste() const { return haste_.load(std::memory_order_acquire); }
   // Exchanges what has gathered for requests that are done with, whose memory it uses again.
   void take(std::vector<Request>& gathered, std::vector<Request>& spent);
+  // When take() will have deferred fetches that it held back by O5.
+  io::Deadline end_of_pause() const { return end_of_pause_; }
   void count_as_answered(const Request& request);
   std::deque<Operation> withdraw_deferred();
 
@@ -88,6 +92,7 @@ class Outbox {
   std::array<std::atomic<const void*>, 3> ends_{};  // The open request, and the ends of its two buffers.
   std::deque<Operation> deferred_;
   size_t unanswered_deferred_ = 0;
+  io::Deadline end_of_pause_ = io::no_deadline;  // Only the sender writes it.
   std::vector<Request> spare_;
   uint64_t answered_bytes_ = 0;
   uint64_t closings_ = 0;

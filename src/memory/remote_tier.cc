@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr size_t total_backlog_bytes = 64 * MiB;
 // That is 4 MiB, so scans can read over a gigabyte a second even if a round trip takes 1.5 ms.
 constexpr size_t total_deferred_fetches = 256;
+// 200 MB a second from each node. See journal/standby-reads.md.
+constexpr io::Duration time_per_page_of_a_guests_scan = 80us;
 constexpr io::Duration watch_period = 50ms;
 
 template <typename T>
@@ -69,9 +71,9 @@ std::vector<Link*> RemoteTier::seat_members(const std::vector<Member>& members) 
     }
     seat->member = member;
     Link* link = seated.emplace_back(link_in(seat->slot));
-    link->set_limits(
-        {.backlog_bytes = std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB),
-         .deferred_fetches = std::clamp<size_t>(total_deferred_fetches / members.size(), 4, 32)});
+    link->set_limits({.backlog_bytes = std::clamp(total_backlog_bytes / members.size(), 512 * KiB, 16 * MiB),
+                      .deferred_fetches = std::clamp<size_t>(total_deferred_fetches / members.size(), 4, 32),
+                      .time_per_deferred_fetch = is_guest() ? time_per_page_of_a_guests_scan : 0us});
     link->set_address(member.address);
   }
   place_pages();

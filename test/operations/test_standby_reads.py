@@ -129,6 +129,38 @@ def test_a_snapshot_outlasts_what_replay_does_to_its_table(cluster):
         eventually(lambda: trees_to_free() == 0)
 
 
+def test_no_statement_fails_or_is_wrong_beside_a_stream_of_schema_changes(start_cluster):
+    rows = 10_000
+    cluster, stopping = start_cluster(local_cache="2MiB"), threading.Event()
+    refill = f"INSERT INTO book SELECT id, 1, repeat('x', 200) FROM generate_series(1, {rows}) id"
+    changes = [f"TRUNCATE book; {refill}", "CREATE INDEX by_balance ON book (balance)", "UPDATE book SET filler = filler || filler",
+               "ALTER TABLE book ALTER balance TYPE numeric", f"DELETE FROM book; {refill}", "DROP INDEX by_balance",
+               "ALTER TABLE book ADD extra int DEFAULT 1", "ALTER TABLE book DROP balance; ALTER TABLE book RENAME extra TO balance",
+               "DROP TABLE book; CREATE TABLE book (id bigint PRIMARY KEY, balance bigint, filler text) PARTITION BY RANGE (id);"
+               "CREATE TABLE early PARTITION OF book FOR VALUES FROM (0) TO (500);"
+               f"CREATE TABLE late PARTITION OF book FOR VALUES FROM (500) TO (MAXVALUE); {refill}",
+               f"DROP TABLE book; CREATE TABLE book (id bigint PRIMARY KEY, balance bigint, filler text); {refill}"]
+
+    def read(query):
+        with first_reader(cluster) as connection:
+            while not stopping.is_set():
+                assert connection.execute(query, prepare=True).fetchone() == (rows,)
+
+    with cluster.connect() as primary, ThreadPoolExecutor() as threads:
+        fill(primary, "book", rows)
+        primary.execute("CREATE FUNCTION entry() RETURNS int LANGUAGE plpgsql "
+                        "AS 'BEGIN RETURN (SELECT balance FROM book WHERE id = 7); END'")
+        reading = [threads.submit(read, query) for query in ["SELECT sum(balance)::int FROM book WHERE balance = 1",
+                                                             "SELECT max(id) FROM book", f"SELECT {rows} * entry()"]]
+        try:
+            for change in 3 * changes:
+                primary.execute(change)
+        finally:
+            stopping.set()
+    for task in reading:
+        task.result()
+
+
 def test_a_standby_that_cannot_be_sure_refuses_and_can_still_roll_back(start_cluster):
     cluster = start_cluster()
     with first_reader(cluster) as standby:
