@@ -32,3 +32,27 @@ So `src/sql/procedural` reads blocks and control structures itself, on the lexer
 - **A row that a function has changed under its own statement is an error** (`27000`). The statement would otherwise remove index entries that are no longer there.
 - **A handler runs outside the C++ catch block.** It may wait for a lock, and a thread knows only one exception in flight.
 - **A SQLSTATE that RAISE has chosen means nothing to the server.** A real `57014` is sent without waiting for the log, and a raised one could have carried data that is not durable.
+
+## Measurements
+
+Clients and all nodes shared 12 cores of a busy machine, with data in memory. Spillway had three keepers, and PostgreSQL 15 no replica. Each figure is one run of 6 s, in transactions a second.
+
+The yardstick's payment, with 256 clients, in four pairs of runs. The first of each two pairs began cold.
+
+| As a pipeline | As one function |
+|---|---|
+| 69,506 | 107,247 |
+| 107,888 | 99,456 |
+| 61,607 | 77,195 |
+| 75,615 | 73,573 |
+
+pgledger's transfers, with everything in the cache:
+
+| Clients | Accounts | Spillway | PostgreSQL | Ratio |
+|---|---|---|---|---|
+| 20 | 10 | 7,577 | 1,779 | 4.3 |
+| 20 | 50 | 17,310 | 8,102 | 2.1 |
+| 20 | 10,000 | 19,048 | 10,042 | 1.9 |
+| 96 | 10,000 | 19,440 | 6,436 | 3.0 |
+
+sysbench-tpcc calls no functions, and sends 28 statements one by one. With 4 warehouses and 16 clients, for 10 s, it reached 2,496 against PostgreSQL's 2,973. Two thirds of the primary's samples were in the kernel, mostly to sleep and wake. Loading it over eight connections, with INSERTs of 512 KiB, ran out of the memory budget; four fit.

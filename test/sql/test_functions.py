@@ -69,3 +69,24 @@ def test_an_exception_block_may_wait_for_another_transaction(connect):
         other.execute("COMMIT")
         upsert.result()
     assert db.execute("SELECT n FROM contested").fetchall() == [(2,)]
+
+
+def test_sessions_that_share_a_function_each_find_their_own_temporary_table(connect):
+    connect().execute("CREATE FUNCTION own() RETURNS text LANGUAGE plpgsql AS "
+                      "'DECLARE held record; BEGIN SELECT * INTO held FROM scratch; RETURN held.n; END'")
+    sessions = {"1": connect(), "2": connect(), "2.5": connect()}
+    for value, db in sessions.items():
+        db.execute(f"CREATE TEMP TABLE scratch AS SELECT {value} AS n")
+    for value, db in [*sessions.items()] * 2:
+        assert db.execute("SELECT own()").fetchone() == (value,)
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        connect().execute("SELECT own()")
+
+
+def test_a_dump_would_make_the_extension_that_only_a_body_needs(connect):
+    db = connect()
+    with db.transaction(force_rollback=True):
+        db.execute("""SET LOCAL check_function_bodies = off;
+            CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS '"';
+            CREATE FUNCTION salt() RETURNS bytea LANGUAGE sql AS 'SELECT gen_random_bytes(8)'""")
+        assert ("pgcrypto",) in db.execute("SELECT extname FROM pg_extension")

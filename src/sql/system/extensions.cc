@@ -2,9 +2,11 @@
 
 #include <set>
 
+#include "sql/catalog/stored_function.h"
 #include "sql/parser/lexer.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -31,20 +33,27 @@ std::optional<Value> available_extensions(const Expression& call, std::span<cons
       arena);
 }
 
+void note_extensions_in(std::string_view text, std::set<std::string_view>& used) {
+  Lexer lexer(text);
+  for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
+    const std::string_view name =
+        token.kind == TokenKind::quoted_name ? token.text.substr(1, token.text.size() - 2) : token.text;
+    if (name.starts_with("uuid_generate_") || name.starts_with("uuid_ns_") || name == "uuid_nil")
+      used.insert("uuid-ossp");
+    if (name == "gen_random_bytes" || name == "digest") used.insert("pgcrypto");
+  }
+}
+
 }  // namespace
 
 void fill_extensions(RowWriter& writer) {
   std::set<std::string_view> used{"pg_stat_statements"};
   for (const Table* table : writer.tables()) {
-    for (const Column& column : table->columns) {
-      Lexer lexer(column.default_text);
-      for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
-        const std::string_view name =
-            token.kind == TokenKind::quoted_name ? token.text.substr(1, token.text.size() - 2) : token.text;
-        if (name != "gen_random_uuid" && is_extension_function(name))
-          used.insert(name.starts_with("uuid_") ? "uuid-ossp" : "pgcrypto");
-      }
-    }
+    for (const Column& column : table->columns) note_extensions_in(column.default_text, used);
+  }
+  for (const auto* function : writer.all<StoredFunction>()) {
+    check_for_interrupts();
+    note_extensions_in(function->body, used);
   }
   for (const BuiltInExtension& extension : built_in_extensions) {
     if (!used.contains(extension.name)) continue;
