@@ -1,8 +1,12 @@
 // Commits to leaves that are not in the cache, and the readers that come for those leaves straight
 // afterwards.
 #include <algorithm>
+#include <atomic>
+#include <mutex>
 #include <set>
 
+#include "io/real/environment.h"
+#include "io/testing/temporary_directory.h"
 #include "txn/testing/memory_nodes.h"
 #include "txn/testing/story.h"
 
@@ -125,16 +129,16 @@ class IndexedRows {
  public:
   static constexpr uint64_t row_count = 3000;
 
-  IndexedRows(TestDatabase& database, io::Random& random) : database_(database), random_(random) {
+  explicit IndexedRows(TestDatabase& database) : database_(database) {
     Client maker(*database_);
     index_ = must(maker.start().create_tree());
     CHECK_OK(maker.commit());
   }
 
-  void write_a_batch() {
+  void write_a_batch(io::Random& random) {
     std::set<std::string> keys;
-    for (uint64_t count = 1 + random_.below(80); count > 0; --count)
-      keys.insert(key_of(random_.below(row_count)));
+    for (uint64_t count = 1 + random.below(80); count > 0; --count)
+      keys.insert(key_of(random.below(row_count)));
     Client writer(*database_);
     writer.start();
     Rows written;
@@ -144,23 +148,44 @@ class IndexedRows {
       if (must(writer.get_for_update(first_tree, key, old_value)))
         CHECK_OK(writer.erase_derived(index_, old_value + key, key));
       const std::string& value = written[key] =
-          key_of(random_.below(1'000'000)) + std::string(random_.below(500), 'v');
+          key_of(random.below(1'000'000)) + std::string(random.below(500), 'v');
       CHECK_OK(writer.put(first_tree, key, value));
       CHECK_OK(writer.add_derived(index_, value + key, key));
     }
     CHECK_OK(writer.commit([&] {
+      const std::lock_guard guard(latch_);
       for (const auto& [key, value] : written) committed_[key] = value;
     }));
   }
 
-  void check_a_few() {
+  void check_a_few(io::Random& random) {
     Client reader(*database_);
     reader.start(Isolation::snapshot);
     for (int count = 0; count < 10; ++count) {
-      const std::string key = key_of(random_.below(row_count));
+      const std::string key = key_of(random.below(row_count));
       if (const std::optional<std::string> value = reader.value(key))
         EXPECT_EQ(reader.value(*value + key, index_), key);
     }
+  }
+
+  void run_clients(io::Environment& environment, int batches,
+                   absl::FunctionRef<void(int batches_left)> before_batch) {
+    io::TaskGroup clients(environment);
+    std::atomic<int> batches_left = batches;
+    for (int client = 0; client < 3; ++client) {
+      clients.spawn([&] {
+        io::Random random(environment.random());
+        for (int left = --batches_left; left > 0; left = --batches_left) {
+          before_batch(left);
+          write_a_batch(random);
+        }
+      });
+      clients.spawn([&] {
+        io::Random random(environment.random());
+        while (batches_left > 0 && io::sleep_for(2ms).ok()) check_a_few(random);
+      });
+    }
+    clients.join();
   }
 
   void check_all() {
@@ -173,8 +198,8 @@ class IndexedRows {
 
  private:
   TestDatabase& database_;
-  io::Random& random_;
   TreeId index_{};
+  Latch latch_;
   Rows committed_;
 };
 
@@ -188,22 +213,11 @@ TEST_P(RandomBlindWrites, AreSeenAtOnceAndMakeNoCopyLookStale) {
     io::Random& random = simulation.random();
     primary.run([&] {
       TestDatabase database(primary, {.frames = 24 + random.below(60), .memory_nodes = memory.members()});
-      IndexedRows rows(database, random);
+      IndexedRows rows(database);
       const bool loses_a_node = GetParam() % 3 == 0;
-      io::TaskGroup clients(primary);
-      int batches_left = 200;
-      for (int client = 0; client < 3; ++client) {
-        clients.spawn([&] {
-          while (--batches_left > 0) {
-            if (loses_a_node && batches_left == 60) memory.crash_one(random);
-            rows.write_a_batch();
-          }
-        });
-        clients.spawn([&] {
-          while (batches_left > 0 && io::sleep_for(2ms).ok()) rows.check_a_few();
-        });
-      }
-      clients.join();
+      rows.run_clients(primary, 200, [&](int batches_left) {
+        if (loses_a_node && batches_left == 60) memory.crash_one(random);
+      });
       rows.check_all();
       EXPECT_GT(database.metric("blind_writes_total"), 500);
       EXPECT_GT(database.metric("slice_reads_total"), 200);
@@ -217,6 +231,21 @@ TEST_P(RandomBlindWrites, AreSeenAtOnceAndMakeNoCopyLookStale) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomBlindWrites, testing::Range<uint64_t>(1, 1 + seed_count(6)));
+
+TEST(Threads, SeeEachOthersBlindWrites) {
+  const io::TemporaryDirectory directory;
+  io::RealEnvironment environment({.workers = 4});
+  environment.run([&] {
+    const auto node = must(memory::Node::start(environment, {{"127.0.0.1", 0}, test_cluster, 8 * MiB}));
+    TestDatabase database(environment, {.frames = 48,
+                                        .memory_nodes = {{"memory", node->address(), 8 * MiB}},
+                                        .temporary_directory = directory.path()});
+    IndexedRows rows(database);
+    rows.run_clients(environment, 300, [](int /*batches_left*/) {});
+    rows.check_all();
+    EXPECT_GT(database.metric("blind_writes_total"), 100);
+  });
+}
 
 }  // namespace
 }  // namespace spillway::txn

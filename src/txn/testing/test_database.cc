@@ -63,9 +63,10 @@ TestDatabase::TestDatabase(io::Environment& environment, TestOptions options)
 
 Status TestDatabase::open() {
   epoch_ = next(epoch_);
-  const DatabaseOptions options{.cluster = test_cluster,
-                                .memory_nodes = options_.memory_nodes,
-                                .local_cache_bytes = options_.frames * page::page_bytes};
+  DatabaseOptions options{.cluster = test_cluster,
+                          .memory_nodes = options_.memory_nodes,
+                          .local_cache_bytes = options_.frames * page::page_bytes};
+  options.temporary_directory = options_.temporary_directory;
   CHECK_OK(environment_.disk().create_directories(options.temporary_directory));
   ASSIGN_OR_RETURN(database_, DatabaseParts::assemble(
                                   environment_, std::make_unique<InProcessBackend>(storage_, fleet_, epoch_),

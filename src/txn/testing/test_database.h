@@ -15,6 +15,7 @@ struct TestOptions {
   size_t tail_bytes = 16 * MiB;
   Limits limits;
   std::vector<memory::Member> memory_nodes;
+  std::string temporary_directory = DatabaseOptions().temporary_directory;
 };
 
 // Makes a few kilobytes and a few locks count as large.

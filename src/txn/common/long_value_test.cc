@@ -1,0 +1,69 @@
+#include "txn/common/long_value.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/testing/status_matchers.h"
+#include "io/sim/simulation.h"
+
+namespace spillway::txn {
+namespace {
+
+// Each line is a part.
+struct Lines final : ValueLayout {
+  std::vector<ValuePart> parts_of(Bytes value) const override {
+    std::vector<ValuePart> parts;
+    for (size_t end = value.find('\n'); end != Bytes::npos; end = value.find('\n')) {
+      parts.push_back({parts.size(), value.substr(0, end)});
+      value.remove_prefix(end + 1);
+    }
+    return parts;
+  }
+};
+
+TEST(LongValue, ComesBackWholeOrWithoutSomePartsAndNoForgeryLeadsBeyondItsBounds) {
+  io::Random random(1);
+  std::string noise(6000, 'a');
+  for (char& letter : noise) letter = static_cast<char>(letter + random.below(26));
+  const std::string dull(9000, 'd');
+  // They lie in the body, compressed in the row, in chunks, and compressed in chunks.
+  const std::string value = "short\n" + dull + "\n" + noise + "\n" + noise + dull + "\nend";
+  const Lines layout;
+  const PackedValue packed = must(pack_value("key", value, &layout, {}, 0)).value();
+  ASSERT_EQ(packed.new_pieces.size(), 2);
+
+  std::map<std::string, std::string, std::less<>> tree;
+  ChunkKeys chunks("key");
+  for (auto [index, bytes] : packed.new_pieces) {
+    for (size_t at = 0; at < bytes.size(); at += chunks.chunk_bytes()) {
+      tree.emplace(chunks.key(index++),
+                   std::string(bytes.substr(at, chunks.chunk_bytes())) + raw(Tag::whole));
+    }
+  }
+  const auto unpack = [&](std::string stored, PartSet unwanted) {
+    const auto read_chunk = [&](Bytes key, std::string& chunk) -> Result<bool> {
+      const auto found = tree.find(key);
+      if (found != tree.end()) chunk = found->second;
+      return found != tree.end();
+    };
+    return must(unpack_long_value("key", stored, unwanted, read_chunk)) ? std::optional(stored)
+                                                                        : std::nullopt;
+  };
+  EXPECT_TRUE(unpack(packed.stored_value, 0) == value);
+  EXPECT_TRUE(unpack(packed.stored_value, 0b1101) == "short\n" + dull + std::string("\n\0\n\0\nend", 8));
+
+  int refusals = 0;
+  for (int round = 0; round < 3000; ++round) {
+    std::string forged = packed.stored_value;
+    forged[random.below(forged.size())] = static_cast<char>(random.below(round % 2 == 0 ? 256 : 4));
+    if (round % 5 == 0) forged.erase(random.below(forged.size()), random.below(20));
+    const std::optional<std::string> outcome = unpack(forged, random.below(16));
+    refusals += outcome ? 0 : 1;
+    EXPECT_LE(outcome.value_or("").size(), max_value_bytes);
+  }
+  EXPECT_GT(refusals, 1000);
+}
+
+}  // namespace
+}  // namespace spillway::txn
