@@ -57,10 +57,46 @@ Blind writes alone left `bulk-insert` and the loads staged. The following change
 | A statement looked 64 keys ahead | 128 |
 
 Then 21 ways to write a batch of 200 rows were compared by their waits for pages. Sixteen waited 3 to 11 times, and five once for each row.
-Two of those found their rows through a unique index, and now fetch both hops together.
+Two of those found their rows through a unique index, and now fetch both hops together: 200 waits became 13. Two others, a `NOT EXISTS` and an upsert with two arbiters, now wait 6 times.
+
+| Later change, at scale 2048 | What it gained by itself |
+|---|---|
+| Asking the processor ahead for the next rows' locks and leaves | Nothing that could be measured: a batch took 1,600 us of the primary before, and 1,690 after |
+| Releasing each leaf of a group as it changes, and finding it by a hash | 58 ms of the primary for a `bulk-insert` became 54, which is within the noise |
+
+## Where it stands
+
+| Scale 2048 | Spillway | PostgreSQL |
+|---|---|---|
+| Batches of 100, payments a second | 178,000 | 296,000 |
+| `wages`, a second | 16,100 | 22,100 |
+| `bank-orders`, a second | 20,200 | 12,100 |
+| `bulk-insert`, a second | 37 | 86 |
+| `bulk-update`, a second | 51 | 71 |
+| Loading payments, s | 5.1 | 7.3 |
+| Loading payroll, s | 4.2 | 7.6 |
+| Loading bank, s | 13.2 | 13.6 |
+| Loading orders, s | 17.6 | 11.5 |
+
+**The aims of four times PostgreSQL, and of a million payments a second, were missed.** A payment in a batch takes 17 us of the primary, 8.6 of storage and 6.1 of the memory nodes.
+So a million would need all of 32 such cores, with nothing for the client. No function of ours has over 5% of the primary's profile. Each row still passes singly through
+the executor, the lock table and the pool, and is read twice: by the scan, and under its lock.
+
+## What it costs payments
+
+One long group holds its latches for milliseconds, where a fold held them briefly, and the batches now take more of everything. So the p99 of payments beside them has risen.
+
+| Beside batches that run flat out | p99 before, ms | p99 after, ms | Batches a second, before | After |
+|---|---|---|---|---|
+| 30,000 payments a second, alone | 5.4 | 6.5 | | |
+| The same, and 8 clients with batches of 100 | 9.9 | 11.3 | 772 | 1,030 |
+| 20,000 purchases, and 4 clients with payrolls | 6.3 | 8.3 | 83 | 136 |
+| 8,000 transfers, and one client of `bulk-insert` | 5.0 | 11.3 | 5.4 | 15.6 |
+
+With payments flat out too, at scale 4096, it fell from 99 ms to 10.
 
 ## Not built
 
 - **Sorting a statement's keys.** Its fetches overlap in any order, the commit is sorted anyway, and many changes to one row make one patch. Two batches that lock in different orders can deadlock, as in PostgreSQL.
-- A correlated subquery in the select list still waits for each row, and so does an upsert from a query with a volatile function.
+- A correlated subquery in the select list still waits for each row.
 - `pgbench --initialize` runs on one worker and writes each row twice, since adding a primary key rewrites the table. It took 7.8 s, against 3.8 in PostgreSQL.

@@ -68,12 +68,15 @@ void Prefetcher::fetch_in_step(Wishes& wishes) {
   wishes.clear();
 }
 
-bool Prefetcher::glimpse_value(PageId leaf, Bytes key, std::string& value) {
+bool Prefetcher::glimpse_value(PageId leaf, Bytes key, std::string& value, io::Deadline deadline) {
   if (leaf == no_hint) return false;
   pool::Need need = pool::Need::key(key);
   need.once = true;  // This is no sign that it is hot.
-  const pool::SharedPage page = pool_.try_shared(leaf, need);
-  if (!page || !page->is_leaf() || !page->fences().contains(key)) return false;
+  // await_keys() leaves out what comes from storage (AR1).
+  const Result<pool::SharedPage> latched = navigator_.latch(leaf, need, deadline);
+  if (!latched.ok()) return false;
+  const pool::SharedPage& page = *latched;
+  if (!page->is_leaf() || !page->fences().contains(key)) return false;
   const std::optional<Bytes> found = page->find(key);
   value = found.value_or("");
   return found.has_value();

@@ -1,6 +1,6 @@
 // Prefetcher starts to fetch the leaves that will be wanted soon, so that their misses overlap. It
 // finds them through their parents, and asks for as little of each as will do. Any task may call it.
-//   H1. Only fetch_keys() and await_keys() suspend. If an inner node on the way is not
+//   H1. Only fetch_keys(), await_keys() and glimpse_value() suspend. If an inner node on the way is not
 //   resident, it fetches that instead. H2. It may be wrong about a leaf, since it holds no latch for long.
 //   That costs only time.
 #pragma once
@@ -44,8 +44,8 @@ class Prefetcher {
   void fetch_keys(std::span<KeyFetch> keys);
   // The same, and then it sleeps once, until their pages have come or are late.
   void await_keys(std::span<KeyFetch> keys, io::Deadline deadline);
-  // The latest value of the key, if that leaf is resident and has it.
-  bool glimpse_value(PageId leaf, Bytes key, std::string& value);
+  // The latest value of the key, if that leaf comes in time and has it.
+  bool glimpse_value(PageId leaf, Bytes key, std::string& value, io::Deadline deadline);
   Outcome fetch_start(RootId root, page::KeySpan keys, Order order);
 
   // A window of leaves at most. With `once` they come whole, as for a scan.

@@ -4,6 +4,7 @@
 
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/table_rules.h"

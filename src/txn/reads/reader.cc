@@ -390,15 +390,16 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   return was_missing;
 }
 
-// The values serve only as hints, so they are read as they are now, and not waited for.
+// The values serve only as hints, so they are read as they are now, and not waited for long.
 bool Reader::fetch_keys_led_to(std::span<const TreeKey> keys) {
   std::vector<std::string> values(keys.size());
   std::vector<TreeKey> further;
+  const io::Deadline deadline = io::recent_time() + longest_wait_for_hints;
   for (const auto& [tree, key, leads_to] : keys) {
     if (!leads_to || key.size() > max_key_bytes) continue;
     const PageId leaf = context_.take_leaf_hint(context_.locks().name_of(tree, key));
     std::string& value = values[further.size()];
-    if (context_.prefetcher().glimpse_value(leaf, make_row_key(key, stored_key_), value) &&
+    if (context_.prefetcher().glimpse_value(leaf, make_row_key(key, stored_key_), value, deadline) &&
         tag_of(value) == Tag::whole) {
       further.push_back({*leads_to, payload_of(value)});
     }
