@@ -28,7 +28,8 @@ class Connection:
     def __init__(self, dsn, timeout_s=60):
         self.dsn, self._timeout_s = dsn, timeout_s
         self._prepared, self._names = {}, (f"kept_{number}".encode() for number in itertools.count())
-        self._link = pq.PGconn.connect(f"{dsn} connect_timeout=2".encode())
+        # The audits compare tables with their indexes, which the planner would not choose for reading all rows.
+        self._link = pq.PGconn.connect(f"options='-c enable_seqscan=off' {dsn} connect_timeout=2".encode())
         if not self.is_open():
             raise Lost(self._link.error_message.decode().strip())
 

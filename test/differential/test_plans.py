@@ -8,20 +8,22 @@ import pytest
 
 from .twins import Statement, difference
 
-SIZES = {"tiny": 6, "small": 70, "large": 2500, "heap": 300}
+SIZES = {"tiny": 6, "small": 70, "large": 2500, "heap": 300, "parted": 400}
 NUMBERS = ["id", "a", "b", "c"]
 
 
 def create_tables(twins):
     for name, rows in SIZES.items():
         twins.check(f"CREATE TABLE {name} (id int {'PRIMARY KEY' * (name != 'heap')}, a bigint, b int, c smallint, "
-                    "flag boolean, word text, made timestamp)")
+                    f"flag boolean, word text, made timestamp) {'PARTITION BY RANGE (id)' * (name == 'parted')}")
+        for i, bounds in enumerate(["FOR VALUES FROM (1) TO (8)", "FOR VALUES FROM (8) TO (150)", "DEFAULT"] * (name == "parted")):
+            twins.check(f"CREATE TABLE part{i} PARTITION OF parted {bounds}")
         twins.check(f"""INSERT INTO {name} SELECT i, nullif(i * 37 % {rows // 3 + 2}, 3), nullif(i * i % 211, 4),
                         CASE WHEN i % 9 > 0 THEN i * 7 % 97 END, CASE WHEN i % 5 > 0 THEN i % 7 > 0 END,
                         nullif('w' || i % 41, 'w2'), timestamp '2021-10-30' + nullif(i % 400, 9) * interval '10 min'
                         FROM generate_series(1, {rows}) i""")
     for index in ["large (a, b DESC)", "large (b NULLS FIRST)", "large (flag, c, id)", "large (made)", "large (word)",
-                  "large (c) WHERE b > 50", "small (a)", "small (c DESC, b)", "heap (b, a)"]:
+                  "large (c) WHERE b > 50", "small (a)", "small (c DESC, b)", "heap (b, a)", "parted (a DESC)", "parted (b, c)"]:
         twins.check(f"CREATE INDEX ON {index}")
     twins.check("CREATE UNIQUE INDEX ON small (b, id)")
     twins.check("ANALYZE")

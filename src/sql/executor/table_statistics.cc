@@ -98,12 +98,14 @@ double count_rows(const Result<RangeSize>& size, double rows_per_leaf) {
 }
 
 TableStatistics TableStatistics::gather(const Table& table, Transaction& transaction) {
-  TableStatistics statistics{.taken = io::now()};
+  TableStatistics statistics;
   for (const Column& column : table.columns) statistics.types.push_back(column.type);
   for (const TreeId tree : table.trees()) statistics.trees[tree];
   const size_t wanted = std::min(most_sampled_rows, most_sampled_values / (table.columns.size() + 1));
-  const TreeSample rows =
-      sample_or_nothing(transaction, table.tree, std::min(wanted, sampled_leaves), wanted);
+  Result<TreeSample> sample = transaction.sample_rows(table.tree, std::min(wanted, sampled_leaves), wanted);
+  // Guesses must not outlast the trouble that kept the pages from coming.
+  statistics.expiry = io::after(std::chrono::seconds(sample.ok() ? 600 : 10));
+  const TreeSample rows = sample.ok() ? *std::move(sample) : TreeSample();
   statistics.trees[table.tree].rows_per_leaf = rows.rows_per_leaf;
   statistics.rows = count_rows(transaction.estimate_size(table.tree), rows.rows_per_leaf);
   statistics.distinct_values.assign(table.columns.size(), std::max(statistics.rows, 1.0));
@@ -145,7 +147,7 @@ bool TableStatistics::rises_with_key(size_t column) const {
   return rises > 20 * falls;
 }
 
-bool TableStatistics::is_recent() const { return io::recent_time() < taken + std::chrono::minutes(10); }
+bool TableStatistics::is_recent() const { return io::recent_time() < expiry; }
 
 std::shared_ptr<const TableStatistics> StatisticsCache::of(const Table& table, Transaction& transaction) {
   std::unique_lock held(mutex_);

@@ -28,7 +28,7 @@ struct TableStatistics {
   size_t sampled_rows() const { return types.empty() ? 0 : sample.size() / types.size(); }
   const Value* sampled_row(size_t number) const { return &sample[number * types.size()]; }
 
-  io::Instant taken;
+  io::Instant expiry;
   double rows = 0;
   std::vector<Type> types;
   std::vector<double> distinct_values;  // Of each column.

@@ -189,8 +189,9 @@ double Estimator::observe(const std::string& subject, double guess, const Measur
 }
 
 double Estimator::table_rows(const Table& table) {
-  return statistics_of(table) ? std::max(1.0, observed_.at(subject_of("rows", table.tree, {})))
-                              : guessed_rows;
+  statistics_of(table);
+  const auto counted = observed_.find(subject_of("rows", table.tree, {}));
+  return counted != observed_.end() && counted->second >= 1 ? counted->second : guessed_rows;
 }
 
 Estimator::Probe Estimator::make_probe(const Table& table, const Index* index, const KeySearch& search,

@@ -76,6 +76,9 @@ TEST_P(RefusedBlock, FailsTheStatementWholeAndItCanBeTriedAgain) {
 INSTANTIATE_TEST_SUITE_P(
     Statements, RefusedBlock,
     testing::Values(
+        "SELECT code, count(*) FROM t x WHERE n > 1 AND EXISTS (SELECT FROM t WHERE code = x.code) GROUP BY "
+        "id ORDER BY id LIMIT 2",
+
         "INSERT INTO t VALUES (4, 'a value that is too long to be inline', 4), (5, 'e', 5)",
         "INSERT INTO t VALUES (1, 'x', 7), (6, 'y', 8) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
         "UPDATE t SET id = id + 10, n = n * 2 WHERE n > 1 RETURNING code",
