@@ -55,4 +55,4 @@ pgledger's transfers, with everything in the cache:
 | 20 | 10,000 | 19,048 | 10,042 | 1.9 |
 | 96 | 10,000 | 19,440 | 6,436 | 3.0 |
 
-sysbench-tpcc calls no functions, and sends 28 statements one by one. With 4 warehouses and 16 clients, for 10 s, it reached 2,496 against PostgreSQL's 2,973. Two thirds of the primary's samples were in the kernel, mostly to sleep and wake. Loading it over eight connections, with INSERTs of 512 KiB, ran out of the memory budget; four fit.
+sysbench-tpcc calls no functions, and sends 28 statements one by one. With 4 warehouses and 16 clients, for 10 s, it reached 2,496 against PostgreSQL's 2,973. Two thirds of the primary's samples were in the kernel, mostly to sleep and wake. With 4 workers instead of 8 it was 2,379 against 3,232, and with 64 clients 2,634 against 2,424. Loading it over eight connections, with INSERTs of 512 KiB, ran out of the memory budget; four fit.

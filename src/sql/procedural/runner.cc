@@ -18,13 +18,14 @@ constexpr size_t longest_constant_bytes = 256;
 // The SET clauses of a function. After an error it is the rollback that takes them back.
 class SettingScope {
  public:
-  SettingScope(const StoredFunction& function, Settings& settings)
-      : settings_(settings), before_(settings.mark()) {
+  SettingScope(const StoredFunction& function, SessionState& session)
+      : settings_(session.settings), before_(settings_.mark()) {
     for (const auto& [name, value] : function.settings) {
-      old_.push_back({name, settings.find(name) == nullptr ? "" : settings.show(name)});
-      settings.set(name, value, /*local=*/true);
+      old_.push_back({name, settings_.find(name) == nullptr ? "" : settings_.show(name)});
+      settings_.set(name, value, /*local=*/true);
+      session.rights.require_role_of_settings(name);
     }
-    after_ = settings.mark();
+    after_ = settings_.mark();
   }
 
   // What the body has set besides them stays.
@@ -71,7 +72,7 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
     session_.rights.require(function, Privileges::execute);
   std::optional<Settings::ActingAs> definer;
   if (function.is_security_definer) definer.emplace(session_.settings, session_.rights.owner_of(function));
-  SettingScope settings(function, session_.settings);
+  SettingScope settings(function, session_);
   Frame frame(plans_of(function, invocation.firing == nullptr ? nullptr : &invocation.firing->table),
               invocation, session_);
   const Value result = Interpreter(frame, invocation, arena).run();
@@ -110,7 +111,7 @@ std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function, 
 }
 
 void Runner::validate(const StoredFunction& function) try {
-  SettingScope settings(function, session_.settings);
+  SettingScope settings(function, session_);
   const ParsedFunction parsed(function, nullptr, session_);
   const std::vector<Value> variables(parsed.program.variables.size());
   for (const Fragment& fragment : parsed.program.fragments) {

@@ -210,6 +210,12 @@ SELECT lent(), current_user
 SELECT lent(), wrapped()
 SELECT * FROM shown
 SELECT turncoat()
+CREATE FUNCTION impostor() RETURNS name LANGUAGE sql SET role = banker AS 'SELECT current_user'
+SELECT impostor(), current_user
+SET SESSION AUTHORIZATION teller
+SELECT impostor()
+CREATE FUNCTION second_impostor() RETURNS name LANGUAGE sql SET role = banker AS 'SELECT current_user'
+RESET SESSION AUTHORIZATION; DROP FUNCTION impostor; SET ROLE teller
 DO $$BEGIN PERFORM failing(); EXCEPTION WHEN division_by_zero THEN PERFORM FROM secret; END$$
 DO $$BEGIN EXECUTE 'DELETE FROM secret'; END$$
 SELECT vault.hidden()
