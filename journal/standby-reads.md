@@ -35,7 +35,10 @@ hold up the standby's key reads. Separate runs with and without audits, which we
 
 ## How it was checked
 
-The standbys' readers write into the same histories as the primary's clients, in the simulation and in `test/chaos`. The simulation's new seeds also found an older bug: a keeper whose disk hung while it saved a
+The standbys' readers write into the same histories as the primary's clients, in the simulation and in `test/chaos`. A read that makes do with an old question is found
+at seed 5, and as 28 stale reads in one short run on real nodes. A slice that replay passes over is found at seed 29.
+
+The simulation's new seeds also found an older bug: a keeper whose disk hung while it saved a
 promise looked well, so a candidate that needed it deposed the working primary again and again.
 
 ## Wrong guesses
