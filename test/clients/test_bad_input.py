@@ -29,7 +29,7 @@ BAD_STATEMENTS = {
     "open quote": (query("SELECT 'never closed"), ["42601"]),
     "not utf-8": (frame(b"Q", b"SELECT '\xff\xfe'\0"), ["22021"]),
     "no terminator": (frame(b"Q", b"SELECT 1"), ["08P01"]),
-    "unsupported": (query("CREATE TRIGGER x AFTER INSERT ON t EXECUTE FUNCTION f()"), ["0A000"]),
+    "unsupported": (query("CREATE RULE x AS ON INSERT TO t DO NOTHING"), ["0A000"]),
     "deep sum": (query("SELECT 1" + " + 1" * DEEP), ["54001"]),
     "deep cast": (query("SELECT 1" + "::int" * DEEP), ["54001"]),
     "deep union": (query("SELECT 1" + " UNION SELECT 1" * DEEP), ["54001"]),
