@@ -176,6 +176,16 @@ def test_bad_statements_fail_alike(office):
         assert office.check(statement).sqlstate is not None, statement
 
 
+def test_a_user_without_rights_can_neither_replace_nor_probe(office):
+    office.check("GRANT CREATE ON SCHEMA s TO cyd; SET SESSION AUTHORIZATION cyd")
+    for statement in [
+            "CREATE OR REPLACE VIEW v AS SELECT id, x, y FROM u",
+            "CREATE OR REPLACE FUNCTION as_owner() RETURNS text LANGUAGE sql AS 'SELECT current_user::text'",
+            "CREATE OR REPLACE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION pass()",
+            "MERGE INTO t USING (SELECT 1) one ON true WHEN MATCHED THEN DO NOTHING"]:
+        assert office.check(statement).sqlstate == "42501", statement
+
+
 def test_an_error_shows_no_value_that_the_user_may_not_read(office):
     office.check("ALTER TABLE t ADD CHECK (y < 9), ADD UNIQUE (x, y); ALTER TABLE u ADD FOREIGN KEY (y) REFERENCES t;"
                  "INSERT INTO t VALUES (7771, 777, 1), (7772, 777, 2); INSERT INTO u VALUES (1, 1, 7771);"

@@ -201,7 +201,9 @@ void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
   const std::string_view name = statement.view.name;
   const ObjectId name_space = lock_target_namespace(session, statement.view.schema);
   const auto find_old = [&] {
-    return statement.or_replace ? execution.schema().holder_of(name_space, name) : nullptr;
+    const Object* old = statement.or_replace ? execution.schema().holder_of(name_space, name) : nullptr;
+    if (old != nullptr) session.rights.require_owner(*old);  // Before its lock holds up any reader.
+    return old;
   };
   if (statement.or_replace) session.catalog.lock_name(name_space, name);  // Another may be creating it.
   if (const auto old = session.catalog.lock(find_old, LockMode::exclusive)) {

@@ -54,6 +54,8 @@ std::unique_ptr<Command> plan_merge(const ast::MergeStmt& merge, Planner& planne
     } else if (written.kind == Kind::erase) {
       planner.require(target.table, Privileges::delete_rows);
       writes.deletes = true;
+    } else {  // Its condition could count the target's rows.
+      planner.require(target.table, Privileges::select, Requirement::Columns::listed_or_any);
     }
   }
 
