@@ -21,9 +21,13 @@ class EncryptedSocket final : public Socket {
     while (true) {
       ASSIGN_OR_RETURN(const size_t count, take_buffered(buffer));
       if (count > 0) return count;
-      const std::span<char> space = received_.reserve(std::min(buffer.size(), max_transfer_bytes) + 4 * KiB);
+      const std::span<char> space = received_.reserve(
+          std::min(std::max(buffer.size(), read_ahead_bytes_), max_transfer_bytes) + 4 * KiB);
       ASSIGN_OR_RETURN(const size_t received, plain_->read_some(space, deadline));
       received_.commit(received);
+      // A busy worker gets to one read in a turn, so short reads would let a link fall behind. The reader
+      // cannot tell that it should offer more room, since whole records seldom fill it.
+      if (received == space.size()) read_ahead_bytes_ = 2 * received;
     }
   }
 
@@ -91,6 +95,7 @@ class EncryptedSocket final : public Socket {
   noise::Session session_;  // The reader and the writer each use one half.
   ByteQueue sending_;
   ByteQueue received_;
+  size_t read_ahead_bytes_ = 0;
   ByteQueue left_over_;  // Of a record that was larger than the reader's buffer.
 };
 
