@@ -129,6 +129,9 @@ void Evictor::park(PageId id, Entry& entry) {
   const Holder home = remote_.home_of(id);
   if (holder == home || home == Holder::nobody() || directory_.withheld().contains(id, page.lsn())) return;
   if (page.is_confidential()) return;
+  // Its holder has only just turned late. Moving pages away, and soon back, would make other busy nodes late
+  // too.
+  if (holder != Holder::nobody() && holder == remote_.steady_home_of(id)) return;
   if (!is_whole(page)) return counters_.lost_copies.add();  // That calls the refill.
   if (remote_.is_full(home) && !is_worth_a_place(id, Frame::of(page))) return;
   page.seal();
