@@ -129,6 +129,19 @@ def test_a_snapshot_outlasts_what_replay_does_to_its_table(cluster):
         eventually(lambda: trees_to_free() == 0)
 
 
+def test_an_imported_snapshot_brings_its_schema(cluster):
+    cluster.sql("CREATE TABLE year (day int) PARTITION BY LIST (day); CREATE TABLE first_day PARTITION OF year FOR VALUES IN (1);"
+                "INSERT INTO year VALUES (1)")
+    with first_reader(cluster) as exporter, reader(cluster) as importer:
+        exporter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        name = one(exporter, "SELECT pg_export_snapshot()")
+        cluster.sql("DROP TABLE first_day")
+        importer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'")
+        assert one(importer, "SELECT count(*) FROM year") == 1
+        importer.execute("COMMIT")
+        assert one(importer, "SELECT count(*) FROM year") == 0
+
+
 def test_no_statement_fails_or_is_wrong_beside_a_stream_of_schema_changes(start_cluster):
     rows = 10_000
     cluster, stopping = start_cluster(local_cache="2MiB"), threading.Event()

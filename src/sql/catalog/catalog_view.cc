@@ -241,8 +241,11 @@ CommittedSchema CatalogView::committed_schema() const {
 
 void CatalogView::advance_on_standby() {
   std::optional<CommittedSchema> newer = catalog_.follower()->advance(transaction_, committed_version_);
-  if (!newer || txn::ReadReplica::has_snapshot(transaction_)) return;
-  on_standby_ = std::move(newer);
+  if (newer && !txn::ReadReplica::has_snapshot(transaction_)) adopt_on_standby(std::move(newer->schema));
+}
+
+void CatalogView::adopt_on_standby(std::shared_ptr<const Schema> schema) {
+  on_standby_ = {std::move(schema), LogPosition{}};  // It is durable, so nothing need wait for it.
   rebuild();
 }
 

@@ -69,6 +69,8 @@ class CatalogView final : public EnumCatalog {
   // On a standby, where refresh() takes in nothing: moves the transaction to the end of the applied log
   // (CF1). One that has its snapshot keeps the schema of that.
   void advance_on_standby();
+  // That of an imported snapshot. A later one could lack a partition whose rows the snapshot has.
+  void adopt_on_standby(std::shared_ptr<const Schema> schema);
   // Before any DDL statement.
   void begin_ddl();
 

@@ -8,13 +8,11 @@
 
 namespace spillway::sql {
 
-ExportedSnapshots::Listing::Listing(ExportedSnapshots& all, Snapshot snapshot,
-                                    std::optional<ObjectId> database, uint64_t random_bits)
-    : all_(all) {
+ExportedSnapshots::Listing::Listing(ExportedSnapshots& all, Entry entry, uint64_t random_bits) : all_(all) {
   const std::lock_guard held(all.mutex_);
   name_ =
       fmt::format("{:08X}-{:08X}-{}", random_bits >> 32, static_cast<uint32_t>(random_bits), ++all.exports_);
-  all.entries_.emplace(name_, Entry{std::move(snapshot), database});
+  all.entries_.emplace(name_, std::move(entry));
 }
 
 ExportedSnapshots::Listing::~Listing() {
@@ -22,14 +20,14 @@ ExportedSnapshots::Listing::~Listing() {
   all_.entries_.erase(name_);
 }
 
-Snapshot ExportedSnapshots::find(std::string_view name, std::optional<ObjectId> database) {
+ExportedSnapshots::Entry ExportedSnapshots::find(std::string_view name, std::optional<ObjectId> database) {
   const std::lock_guard held(mutex_);
   const auto found = entries_.find(name);
   if (found == entries_.end())
     fail(sqlstate::invalid_parameter_value, R"(invalid snapshot identifier: "{}")", name);
   if (found->second.database != database)
     fail(sqlstate::feature_not_supported, "cannot import a snapshot from a different database");
-  return found->second.snapshot;
+  return found->second;
 }
 
 }  // namespace spillway::sql

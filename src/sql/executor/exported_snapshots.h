@@ -18,11 +18,16 @@ namespace spillway::sql {
 
 class ExportedSnapshots {
  public:
+  struct Entry {
+    Snapshot snapshot;
+    std::optional<ObjectId> database;
+    std::shared_ptr<const Schema> schema;  // Of that position. Null on the primary.
+  };
+
   // The snapshot is listed for as long as this lives.
   class Listing {
    public:
-    Listing(ExportedSnapshots& all, Snapshot snapshot, std::optional<ObjectId> database,
-            uint64_t random_bits);
+    Listing(ExportedSnapshots& all, Entry entry, uint64_t random_bits);
     Listing(const Listing&) = delete;
     Listing& operator=(const Listing&) = delete;
     ~Listing();
@@ -35,14 +40,9 @@ class ExportedSnapshots {
   };
 
   // Fails with 22023 if there is none, and with 0A000 if it is of another database.
-  Snapshot find(std::string_view name, std::optional<ObjectId> database);
+  Entry find(std::string_view name, std::optional<ObjectId> database);
 
  private:
-  struct Entry {
-    Snapshot snapshot;
-    std::optional<ObjectId> database;
-  };
-
   std::mutex mutex_;
   uint64_t exports_ = 0;
   std::map<std::string, Entry, std::less<>> entries_;

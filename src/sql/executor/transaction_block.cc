@@ -211,9 +211,11 @@ void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view 
     sql::fail(sqlstate::feature_not_supported,
               "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
   }
-  const Status imported = transaction_.import_snapshot(all.find(name, database));
+  const ExportedSnapshots::Entry exported = all.find(name, database);
+  const Status imported = transaction_.import_snapshot(exported.snapshot);
   if (imported.is(Code::invalid_argument)) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
   or_fail(imported);
+  if (exported.schema) catalog_.adopt_on_standby(exported.schema);
   has_queried_ = true;
 }
 

@@ -179,8 +179,10 @@ std::string export_snapshot(Call call) {
   Snapshot snapshot = or_fail(execution.has_view() ? execution.view().export_snapshot()
                                                    : or_fail(session.transaction.view()).export_snapshot());
   return session.block.exported_snapshots()
-      .emplace_front(session.workspace.exported_snapshots(), std::move(snapshot),
-                     session.search_path().database(), session.random_bits())
+      .emplace_front(session.workspace.exported_snapshots(),
+                     ExportedSnapshots::Entry{std::move(snapshot), session.search_path().database(),
+                                              session.standby ? execution.plan().schema : nullptr},
+                     session.random_bits())
       .name();
 }
 
