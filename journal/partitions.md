@@ -24,3 +24,9 @@ HASH was left out, since a dump restores only if we hash exactly as PostgreSQL d
 Generated statements (`test/differential/test_partitions.py`) found that an upsert lacked its partitions' locks, and that a renamed column kept its
 name in the partitions. They also found PostgreSQL 15.18 losing rows: with a key `(a, b)` and a partition from `(0, MAXVALUE)`, the condition
 `a = 2 AND b >= 7.5` gave none of two matching rows. So the test turns its pruning off.
+
+## What load and faults found
+
+A plan for 400 partitions is large. After each DDL, 512 clients made their own at once, and ran the primary out of memory. Now one plans and the
+others wait for it. And the chaos workload `retention` got `57014` that nobody had asked for: the failure of one helper of a parallel scan was
+reported as the cancelling of the others.

@@ -62,6 +62,7 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
   try {
     sql::check_utf8(startup.user);
     sql::check_utf8(startup.database);
+    if (startup.is_for_replication) settings.allow_replication_commands();
     for (const auto& [name, value] : startup.settings) {
       sql::check_utf8(value);
       settings.set_initial(name, value);

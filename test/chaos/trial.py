@@ -6,7 +6,7 @@ import random
 import re
 import time
 
-from . import (accounts, cargo, clients, daybook, dialogues, invoices, lists, lockers, migrations, receipts, recorder, retention, revocations, savings,
+from . import (accounts, cargo, clients, daybook, dialogues, feed, invoices, lists, lockers, migrations, receipts, recorder, retention, revocations, savings,
                stocktaking, tariffs, users)
 from .checker import Violation, check, check_endings, check_reads_alone
 from .connection import Connection, Lost, Refused
@@ -16,7 +16,8 @@ from .ledger import Ledger
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
-             "daybook": daybook, "invoices": invoices, "retention": retention, "stocktaking": stocktaking, "migrations": migrations}
+             "daybook": daybook, "feed": feed, "invoices": invoices, "retention": retention, "stocktaking": stocktaking,
+             "migrations": migrations}
 _USUAL_PATIENCE_S = 40
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 

@@ -134,3 +134,16 @@ def test_partitions_move_whole(dsn, postgres_dsn, is_import):
     psql(target, run("pg_dump", "--no-owner", source))
     assert dump(target) == dump(source)
     assert rows(target, PARTITIONS_PROBE) == rows(source, PARTITIONS_PROBE)
+
+
+def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn):
+    ours, theirs = (new_database(server, "source") for server in (dsn, postgres_dsn))
+    for database in (ours, theirs):
+        psql(database, """SET client_min_messages = error;
+            CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int); CREATE TABLE c (id int); ALTER TABLE b REPLICA IDENTITY FULL;
+            CREATE PUBLICATION everything FOR ALL TABLES WITH (publish_via_partition_root);
+            CREATE PUBLICATION public FOR TABLE a, c WITH (publish = 'insert, delete');
+            ALTER PUBLICATION public ADD TABLE b; DROP TABLE c""")
+    assert dump(ours) == dump(theirs)
+    for command in [r"\dRp", r"\d a", r"\d+ b", "SELECT * FROM pg_publication_tables ORDER BY 1, 3"]:
+        assert psql(ours, command) == psql(theirs, command).replace("postgres", "spillway"), command

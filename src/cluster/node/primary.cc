@@ -70,6 +70,7 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
   tasks_.spawn([this] { engine_->repairs().finish_upgrade(); }, io::StackSize::large);
+  tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);
 }
 
 // The work belongs to a task of ours, so that it ends before the database does. The caller's frame

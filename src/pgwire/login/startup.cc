@@ -80,8 +80,9 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
       startup.database = value;
     } else if (name == "replication") {
       const auto says = [&](std::string_view word) { return sql::equals_ignoring_case(value, word); };
-      if (!says("false") && !says("off") && !says("no") && !says("0"))
-        return error(Code::invalid_argument, "replication connections are not supported");
+      startup.is_for_replication = says("database");
+      if (!says("database") && !says("false") && !says("off") && !says("no") && !says("0"))
+        return error(Code::invalid_argument, "physical replication connections are not supported");
     } else if (name.starts_with("_pq_.")) {
       extensions.push_back(name);
     } else if (name != "options") {

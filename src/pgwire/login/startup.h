@@ -14,6 +14,7 @@ struct Startup {
   std::string user;
   std::string database;
   std::vector<std::pair<std::string, std::string>> settings;
+  bool is_for_replication = false;
 };
 
 // `tls` is null if the server offers none. Nothing beyond these messages is read from the socket.

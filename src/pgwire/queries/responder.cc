@@ -228,15 +228,19 @@ void Responder::begin_copy_in(size_t columns, bool binary) {
   flush_or_throw();
 }
 
+void Responder::await_copy_data(io::Duration patience) {
+  session_->activity().show_wait(sql::WaitEvent::client_read);
+  const Status received = link_.receive(io::after(patience));
+  session_->activity().show_wait(sql::WaitEvent::none);
+  if (session_->activity().is_terminated()) throw sql::termination_error();
+  if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
+}
+
 std::optional<Bytes> Responder::read_copy_data() {
   const auto refusal = MemoryRefusal::forbidden();  // The inbox asks for its memory itself.
   const std::optional<Message> message = link_.inbox().take();
   if (!message) {
-    session_->activity().show_wait(sql::WaitEvent::client_read);
-    const Status received = link_.receive(io::after(copy_poll_interval));
-    session_->activity().show_wait(sql::WaitEvent::none);
-    if (session_->activity().is_terminated()) throw sql::termination_error();
-    if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
+    await_copy_data(copy_poll_interval);
     return Bytes();
   }
   switch (message->type) {
@@ -267,5 +271,22 @@ void Responder::write_copy_data(Bytes line) {
 }
 
 void Responder::end_copy_out() { reply(Dependency::log).empty_reply(EmptyReply::copy_done); }
+
+void Responder::begin_copy_both() {
+  reply(Dependency::log).begin_copy(CopyDirection::both, 0, /*binary=*/false);
+}
+
+bool Responder::exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) {
+  flush_or_throw();
+  const auto refusal = MemoryRefusal::forbidden();
+  await_copy_data(patience);
+  while (const std::optional<Message> message = link_.inbox().take()) {
+    if (message->type == 'c') return false;
+    if (message->type != 'd')
+      end_and_throw(failure(sqlstate::connection_failure, "the consumer has left the stream"));
+    take(message->body);
+  }
+  return true;
+}
 
 }  // namespace spillway::pgwire

@@ -74,6 +74,8 @@ class Responder final : public sql::Client {
   void begin_copy_out(size_t columns, bool binary) override;
   void write_copy_data(Bytes line) override;
   void end_copy_out() override;
+  void begin_copy_both() override;
+  bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
   bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
@@ -88,6 +90,7 @@ class Responder final : public sql::Client {
 
   sql::Failure confirm();
   sql::Failure try_to_send(sql::Failure error);
+  void await_copy_data(io::Duration patience);
   void flush_or_throw();
   void report_settings();
   [[noreturn]] void end_and_throw(sql::Failure reason);

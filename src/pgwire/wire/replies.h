@@ -26,7 +26,7 @@ enum class EmptyReply : char {
 };
 
 enum class Authentication : int32_t { ok = 0, sasl = 10, sasl_continue = 11, sasl_final = 12 };
-enum class CopyDirection : char { in = 'G', out = 'H' };
+enum class CopyDirection : char { in = 'G', out = 'H', both = 'W' };
 enum class Severity : uint8_t { info, notice, warning, error, fatal };
 
 // What a client must know to cancel a session's statement from another connection.

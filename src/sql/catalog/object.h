@@ -35,7 +35,16 @@ inline constexpr std::string_view temporary_namespace_name = "pg_temp";
 constexpr bool is_temporary(ObjectId id) { return id >= temporary_namespace_id; }
 
 // The numbers are stored.
-enum class ObjectKind : uint8_t { database = 1, name_space, table, sequence, view, type, function };
+enum class ObjectKind : uint8_t {
+  database = 1,
+  name_space,
+  table,
+  sequence,
+  view,
+  type,
+  function,
+  publication
+};
 
 // An object, a part of one that has an id of its own (an index or a check), or a column.
 struct ObjectAddress {

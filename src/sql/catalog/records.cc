@@ -4,6 +4,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/publication.h"
 #include "sql/catalog/record_fields.h"
 #include "sql/catalog/sequence.h"
 #include "sql/catalog/stored_function.h"
@@ -80,6 +81,12 @@ void fields(auto& io, MaybeConst<Table> auto& table) {
   io(table.triggers);
   if (table.primary_key() == nullptr) io(table.row_ids);
   io(table.partition_key, table.partition_of);
+  io(table.has_full_identity);
+}
+
+void fields(auto& io, MaybeConst<Publication> auto& publication) {
+  io(publication.key, publication.has_all_tables, publication.tables, publication.actions,
+     publication.via_root);
 }
 
 void fields(auto& io, MaybeConst<Sequence> auto& sequence) {
@@ -203,6 +210,8 @@ struct Reader {
         return object<UserType>();
       case ObjectKind::function:
         return object<StoredFunction>();
+      case ObjectKind::publication:
+        return object<Publication>();
     }
     fail(sqlstate::data_corrupted, "the catalog has an object of an unknown kind");
   }
@@ -304,6 +313,7 @@ std::string encode_object(const Object& object) {
   if (const auto* view = object.as<StoredView>()) write(*view);
   if (const auto* type = object.as<UserType>()) write(*type);
   if (const auto* function = object.as<StoredFunction>()) write(*function);
+  if (const auto* publication = object.as<Publication>()) write(*publication);
   return record;
 }
 

@@ -17,6 +17,7 @@ namespace spillway::sql {
 enum class RecordKind : char {
   counter = 'c',
   object = 'd',
+  replication_slots = 'f',
   name = 'n',
   user_defaults = 'r',
   server_defaults = 's',

@@ -165,6 +165,9 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
     require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     outdate_snapshots_of_whole(*table, session);
+    if (const auto published = PublishedTable::of(*session.catalog.schema(), *table))
+      session.block.captured_changes(session).add_truncation(*published, statement.cascade,
+                                                             statement.restart_identity);
     if (!statement.restart_identity) continue;
 
     const std::shared_ptr<const Schema> schema = session.catalog.schema();

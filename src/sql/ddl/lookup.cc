@@ -174,6 +174,8 @@ ObjectType type_of(const Object& holder, std::string_view name) {
       return holder.as<UserType>()->is_domain ? ObjectType::domain : ObjectType::type;
     case ObjectKind::function:
       return holder.as<StoredFunction>()->is_procedure ? ObjectType::procedure : ObjectType::function;
+    case ObjectKind::publication:
+      unsupported("this statement for a publication");
   }
   UNREACHABLE();
 }

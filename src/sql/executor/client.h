@@ -2,6 +2,9 @@
 // throw SqlError, which fails the statement. Arguments are valid only during the call.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -68,6 +71,11 @@ class Client : public RowSink {
   virtual void begin_copy_out(size_t columns, bool binary) = 0;
   virtual void write_copy_data(Bytes line) = 0;
   virtual void end_copy_out() = 0;
+  // For replication, which goes on like a COPY TO.
+  virtual void begin_copy_both() = 0;
+  // Sends what has been written, and takes what comes within `patience`. False once the client has ended its
+  // half.
+  virtual bool exchange_copy_data(std::chrono::nanoseconds patience, absl::FunctionRef<void(Bytes)> take) = 0;
 };
 
 }  // namespace spillway::sql

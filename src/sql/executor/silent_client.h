@@ -18,6 +18,11 @@ class SilentClient : public Client {
   void begin_copy_out(size_t /*columns*/, bool /*binary*/) override {}
   void write_copy_data(Bytes /*line*/) override {}
   void end_copy_out() override {}
+  void begin_copy_both() override {}
+  bool exchange_copy_data(std::chrono::nanoseconds /*patience*/,
+                          absl::FunctionRef<void(Bytes)> /*take*/) override {
+    return false;
+  }
 };
 
 }  // namespace spillway::sql

@@ -54,12 +54,13 @@ void TransactionBlock::make_implicit_block() {
 }
 
 void TransactionBlock::commit() {
-  if (sharing_) check_deferred();
+  if (sharing_ || captured_) prepare_commit();
   // A commit that has happened must not be reported as cancelled.
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
   cursors_.close_unheld();
   const Status committed = sealed_changes_.size() == 0 ? catalog_.commit() : commit_sealed();
+  if (captured_) captured_->end(committed.ok());
   if (committed.ok()) {
     settings_.commit();
     cursors_.keep_held();
@@ -73,14 +74,18 @@ void TransactionBlock::commit() {
 }
 
 // A COMMIT that fails ends the block.
-void TransactionBlock::check_deferred() try {
+void TransactionBlock::prepare_commit() try {
   const auto refusal = MemoryRefusal::allowed();
-  sharing_->triggers.fire_deferred(/*all=*/true);
-  sharing_->checks.check_before_commit();
-  if (!sharing_->last_step) return;
-  cursors_.close_unheld();
-  portals_.end_all();
-  sharing_->last_step();
+  if (sharing_) {
+    sharing_->triggers.fire_deferred(/*all=*/true);
+    sharing_->checks.check_before_commit();
+  }
+  if (sharing_ && sharing_->last_step) {
+    cursors_.close_unheld();
+    portals_.end_all();
+    sharing_->last_step();
+  }
+  if (captured_) captured_->store();
 } catch (...) {
   rollback();
   throw;
@@ -153,12 +158,12 @@ Status TransactionBlock::roll_back_subtransaction() {
 }
 
 void TransactionBlock::add_mark(std::string_view name) {
-  marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
-                    settings_.mark(), cursors_.mark(), portals_.mark(), advisory_locks_.mark(),
-                    revoked_users_.size(), sealed_changes_.size(), options_.read_only,
-                    sharing_ ? sharing_->shares.size() : 0,
-                    sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
-                    sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark()});
+  marks_.push_back(
+      {std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), settings_.mark(),
+       cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
+       sealed_changes_.size(), options_.read_only, sharing_ ? sharing_->shares.size() : 0,
+       sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
+       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(), captured_ ? captured_->bytes() : 0});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -189,15 +194,14 @@ TransactionOptions TransactionBlock::options_to_chain(bool commits) const {
 
 void TransactionBlock::adopt_settings() {
   const TransactionOptions wanted = settings_.transaction_options();
-  const bool is_under_way = has_queried_ || !marks_.empty();
   if (wanted.isolation != options_.isolation) {
-    if (is_under_way) {
+    if (is_under_way()) {
       sql::fail(sqlstate::active_sql_transaction,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     or_fail(transaction_.set_options({.isolation = wanted.isolation}));
   }
-  if (options_.read_only && !wanted.read_only && is_under_way) {
+  if (options_.read_only && !wanted.read_only && is_under_way()) {
     sql::fail(sqlstate::active_sql_transaction, "transaction read-write mode must be set before any query");
   }
   options_ = wanted;
@@ -206,7 +210,7 @@ void TransactionBlock::adopt_settings() {
 void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view name,
                                        std::optional<ObjectId> database) {
   constexpr std::string_view too_late = "SET TRANSACTION SNAPSHOT must be called before any query";
-  if (has_queried_ || !marks_.empty()) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
+  if (is_under_way()) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
   if (options_.isolation == Isolation::read_committed) {
     sql::fail(sqlstate::feature_not_supported,
               "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
@@ -273,6 +277,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
     sharing_->triggers.roll_back_to(mark.triggers);
     sharing_->shares.keep_first(mark.row_shares);
   }
+  if (captured_) captured_->keep_first(mark.captured_bytes);
   advisory_locks_.release_since(mark.advisory_locks);
   return transaction_.rollback_to(mark.savepoint);
 }
@@ -282,6 +287,7 @@ void TransactionBlock::undo_all() {
   catalog_.roll_back_to({});
   settings_.rollback();
   transaction_.rollback();
+  if (captured_) captured_->end(/*has_committed=*/false);
   exported_snapshots_.clear();
   end_sharing();
   advisory_locks_.release_since({});

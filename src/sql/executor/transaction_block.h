@@ -16,6 +16,7 @@
 
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/advisory_holds.h"
+#include "sql/executor/captured_changes.h"
 #include "sql/executor/cursors.h"
 #include "sql/executor/exported_snapshots.h"
 #include "sql/executor/foreign_key_checks.h"
@@ -76,6 +77,7 @@ class TransactionBlock {
   bool has_failed() const { return state_ == State::failed; }
   // Whether other statements may share the transaction: after BEGIN, or within one simple query or function.
   bool is_block() const { return is_explicit() || state_ == State::implicit_block || is_in_function(); }
+  bool is_under_way() const { return has_queried_ || !marks_.empty(); }
   bool is_in_function() const { return innermost_use_ != nullptr; }
   // By a statement that is waiting for the running function.
   bool is_used_by_caller(TreeId table) const;
@@ -90,6 +92,10 @@ class TransactionBlock {
   RowShares& row_shares() { return sharing().shares; }
   ForeignKeyChecks& foreign_keys() { return sharing().checks; }
   TriggerQueue& triggers() { return sharing().triggers; }
+  CapturedChanges& captured_changes(SessionState& session) {
+    if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
+    return *captured_;
+  }
   // After a statement has run, and before it answers.
   void finish_statement(Execution& execution) {
     if (!sharing_) return;
@@ -163,6 +169,7 @@ class TransactionBlock {
     size_t row_shares = 0;
     ForeignKeyChecks::Mark foreign_keys = {};
     TriggerQueue::Mark triggers = {};
+    uint64_t captured_bytes = 0;
   };
 
   // A session that uses no foreign key, trigger, FOR SHARE or temporary table goes without.
@@ -182,7 +189,7 @@ class TransactionBlock {
     return *sharing_;
   }
   void add_mark(std::string_view name);
-  void check_deferred();
+  void prepare_commit();
   void end_sharing();
 
   Status commit_sealed();
@@ -199,6 +206,7 @@ class TransactionBlock {
   RowShareTable& share_table_;
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
+  std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a published table.
   std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
   const Use* innermost_use_ = nullptr;
 

@@ -19,6 +19,7 @@
 #include "sql/executor/scratch.h"
 #include "sql/executor/table_statistics.h"
 #include "sql/executor/temporary_space.h"
+#include "sql/feed/replication_slots.h"
 
 namespace spillway::sql {
 
@@ -38,6 +39,7 @@ class Workspace {
   ScanQueue& scan_queue() { return scan_queue_; }
   std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
   ExportedSnapshots& exported_snapshots() { return exported_snapshots_; }
+  ReplicationSlots& replication_slots() { return replication_slots_; }
   RowShareTable& row_shares() { return row_shares_; }
   StatisticsCache& statistics() { return statistics_; }
   // What all the variants of plans take (plan_variants.h). Some may outlive this.
@@ -54,6 +56,7 @@ class Workspace {
   std::atomic<size_t> scan_helper_count_ = 0;
   RowShareTable row_shares_;
   ExportedSnapshots exported_snapshots_;
+  ReplicationSlots replication_slots_;
   StatisticsCache statistics_;
   const std::shared_ptr<std::atomic<size_t>> variant_bytes_ = std::make_shared<std::atomic<size_t>>();
   MemoryBudget memory_;

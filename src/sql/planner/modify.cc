@@ -96,6 +96,7 @@ class ModificationPlanner {
         (key != nullptr && std::ranges::any_of(key->columns, is_assigned, &IndexColumn::column))) {
       return planner_.mark_used(target_.slots.value());  // The row may move, or have bounds to keep.
     }
+    if (parts.writer.is_published()) return planner_.mark_used(target_.slots.value());  // W6.
     for (const uint16_t column : parts.writer.columns_in_rules())
       planner_.mark_used(target_.slots.first + column);
     std::vector<bool> is_read;

@@ -92,6 +92,7 @@ TableWriter writer_with(const Table& table, std::vector<const Expression*> check
   indexes.reserve(table.indexes.size());
   for (const Index& index : table.indexes) indexes.push_back(use_index_format(table, index, planner.plan()));
   TableWriter writer(table, std::move(checks), std::move(indexes));
+  writer.publish_as(PublishedTable::of(*planner.plan().schema, table));
   if (!table.is_partitioned() && !table.is_partition()) return writer;
 
   const PartitionMap& map = use_partition_map(table, planner.plan());

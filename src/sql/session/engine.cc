@@ -1,5 +1,7 @@
 #include "sql/session/engine.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/environment.h"
 #include "sql/activity/monitor.h"
 #include "sql/catalog/catalog.h"
@@ -9,10 +11,25 @@
 #include "sql/procedural/function_plans.h"
 #include "sql/repair/repairs.h"
 #include "sql/session/plan_cache.h"
+#include "sql/settings/parameters.h"
 #include "sql/users/accounts.h"
 #include "txn/api/read_replica.h"
 
 namespace spillway::sql {
+namespace {
+
+// Unless the operator says otherwise, a forgotten slot at most doubles the data.
+uint64_t limit_of_feed(Catalog& catalog, const FeedLog& log) {
+  const Parameter& parameter = *find_parameter("max_slot_wal_keep_size");
+  for (const auto& [name, value] : catalog.server_defaults().current()) {
+    if (name == parameter.name) return memory_setting(value);
+  }
+  const uint64_t all_bytes = catalog.database().statistics().data_bytes;
+  const uint64_t other_bytes = all_bytes - std::min(all_bytes, raw(log.settled()) - raw(log.first_kept()));
+  return std::clamp<uint64_t>(other_bytes, GiB, memory_setting(parameter.default_value));
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, Database& database,
                                              const EngineOptions& options) {
@@ -66,6 +83,7 @@ void Engine::load(io::Environment& environment, const EngineOptions& options) {
   catalog_->load();
   repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_});
   or_fail(catalog_->server_defaults().reload(database_));
+  workspace_->replication_slots().open(database_);
   if (!options.has_witnesses || !environment.credentials().keyring) or_fail(seal().settle({}));
 }
 
@@ -92,6 +110,21 @@ bool Engine::may_connect(const User& user, std::string_view database) const {
   const Acl acl = Rights(seal(), no_changes, nullptr).acl_of(*entry);
   const auto shared = catalog_->authorities().get(seal(), seal().version(), user.name, entry);
   return overlap(shared->authority.privileges(acl, Securable::database), Privileges::connect);
+}
+
+void Engine::tend_change_feed() {
+  ReplicationSlots& slots = workspace_->replication_slots();
+  while (io::sleep_for(std::chrono::seconds(1)).ok()) {
+    if (slots.log().segments().empty()) continue;
+    const auto exists = [this](ObjectId id) {
+      return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(id) != nullptr;
+    };
+    try {
+      slots.tidy(limit_of_feed(*catalog_, slots.log()), exists);
+    } catch (const SqlError& error) {
+      spdlog::debug("cannot record the replication slots for now: {}", error.message);
+    }
+  }
 }
 
 Seal& Engine::seal() const { return catalog_->seal(); }

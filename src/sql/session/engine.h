@@ -70,6 +70,9 @@ class Engine {
   Seal& seal() const;
   Revocations& revocations() const;
 
+  // The primary runs this in a task, until that is cancelled.
+  void tend_change_feed();
+
   const ActivityMonitor& monitor() const { return *monitor_; }
 
  private:

@@ -9,6 +9,7 @@
 #include "sql/executor/run.h"
 #include "sql/executor/session_state.h"
 #include "sql/procedural/runner.h"
+#include "sql/replication/replication_commands.h"
 #include "sql/session/memory_waiver.h"
 #include "sql/session/simple_query.h"
 #include "sql/system/system.h"
@@ -134,7 +135,11 @@ Failure Session::query(std::string_view text) {
   state_->activity.note_pause();
   state_->activity.show_query(text);
   if (!simple_query_) simple_query_ = std::make_unique<SimpleQuery>(*state_, statements_);
-  Failure failure = guarded([&] { simple_query_->run(text); });
+  if (!replication_ && state_->settings.takes_replication_commands())
+    replication_ = std::make_unique<ReplicationCommands>(*state_);
+  Failure failure = guarded([&] {
+    if (!replication_ || !replication_->try_run(text)) simple_query_->run(text);
+  });
   statements_.forget_newest();
   end_request();
   return failure;

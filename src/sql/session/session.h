@@ -33,6 +33,7 @@
 
 namespace spillway::sql {
 
+class ReplicationCommands;
 class SessionState;
 class Settings;
 class SimpleQuery;
@@ -166,6 +167,7 @@ class Session {
   Activity::Work cost_of_fetch_;               // That no statement has been charged with yet.
   std::unique_ptr<SimpleQuery> simple_query_;  // Many clients never send one.
   RecentStatements statements_;
+  std::unique_ptr<ReplicationCommands> replication_;
 };
 
 }  // namespace spillway::sql

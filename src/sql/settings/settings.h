@@ -63,6 +63,8 @@ class Settings {
   // The user is no longer a basic one, so its later transactions may write.
   void note_grants_to_user();
   const std::string& database() const { return database_; }
+  void allow_replication_commands() { takes_replication_commands_ = true; }
+  bool takes_replication_commands() const { return takes_replication_commands_; }
   const StatementLimits& limits() const { return limits_; }
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
@@ -160,6 +162,7 @@ class Settings {
   std::string session_user_;
   std::optional<std::string> role_;
   std::optional<std::string> definer_;
+  bool takes_replication_commands_ = false;
 };
 
 }  // namespace spillway::sql

@@ -9,6 +9,7 @@
 #include "sql/ddl/grants.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/owners.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
 #include "sql/planner/variables.h"
@@ -72,6 +73,16 @@ class StatementPlanner {
   }
   CommandPointer operator()(const ast::AlterSequenceStmt& node) {
     return ddl("ALTER SEQUENCE", alter_sequence, node);
+  }
+  CommandPointer operator()(const ast::PublicationStmt& node) {
+    using enum ast::PublicationStmt::Action;
+    const auto* tag = node.action == create ? "CREATE PUBLICATION"
+                      : node.action == drop ? "DROP PUBLICATION"
+                                            : "ALTER PUBLICATION";
+    return ddl(tag, change_publication, node);
+  }
+  CommandPointer operator()(const ast::ReplicaIdentityStmt& node) {
+    return ddl("ALTER TABLE", set_replica_identity, node);
   }
   CommandPointer operator()(const ast::TruncateStmt& node) {
     return ddl("TRUNCATE TABLE", truncate_tables, node);

@@ -41,11 +41,7 @@ constexpr ComputedRelation all_empty_relations[] = {
     {"pg_policy", 3256,
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], polqual text?,"
      " polwithcheck text?"},
-    {"pg_publication", 6104,
-     "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
-     "pubdelete bool, pubtruncate bool, pubviaroot bool"},
     {"pg_publication_namespace", 6237, "oid oid, pnpubid oid, pnnspid oid"},
-    {"pg_publication_rel", 6106, "oid oid, prpubid oid, prrelid oid, prqual text?, prattrs int2vector"},
     {"pg_range", 3541,
      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
      "rngcanonical regproc, rngsubdiff regproc"},
@@ -91,12 +87,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "qual text, with_check text"},
     {"pg_prepared_xacts", 12203,
      "transaction oid, gid text, prepared timestamptz, owner name, database name"},
-    {"pg_publication_tables", 12204,
-     "pubname name, schemaname name, tablename name, attnames name[], rowfilter text"},
-    {"pg_replication_slots", 12205,
-     "slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool, active bool,"
-     " active_pid int4, xmin oid, catalog_xmin oid, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, "
-     "wal_status text, safe_wal_size int8, two_phase bool"},
     {"pg_rules", 12206, "schemaname name, tablename name, rulename name, definition text"},
     {"pg_seclabels", 12207,
      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "

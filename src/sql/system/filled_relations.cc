@@ -7,6 +7,7 @@
 #include "sql/system/extensions.h"
 #include "sql/system/objects.h"
 #include "sql/system/partitions.h"
+#include "sql/system/publications.h"
 #include "sql/system/relations.h"
 #include "sql/system/roles.h"
 #include "sql/system/sessions.h"
@@ -107,6 +108,20 @@ constexpr ComputedRelation all_filled_relations[] = {
      "proargmodes char[], proargnames text[], proargdefaults text?, protrftypes oid[], prosrc text, "
      "probin text?, prosqlbody text?, proconfig text[], proacl text[]",
      fill_functions},
+    {"pg_publication", 6104,
+     "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
+     "pubdelete bool, pubtruncate bool, pubviaroot bool",
+     fill_publications},
+    {"pg_publication_rel", 6106, "oid oid, prpubid oid, prrelid oid, prqual text?, prattrs int2vector",
+     fill_publication_members},
+    {"pg_publication_tables", 12204,
+     "pubname name, schemaname name, tablename name, attnames name[], rowfilter text?",
+     fill_publication_tables},
+    {"pg_replication_slots", 12205,
+     "slot_name name, plugin name, slot_type text, datoid oid, database name, temporary bool, active bool,"
+     " active_pid int4?, xmin oid?, catalog_xmin oid?, restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, "
+     "wal_status text, safe_wal_size int8?, two_phase bool",
+     fill_replication_slots},
     {"pg_rewrite", oids::pg_rewrite,
      "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, "
      "ev_action text",

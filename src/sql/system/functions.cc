@@ -157,8 +157,6 @@ int64_t own_temporary_schema(Call call) {
   return space == nullptr ? 0 : static_cast<int64_t>(space->id);
 }
 
-bool is_publishable(Value /*relation*/) { return false; }
-
 }  // namespace
 
 Routines description_routines() {
@@ -174,7 +172,6 @@ Routines description_routines() {
       {"pg_get_indexdef", {oid, int4, boolean}, text, strict<index_definition>, stable},
       {"pg_get_userbyid", {oid}, name, strict<user_name>, stable},
       {"pg_my_temp_schema", {}, oid, strict<own_temporary_schema>, stable},
-      {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, stable},
       {"pg_table_is_visible", {oid}, boolean, strict<table_is_visible>, stable},
       {"pg_type_is_visible", {oid}, boolean, strict<type_is_visible>, stable},
   };

@@ -10,6 +10,7 @@
 #include "sql/system/object_names.h"
 #include "sql/system/objects.h"
 #include "sql/system/partitions.h"
+#include "sql/system/publications.h"
 #include "sql/system/relations.h"
 #include "sql/system/roles.h"
 #include "sql/system/sessions.h"
@@ -67,8 +68,8 @@ Routines routines_of(ObjectId space) {
        {absent_feature_routines(), acl_routines(), advisory_lock_routines(), builtin_description_routines(),
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
         object_name_routines(), stored_function_routines(), object_routines(), partition_routines(),
-        privilege_routines(), session_control_routines(), size_routines(), monitoring_routines(),
-        statement_statistics_routines()}) {
+        publication_routines(), privilege_routines(), session_control_routines(), size_routines(),
+        monitoring_routines(), statement_statistics_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -81,7 +81,7 @@ uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& l
     const Table& table = writer.table();
     const bool needs_values = parts_.change || parts_.returning.columns || table.indexes.size() > 1 ||
                               !writer.references().is_empty() || *table.has_shared_rows ||
-                              execution.plan().calls_functions;
+                              execution.plan().calls_functions || writer.is_published();
     if (failure.state != sqlstate::data_corrupted || needs_values) throw;
     is_torn = true;
   }

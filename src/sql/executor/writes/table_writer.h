@@ -6,6 +6,7 @@
 //   to
 //       that of its partition, and moves a row whose key has changed.
 //   W5. Each change is queued for its AFTER triggers. The caller asks the BEFORE triggers, by admits().
+//   W6. Each change of a published table is captured for the change feed, so its rows must be whole.
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
@@ -19,6 +20,7 @@
 #include "sql/executor/table_triggers.h"
 #include "sql/executor/writes/entry_queue.h"
 #include "sql/executor/writes/table_references.h"
+#include "sql/feed/published_table.h"
 #include "sql/rows/index_format.h"
 #include "sql/rows/row_format.h"
 
@@ -42,6 +44,8 @@ class TableWriter {
   void leave_unchanged_all_but(std::vector<bool> touched_columns);
   // Those that its checks, indexes and foreign keys look at.
   std::vector<uint16_t> columns_in_rules() const;
+  void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
+  bool is_published() const { return published_ != nullptr; }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
 
   // As in TableTriggers.
@@ -117,6 +121,7 @@ class TableWriter {
   std::vector<bool> touched_columns_;
   PartSet unchanged_parts_ = 0;
   std::shared_ptr<const TableTriggers> triggers_;  // Null if none can fire.
+  std::shared_ptr<const PublishedTable> published_;
   std::vector<uint16_t> required_columns_;
   std::span<const Index> secondary_indexes_;
   std::vector<TableWriter> partitions_;

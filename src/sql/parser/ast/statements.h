@@ -20,7 +20,26 @@ struct Stmt
             GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
             struct PrepareStmt, struct ExecuteStmt, struct CreateFunctionStmt, struct AlterFunctionStmt,
             struct DoStmt, struct CallStmt, struct CreateCompositeStmt, struct CreateTriggerStmt,
-            struct AlterTriggerStmt, struct RefusedStmt> {};
+            struct AlterTriggerStmt, struct PublicationStmt, struct ReplicaIdentityStmt, struct RefusedStmt> {
+};
+
+struct PublicationStmt {
+  enum class Action : uint8_t { create, add_tables, drop_tables, set, drop, set_owner };
+
+  Action action;
+  Identifiers names;
+  List<ObjectName> tables = {};
+  List<Option> options = {};
+  bool all_tables = false;
+  bool if_exists = false;
+  std::string_view owner = {};
+};
+
+struct ReplicaIdentityStmt {
+  ObjectName table;
+  bool is_full;
+  bool if_exists;
+};
 
 // From STDIN or to STDOUT.
 struct CopyStmt {

@@ -214,6 +214,12 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
   if (type != ast::ObjectType::table) {
     unsupported(fmt::format("ALTER {} ... {}", feature_name(raw.objtype), feature_name(first.subtype)));
   }
+  if (raw.n_cmds == 1 && first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity) {
+    const std::string_view identity = first.def->replica_identity_stmt->identity_type;
+    reject(identity != "d" && identity != "f", "a replica identity other than DEFAULT or FULL");
+    return make<ast::Stmt>(
+        ast::ReplicaIdentityStmt{table_name(*raw.relation), identity == "f", raw.missing_ok != 0});
+  }
   const auto action = [&](const RawNode& node) { return alter_action(*node.alter_table_cmd); };
   return make<ast::Stmt>(ast::AlterTableStmt{table_name(*raw.relation),
                                              each(nodes(raw.cmds, raw.n_cmds), action), raw.missing_ok != 0});

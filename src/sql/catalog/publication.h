@@ -1,0 +1,43 @@
+// A publication: the tables of one database whose changes a consumer of the change feed may ask for.
+//   PU1. It does not depend on its tables. The id of one that was dropped stays in it, and means nothing.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/object.h"
+#include "sql/catalog/schema.h"
+
+namespace spillway::sql {
+
+struct Publication final : ObjectOfKind<Publication, ObjectKind::publication> {
+  // Its parent is the database, but a schema may have the same name.
+  static std::string key_of(std::string_view name) { return std::string(1, '\0').append(name); }
+
+  std::vector<std::string_view> names() const override { return {key}; }
+  size_t bytes() const override {
+    return TreelessObject::bytes() + name_bytes + tables.size() * sizeof(ObjectId);
+  }
+
+  bool lists(ObjectId table) const;
+  // Whether the partition's changes go by the name of its partitioned table.
+  bool shows_as_whole(const Table& table) const {
+    return via_root && table.is_partition() && lists(table.partition_of.table);
+  }
+  // Whether changes go by this table's name.
+  bool shows(const Table& table) const;
+  std::vector<const Table*> shown_tables(const Schema& schema) const;
+
+  std::string key;
+  bool has_all_tables = false;
+  std::vector<ObjectId> tables;
+  std::string actions = "IUDT";  // The letters of pgoutput's messages.
+  bool via_root = false;
+};
+
+std::vector<const Publication*> publications_of(const Schema& schema, ObjectId database);
+// Null if there is none.
+const Publication* find_publication(const Schema& schema, ObjectId database, std::string_view name);
+
+}  // namespace spillway::sql

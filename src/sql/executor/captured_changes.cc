@@ -1,0 +1,118 @@
+#include "sql/executor/captured_changes.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
+#include "sql/feed/replication_slots.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t most_unspilled_bytes = 4 * feed_piece_bytes;
+constexpr size_t most_idle_bytes = 1 * KiB;
+
+}  // namespace
+
+template <typename AppendMessage>
+void CapturedChanges::add(const PublishedTable& table, AppendMessage append_message) {
+  apply_rollback();
+  if (std::ranges::count(description_ids_, table.id()) == 0) {
+    const auto refusal = MemoryRefusal::forbidden();  // The two outlast a rollback to a savepoint.
+    description_ids_.push_back(table.id());
+    Encoder(descriptions_).put_sized(table.description());
+  }
+  if (bytes() == 0) tail_.resize(sizeof(FeedHeader));
+  const size_t start = tail_.size();
+  Encoder(tail_).put(uint32_t{0}).put(table.id());
+  append_message();
+  spillway::store(&tail_[start], static_cast<uint32_t>(tail_.size() - start - sizeof(uint32_t)));
+  if (tail_.size() < most_unspilled_bytes) return;
+
+  if (!file_) file_.emplace(session_.workspace.temporary_space(), session_.settings.user());
+  const size_t pieces = tail_.size() / feed_piece_bytes;
+  const auto refusal = MemoryRefusal::forbidden();
+  file_->append(Bytes(tail_).substr(0, pieces * feed_piece_bytes));
+  for (size_t i = 0; i < pieces; ++i)
+    spilled_.push_back(std::exchange(file_bytes_, file_bytes_ + feed_piece_bytes));
+  tail_.erase(0, pieces * feed_piece_bytes);
+}
+
+void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row) {
+  if (table.publishes(PublishedTable::action_of(old_row, new_row)))
+    add(table, [&] { table.append_message(old_row, new_row, tail_); });
+}
+
+// The sender makes one message of all that follow each other.
+void CapturedChanges::add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity) {
+  if (table.publishes('T'))
+    add(table,
+        [&] { tail_.append({'T', static_cast<char>((cascades ? 1 : 0) | (restarts_identity ? 2 : 0))}); });
+}
+
+void CapturedChanges::keep_first(uint64_t bytes) { kept_bytes_ = bytes; }
+
+void CapturedChanges::apply_rollback() {
+  if (!kept_bytes_) return;
+  if (const size_t whole = *kept_bytes_ / feed_piece_bytes; whole < spilled_.size()) {
+    tail_ = read_piece(whole).substr(sizeof(uint32_t));
+    spilled_.resize(whole);
+  }
+  tail_.resize(*kept_bytes_ - spilled_.size() * feed_piece_bytes);
+  kept_bytes_.reset();
+}
+
+// As it is stored.
+Bytes CapturedChanges::read_piece(size_t number) {
+  piece_.clear();
+  Encoder(piece_).put(static_cast<uint32_t>(number));
+  if (number >= spilled_.size())
+    return piece_.append(tail_, (number - spilled_.size()) * feed_piece_bytes, feed_piece_bytes);
+  piece_.resize(sizeof(uint32_t) + feed_piece_bytes);
+  file_->read(spilled_[number], std::span(piece_).last(feed_piece_bytes));
+  return piece_;
+}
+
+void CapturedChanges::store() {
+  apply_rollback();
+  const uint64_t total = bytes();
+  if (total == 0) return;
+  const FeedHeader header{total, session_.clock_timestamp(),
+                          session_.search_path().database().value_or(ObjectId{})};
+  const FeedLog::Reservation& place =
+      reservation_.emplace(session_.workspace.replication_slots().log(), total, description_ids_);
+  if (place.tree() == TreeId{}) return;
+
+  Transaction& transaction = session_.transaction;
+  Decoder descriptions(descriptions_);
+  for (const DescriptionId id : description_ids_) {
+    const Bytes description = descriptions.get_sized();
+    if (std::ranges::count(place.missing_descriptions(), id) > 0)
+      or_fail(transaction.put(place.tree(), description_key(id, place.begin()), description));
+  }
+  const auto stripe = static_cast<uint8_t>(io::worker_index() % feed_stripes);
+  for (uint64_t number = 0; number * feed_piece_bytes < total; ++number) {
+    read_piece(number);
+    if (number == 0) spillway::store(&piece_[sizeof(uint32_t)], header);
+    const FeedPosition end{raw(place.begin()) + std::min(total, (number + 1) * feed_piece_bytes)};
+    or_fail(transaction.put(place.tree(), piece_key(stripe, end), piece_));
+  }
+}
+
+void CapturedChanges::end(bool has_committed) {
+  if (reservation_ && has_committed) reservation_->note_commit();
+  reservation_.reset();
+  for (std::string* buffer : {&tail_, &descriptions_, &piece_}) {
+    buffer->clear();
+    if (buffer->capacity() > most_idle_bytes) buffer->shrink_to_fit();
+  }
+  description_ids_.clear();
+  kept_bytes_.reset();
+  std::vector<uint64_t>().swap(spilled_);
+  file_.reset();
+  file_bytes_ = 0;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,54 @@
+// CapturedChanges gathers what one session's transaction does to published tables, and stores that in the
+// FeedLog with its commit. Beyond a few pieces they wait in a temporary file.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "sql/executor/temporary_space.h"
+#include "sql/feed/feed_log.h"
+#include "sql/feed/published_table.h"
+
+namespace spillway::sql {
+
+class SessionState;
+
+class CapturedChanges {
+ public:
+  explicit CapturedChanges(SessionState& session) : session_(session) {}
+
+  // As in PublishedTable::action_of().
+  void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
+  void add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity);
+
+  // For savepoints.
+  uint64_t bytes() const { return kept_bytes_.value_or(spilled_.size() * feed_piece_bytes + tail_.size()); }
+  void keep_first(uint64_t bytes);
+
+  // The last thing before the commit. The next must be end(), since consumers wait for it (FL2).
+  void store();
+  void end(bool has_committed);
+
+ private:
+  template <typename AppendMessage>
+  void add(const PublishedTable& table, AppendMessage append_message);
+  void apply_rollback();
+  Bytes read_piece(size_t number);
+
+  SessionState& session_;
+  std::string tail_;               // What follows the spilled pieces.
+  std::vector<uint64_t> spilled_;  // The offset of each in the file.
+  uint64_t file_bytes_ = 0;
+  // A rollback must not fail, so it only notes this. The next call reads the piece back that was cut.
+  std::optional<uint64_t> kept_bytes_;
+  std::optional<TemporaryFile> file_;
+  std::vector<DescriptionId> description_ids_;
+  std::string descriptions_;  // One for each of those, with its size.
+  std::string piece_;
+  std::optional<FeedLog::Reservation> reservation_;
+};
+
+}  // namespace spillway::sql

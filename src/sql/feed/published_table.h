@@ -1,0 +1,69 @@
+// PublishedTable turns the changes of one table into messages of PostgreSQL's plugin pgoutput. It is part of
+// a plan, and immutable.
+//   PT1. Whoever sends those messages needs no schema of their time. All else that it must know is in the
+//        table's description, which is stored beside them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "sql/catalog/schema.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+enum class DescriptionId : uint64_t {};  // A hash of the description.
+
+struct TableDescription {
+  struct Relation {
+    ObjectId id{};
+    std::vector<std::string> messages;  // Those that must be sent before its first change.
+  };
+  struct Listing {
+    std::string publication;
+    std::string actions;
+    bool is_as_whole = false;
+  };
+
+  std::string encode() const;
+  static TableDescription decode(Bytes bytes);
+
+  Relation own;
+  Relation whole;  // The partitioned table, for a partition.
+  std::vector<Listing> listings;
+};
+
+class PublishedTable {
+ public:
+  // Null if no publication has the table.
+  static std::shared_ptr<const PublishedTable> of(const Schema& schema, const Table& table);
+  PublishedTable(const Table& table, const TableDescription& description);
+
+  DescriptionId id() const { return id_; }
+  const std::string& description() const { return description_; }
+  bool publishes(char action) const { return actions_.find(action) != std::string::npos; }
+
+  // An insert has no old row, and a deletion no new one.
+  static char action_of(const Value* old_row, const Value* new_row) {
+    return old_row == nullptr ? 'I' : new_row == nullptr ? 'D' : 'U';
+  }
+  void append_message(const Value* old_row, const Value* new_row, std::string& out) const;
+
+ private:
+  template <typename FormOf>
+  void append_tuple(const Value* row, std::string& out, FormOf form_of) const;
+
+  const Table& table_;
+  const std::string description_;
+  const DescriptionId id_;
+  const std::vector<bool> is_identity_;  // By column.
+  std::string actions_;
+};
+
+// XX001.
+[[noreturn]] void fail_damaged_feed();
+
+}  // namespace spillway::sql

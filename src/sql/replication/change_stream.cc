@@ -1,0 +1,149 @@
+#include "sql/replication/change_stream.h"
+
+#include <endian.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <utility>
+
+#include "base/codec.h"
+#include "sql/catalog/publication.h"
+#include "sql/executor/workspace.h"
+#include "sql/replication/feed_reader.h"
+#include "sql/replication/slot_creation.h"
+#include "sql/types/codecs/big_endian.h"
+
+namespace spillway::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration pause_when_caught_up = 5ms;
+constexpr io::Duration time_between_listens = 100ms;
+constexpr io::Duration time_between_keepalives = 10s;
+constexpr io::Duration patience_with_consumer = 60s;
+
+class ChangeStream {
+ public:
+  ChangeStream(SessionState& session, const ReplicationSlot& slot, FeedPosition start,
+               std::vector<std::string> publications)
+      : session_(session),
+        slots_(session.workspace.replication_slots()),
+        slot_(slot.name),
+        reader_(session.catalog.catalog().database(), slots_, slot.database, std::move(publications), start) {
+  }
+
+  void run() {
+    session_.client.begin_copy_both();
+    for (bool goes_on = true; goes_on;) {
+      check_for_interrupts();
+      const FeedPosition settled = slots_.log().settled();
+      const FeedReader::Batch* batch = reader_.read();
+      session_.catalog.refresh();
+      session_.rights.follow(/*begins_transaction=*/false);
+      require_right_to_replicate(session_);
+      if (batch != nullptr) send(*batch);
+      // Pausing also under traffic makes the batches large.
+      const bool has_caught_up = batch == nullptr || reader_.reached() >= settled;
+      if (has_caught_up || io::now() >= listened_at_ + time_between_listens)
+        goes_on = listen(has_caught_up ? pause_when_caught_up : 1ms);
+    }
+    session_.client.end_copy_out();
+  }
+
+ private:
+  // A partition can be read through its table. One that has been dropped has no grants left to go by.
+  void require_right_to_read(ObjectId id, ObjectId whole) {
+    SessionRights& rights = session_.rights;
+    const Schema& schema = *session_.catalog.schema();
+    for (const ObjectId each : {id, whole}) {
+      if (const auto* table = schema.find<Table>(each);
+          table != nullptr && rights.holds(*table, Privileges::select))
+        return;
+    }
+    if (const auto* table = schema.find<Table>(id)) fail_permission_denied(*table);
+    if (!rights.authority().has(predefined_role::read_all_data))
+      fail(sqlstate::insufficient_privilege,
+           "only a member of pg_read_all_data may read the changes of a dropped table");
+  }
+
+  void send(const FeedReader::Batch& batch) {
+    for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
+    const int64_t now = session_.clock_timestamp();
+    for (Decoder in(batch.messages); !in.at_end();) {
+      check_for_interrupts();
+      const auto position = in.get<uint64_t>();
+      message_ = "w";
+      append_big_endian<uint64_t>(message_, position);
+      append_big_endian<uint64_t>(message_, position);
+      append_big_endian<int64_t>(message_, now);
+      session_.client.write_copy_data(message_.append(in.get_sized()));
+    }
+  }
+
+  void send_keepalive() {
+    message_ = "k";
+    append_big_endian<uint64_t>(message_, raw(reader_.reached()));
+    append_big_endian<int64_t>(message_, session_.clock_timestamp());
+    message_ += io::now() >= heard_at_ + time_between_keepalives ? '\1' : '\0';  // Whether it should answer.
+    session_.client.write_copy_data(message_);
+    told_ = reader_.reached();
+    told_at_ = io::now();
+  }
+
+  // False if the client has ended the stream.
+  bool listen(io::Duration patience) {
+    if (io::now() >= told_at_ + (told_ == reader_.reached() ? time_between_keepalives : time_between_listens))
+      send_keepalive();
+    listened_at_ = io::now();
+    const auto take = [this](Bytes reply) {
+      constexpr size_t flushed_at = 1 + sizeof(uint64_t);
+      heard_at_ = io::now();
+      if (!reply.starts_with('r') || reply.size() < flushed_at + sizeof(uint64_t)) return;
+      slots_.confirm(slot_, std::min(FeedPosition{be64toh(load<uint64_t>(reply.data() + flushed_at))},
+                                     reader_.reached()));
+    };
+    if (!session_.client.exchange_copy_data(patience, take)) return false;
+    // Otherwise a consumer whose machine has vanished would keep its successor from the slot.
+    if (listened_at_ > heard_at_ + patience_with_consumer)
+      fail(sqlstate::admin_shutdown, "terminating connection due to replication timeout");
+    return true;
+  }
+
+  SessionState& session_;
+  ReplicationSlots& slots_;
+  const std::string slot_;
+  FeedReader reader_;
+  std::string message_;
+  FeedPosition told_ = FeedPosition::endless;
+  io::Instant told_at_;
+  io::Instant listened_at_;
+  io::Instant heard_at_ = io::now();
+};
+
+}  // namespace
+
+void stream_changes(SessionState& session, std::string_view name, FeedPosition start,
+                    std::vector<std::string> publications) {
+  reject(session.settings.client_encoding() != nullptr, "replication in another encoding than UTF8");
+  ReplicationSlots& slots = session.workspace.replication_slots();
+  const auto claim = std::make_shared<const int32_t>(session.backend_id());
+  const ReplicationSlot slot = slots.claim(name, claim);
+  if (slot.database != session.search_path().database())
+    fail(sqlstate::object_not_in_prerequisite_state,
+         R"(replication slot "{}" was not created in this database)", name);
+  if (start > slots.log().settled())
+    fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
+         to_string(start));
+  for (const std::string& publication : publications) {
+    if (find_publication(*session.catalog.schema(), slot.database, publication) == nullptr)
+      fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", publication);
+  }
+  // It runs for months, so it is no transaction and has no timeout.
+  session.block.rollback();
+  session.transaction.begin_statement();
+  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(publications)).run();
+}
+
+}  // namespace spillway::sql

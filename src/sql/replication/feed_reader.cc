@@ -1,0 +1,206 @@
+#include "sql/replication/feed_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <endian.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/types/codecs/big_endian.h"
+#include "sql/types/interrupts.h"
+
+namespace spillway::sql {
+namespace {
+
+constexpr size_t feed_batch_bytes = 512 * KiB;
+constexpr size_t most_known_tables = 4096;
+
+}  // namespace
+
+FeedReader::FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
+                       std::vector<std::string> publications, FeedPosition start)
+    : slots_(slots),
+      database_(in_database),
+      publications_(std::move(publications)),
+      transaction_(database, Confirmation::deferred),
+      scanned_(start),
+      reached_(start) {}
+
+const FeedReader::Batch* FeedReader::read() {
+  const FeedLog& log = slots_.log();
+  const FeedPosition recorded = slots_.recorded_end();
+  const FeedPosition settled = log.settled();
+  const std::deque<FeedLog::Segment> segments = log.segments();
+  const FeedLog::Segment& segment = *std::ranges::upper_bound(segments, scanned_, {}, &FeedLog::Segment::end);
+
+  const absl::Cleanup end = [this] {  // FR2.
+    view_.reset();
+    transaction_.rollback();
+  };
+  or_fail(transaction_.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  or_fail(transaction_.lock_tree(segment.tree, LockMode::shared));
+  if (scanned_ < log.first_kept()) {
+    SqlError error(sqlstate::object_not_in_prerequisite_state,
+                   "the replication slot has lost changes that it had yet to send");
+    error.hint = "It fell behind by more than max_slot_wal_keep_size. Drop it, and copy the tables anew.";
+    throw error;
+  }
+  const bool has_news = scanned_ < settled;
+  batch_.messages.clear();
+  batch_.tables.clear();
+  if (has_news) {
+    read_segment(segment, std::min(settled, segment.end));
+    or_fail(transaction_.confirm());  // FR1.
+  }
+  if (recorded <= scanned_) reached_ = std::max(reached_, recorded);
+  return has_news ? &batch_ : nullptr;
+}
+
+void FeedReader::read_segment(const FeedLog::Segment& segment, FeedPosition until) {
+  // The latest, since a commit that is settled need not be durable yet.
+  view_.emplace(or_fail(transaction_.view(ViewPurpose::locking)));
+  tree_ = segment.tree;
+  std::vector<std::unique_ptr<Cursor>> stripes;
+  for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
+    const std::string begin = piece_key(stripe, FeedPosition{raw(scanned_) + 1});
+    const std::string end = piece_key(stripe, FeedPosition{raw(until) + 1});
+    auto cursor = std::make_unique<Cursor>(or_fail(view_->scan(tree_, {begin, end})));
+    if (or_fail(cursor->next())) stripes.push_back(std::move(cursor));
+  }
+  for (size_t bytes = 0; !stripes.empty();) {
+    check_for_interrupts();
+    const auto first =
+        std::ranges::min_element(stripes, {}, [](const auto& cursor) { return end_of_piece(cursor->key()); });
+    Cursor& cursor = **first;
+    bytes += cursor.value().size();
+    if (!take_piece(end_of_piece(cursor.key()), cursor.value()) || bytes >= feed_batch_bytes) return;
+    if (!or_fail(cursor.next())) stripes.erase(first);
+  }
+  scanned_ = until;
+}
+
+bool FeedReader::take_piece(FeedPosition end, Bytes value) {
+  Decoder in(value);
+  const uint64_t number = in.get<uint32_t>();
+  const uint64_t begin = raw(end) - (value.size() - sizeof(uint32_t));
+  if (end_ > scanned_) {
+    if (begin != raw(scanned_) || number == 0) fail_damaged_feed();
+  } else if (number > 0) {
+    // The consumer has confirmed a part of a transaction.
+    const FeedPosition first{begin - number * feed_piece_bytes};
+    if (end_ != FeedPosition{} || first >= scanned_) fail_damaged_feed();
+    scanned_ = first;
+    return false;
+  } else {
+    header_ = in.get<FeedHeader>();
+    end_ = FeedPosition{begin + header_.bytes};
+    position_ = FeedPosition{begin + sizeof header_};
+  }
+  if (!in.ok() || end > end_) fail_damaged_feed();
+  scanned_ = end;
+  if (header_.database == database_)
+    unread_.append(value.substr(sizeof(uint32_t) + (number == 0 ? sizeof header_ : 0)));
+
+  size_t taken = 0;
+  for (Decoder changes(unread_); !changes.at_end();) {
+    const Bytes change = changes.get_sized();
+    if (!changes.ok()) break;
+    take_change(change);
+    taken += sizeof(uint32_t) + change.size();
+    position_ = FeedPosition{raw(position_) + sizeof(uint32_t) + change.size()};
+  }
+  unread_.erase(0, taken);
+  if (end < end_) return true;
+  if (!unread_.empty()) fail_damaged_feed();
+  if (std::exchange(has_begun_, false)) add_commit();
+  reached_ = end;
+  return true;
+}
+
+void FeedReader::take_change(Bytes change) {
+  if (change.size() < sizeof(DescriptionId) + 2) fail_damaged_feed();
+  const KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
+  const Bytes message = change.substr(sizeof(DescriptionId));
+  const char action = message.front();
+  if (table.actions.find(action) == std::string::npos) return;
+
+  if (!std::exchange(has_begun_, true)) add_begin();
+  if (action != 'T' || message[1] != truncation_flags_) add_truncation();
+  const auto& [id, announcements] = table.relation;
+  batch_.tables.emplace(id, table.whole);
+  if (std::string& announced = announced_[id]; announced != announcements.back()) {
+    for (const std::string& announcement : announcements) add_message({}, announcement);
+    announced = announcements.back();
+  }
+  if (action == 'T') {
+    truncation_flags_ = message[1];
+    if (std::ranges::count(truncated_, id) == 0) truncated_.push_back(id);
+    return;
+  }
+  if (message.size() <= sizeof id) fail_damaged_feed();
+  add_message(position_, message);
+  // A partition's change may go by the name of its table.
+  store(&batch_.messages[batch_.messages.size() - message.size() + 1], htobe32(static_cast<uint32_t>(id)));
+}
+
+const FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
+  if (const auto known = tables_.find(id); known != tables_.end()) return known->second;
+  const std::string begin = description_key(id, {});
+  const std::string end = description_key(id, FeedPosition::endless);
+  Cursor stored = or_fail(view_->scan(tree_, {begin, end}));
+  if (!or_fail(stored.next())) fail_damaged_feed();
+  const TableDescription description = TableDescription::decode(stored.value());
+
+  KnownTable table{description.own, description.whole.id};
+  for (const auto& [publication, actions, is_as_whole] : description.listings) {
+    if (std::ranges::count(publications_, publication) == 0) continue;
+    table.actions += actions;
+    if (is_as_whole) table.relation = description.whole;
+  }
+  if (table.relation.id == table.whole) std::erase(table.actions, 'T');
+  if (table.relation.messages.empty()) fail_damaged_feed();
+  if (tables_.size() == most_known_tables) {
+    tables_.clear();
+    announced_.clear();
+  }
+  return tables_[id] = std::move(table);
+}
+
+void FeedReader::add_message(FeedPosition position, Bytes message) {
+  Encoder(batch_.messages).put(position).put_sized(message);
+}
+
+void FeedReader::add_truncation() {
+  if (truncated_.empty()) return;
+  std::string message = "T";
+  append_big_endian<uint32_t>(message, truncated_.size());
+  message += truncation_flags_;
+  for (const ObjectId id : std::exchange(truncated_, {}))
+    append_big_endian<uint32_t>(message, static_cast<uint32_t>(id));
+  // Not the transaction's end, which a consumer may confirm only once it has the commit.
+  add_message(FeedPosition{raw(position_) - 1}, message);
+}
+
+// The last byte of a transaction stands for its commit record.
+void FeedReader::add_begin() {
+  std::string message = "B";
+  append_big_endian<uint64_t>(message, raw(end_) - 1);
+  append_big_endian<int64_t>(message, header_.commit_time);
+  constexpr uint32_t first_ordinary_id = 3;
+  append_big_endian<uint32_t>(message,
+                              std::max(static_cast<uint32_t>(raw(end_) / sizeof header_), first_ordinary_id));
+  add_message(position_, message);
+}
+
+void FeedReader::add_commit() {
+  add_truncation();
+  std::string message{'C', '\0'};
+  append_big_endian<uint64_t>(message, raw(end_) - 1);
+  append_big_endian<uint64_t>(message, raw(end_));
+  append_big_endian<int64_t>(message, header_.commit_time);
+  add_message(end_, message);
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,76 @@
+// FeedReader reads the FeedLog for one consumer, and makes the messages of pgoutput from it. One task uses
+// it.
+//   FR1. It gives only durable transactions, whole and in the order of the log, and passes over none that has
+//   a
+//        change for one of the publications.
+//   FR2. It holds no lock and no snapshot between its calls, so a slow consumer holds up nothing.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "sql/feed/replication_slots.h"
+
+namespace spillway::sql {
+
+class FeedReader {
+ public:
+  struct Batch {
+    std::string messages;  // For each, its FeedPosition, its size and its bytes.
+    // The relations that they are about, each with its partitioned table or zero.
+    std::set<std::pair<ObjectId, ObjectId>> tables;
+  };
+
+  // It begins with the first transaction that ends after `start`.
+  FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
+             std::vector<std::string> publications, FeedPosition start);
+
+  // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the log has gone on
+  // without it.
+  const Batch* read();
+  // All transactions that end here or before have been given (RP3).
+  FeedPosition reached() const { return reached_; }
+
+ private:
+  struct KnownTable {
+    TableDescription::Relation relation;
+    ObjectId whole{};
+    std::string actions;
+  };
+
+  void read_segment(const FeedLog::Segment& segment, FeedPosition until);
+  // False if it is no first piece, and the reader has to go back to that.
+  bool take_piece(FeedPosition end, Bytes value);
+  void take_change(Bytes change);
+  const KnownTable& table_described_by(DescriptionId id);
+  void add_message(FeedPosition position, Bytes message);
+  void add_truncation();
+  void add_begin();
+  void add_commit();
+
+  ReplicationSlots& slots_;
+  const ObjectId database_;
+  const std::vector<std::string> publications_;
+  Transaction transaction_;
+  std::optional<View> view_;  // These two, while a segment is read.
+  TreeId tree_{};
+  FeedPosition scanned_;
+  FeedPosition reached_;
+  std::map<DescriptionId, KnownTable> tables_;
+  std::map<ObjectId, std::string> announced_;  // The last message that described each relation.
+  Batch batch_;
+
+  // Of the transaction in hand.
+  FeedHeader header_{};
+  FeedPosition end_{};
+  FeedPosition position_{};  // Of its next change.
+  std::string unread_;       // From there on, as far as its pieces have come.
+  bool has_begun_ = false;
+  std::vector<ObjectId> truncated_;
+  char truncation_flags_ = 0;
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,58 @@
+#include "sql/replication/slot_creation.h"
+
+#include <set>
+
+#include "sql/catalog/engine_errors.h"
+#include "sql/catalog/publication.h"
+#include "sql/executor/workspace.h"
+
+namespace spillway::sql {
+namespace {
+
+// One that began before its table was published has captured nothing, and must not commit after the slot's
+// start. The tables are taken one at a time, so that no payment is caught in a deadlock.
+void await_writers_of_published_tables(SessionState& session, ObjectId database) {
+  Transaction& transaction = session.transaction;
+  session.catalog.refresh();
+  or_fail(transaction.confirm());  // Every later statement then knows the publications.
+  std::set<ObjectId> tables;
+  for (const Publication* publication : publications_of(*session.catalog.schema(), database)) {
+    for (const Table* table : publication->shown_tables(*session.catalog.schema()))
+      tables.insert(table->is_partition() ? table->partition_of.table : table->id);
+  }
+  for (const ObjectId table : tables) {
+    const Savepoint before = or_fail(transaction.savepoint());
+    session.catalog.lock(table, LockMode::sole_writer);
+    or_fail(transaction.rollback_to(before));
+    or_fail(transaction.release(before));
+  }
+}
+
+}  // namespace
+
+void require_right_to_replicate(SessionState& session) {
+  reject(session.settings.show("in_hot_standby") == "on", "replication from a standby");
+  const Authority& authority = session.rights.authority();
+  if (authority.is_superuser) return;
+  const std::optional<Role> role = session.rights.stored().find_role(authority.name);
+  if (!role || !role->replicates)
+    fail(sqlstate::insufficient_privilege, "must be superuser or replication role to use replication slots");
+}
+
+SlotStart create_slot(SessionState& session, std::string_view name, std::string_view plugin,
+                      const ReplicationSlot::Claim& claim) {
+  require_right_to_replicate(session);
+  if (plugin != "pgoutput") unsupported(fmt::format("the output plugin {}", plugin));
+  const std::optional<ObjectId> database = session.search_path().database();
+  if (!database)
+    fail(sqlstate::invalid_catalog_name, R"(database "{}" has been dropped)", session.settings.database());
+  await_writers_of_published_tables(session, *database);
+
+  SlotStart start;
+  start.position = session.workspace.replication_slots().create(
+      {.name = std::string(name), .database = *database, .is_temporary = claim != nullptr, .claim = claim},
+      [&] { start.view.emplace(or_fail(session.transaction.view(ViewPurpose::locking))); });
+  return start;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,164 @@
+#include "sql/system/publications.h"
+
+#include <array>
+#include <vector>
+
+#include "sql/catalog/publication.h"
+#include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
+#include "sql/expression/strict.h"
+#include "sql/replication/slot_creation.h"
+#include "sql/system/row_writer.h"
+#include "sql/types/array.h"
+#include "sql/types/composite.h"
+#include "sql/types/object_reference.h"
+
+namespace spillway::sql::system {
+namespace {
+
+ObjectId own_database(const Execution& execution) {
+  return execution.session().search_path().database().value_or(ObjectId{});
+}
+
+std::vector<const Publication*> own_publications(const RowWriter& writer) {
+  return publications_of(writer.schema(), own_database(writer.execution()));
+}
+
+Value tables_of_publication(Call call, std::string_view name) {
+  const Execution& execution = Execution::of(call.context);
+  const Publication* publication = find_publication(execution.schema(), own_database(execution), name);
+  if (publication == nullptr) fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", name);
+  std::vector<Value> rows;
+  for (const Table* table : publication->shown_tables(execution.schema())) {
+    const std::array fields{Value::of_integer(static_cast<int64_t>(table->id)), Value::null(), Value::null()};
+    rows.push_back(Composite::pack(call.node.type.element(), fields, call.arena()));
+  }
+  return Array::pack(rows, call.arena());
+}
+
+const Table* table_to_publish(Call call, Value relation) {
+  const Object* holder =
+      Execution::of(call.context).session().find_holder(ObjectId{ObjectReference(relation).oid()});
+  return holder != nullptr && raw(holder->id) == ObjectReference(relation).oid() ? holder->as<Table>()
+                                                                                 : nullptr;
+}
+
+bool is_publishable(Call call, Value relation) { return table_to_publish(call, relation) != nullptr; }
+
+Value as_lsn(FeedPosition position) { return Value::of_integer(static_cast<int64_t>(position)); }
+
+Value replica_identity_index(Call call, Value relation) {
+  const Table* table = table_to_publish(call, relation);
+  if (table == nullptr || table->has_full_identity || table->primary_key() == nullptr) return Value::null();
+  return Value::of_integer(static_cast<int64_t>(table->primary_key()->id));
+}
+
+SessionState& session_for_slots(Call call) {
+  reject(Execution::of(call.context).has_helpers(), "a replication slot in a change of a table");
+  return Execution::of(call.context).session();
+}
+
+Value create_logical_slot(Call call, std::string_view name, std::string_view plugin) {
+  const Value position = as_lsn(create_slot(session_for_slots(call), name, plugin, nullptr).position);
+  return Composite::pack(call.node.type, std::array{Value::of_bytes(name), position}, call.arena());
+}
+
+std::string_view drop_slot(Call call, std::string_view name) {
+  SessionState& session = session_for_slots(call);
+  require_right_to_replicate(session);
+  session.workspace.replication_slots().drop(name, session.backend_id());
+  return "";
+}
+
+Value end_of_feed(Call call) {
+  return as_lsn(Execution::of(call.context).workspace().replication_slots().log().settled());
+}
+
+}  // namespace
+
+void fill_publications(RowWriter& writer) {
+  for (const Publication* publication : own_publications(writer)) {
+    const auto has = [&](char action) { return publication->actions.find(action) != std::string::npos; };
+    writer.add({{"oid", publication->id},
+                {"pubname", publication->name},
+                {"pubowner", oid_of_role(writer.execution().session().rights.owner_of(*publication))},
+                {"puballtables", publication->has_all_tables},
+                {"pubinsert", has('I')},
+                {"pubupdate", has('U')},
+                {"pubdelete", has('D')},
+                {"pubtruncate", has('T')},
+                {"pubviaroot", publication->via_root}});
+  }
+}
+
+void fill_publication_members(RowWriter& writer) {
+  uint32_t oid = first_user_oid;  // They have no ids, and pg_dump needs only to tell them apart.
+  for (const Publication* publication : own_publications(writer)) {
+    for (const ObjectId table : publication->tables) {
+      if (writer.schema().find<Table>(table) != nullptr)
+        writer.add({{"oid", oid++}, {"prpubid", publication->id}, {"prrelid", table}});
+    }
+  }
+}
+
+void fill_publication_tables(RowWriter& writer) {
+  for (const Publication* publication : own_publications(writer)) {
+    for (const Table* table : publication->shown_tables(writer.schema())) {
+      std::vector<Value> names;
+      names.reserve(table->columns.size());
+      for (const Column& column : table->columns) names.push_back(Value::of_bytes(column.name));
+      writer.add({{"pubname", publication->name},
+                  {"schemaname", name_of_namespace(writer.schema(), table->parent)},
+                  {"tablename", table->name},
+                  {"attnames", Array::pack(names, writer.arena())},
+                  {"rowfilter", Value::null()}});
+    }
+  }
+}
+
+void fill_replication_slots(RowWriter& writer) {
+  ReplicationSlots& slots = writer.execution().workspace().replication_slots();
+  for (const ReplicationSlot& slot : slots.all()) {
+    const auto* database = writer.schema().find<DatabaseEntry>(slot.database);
+    if (database == nullptr) continue;
+    const ReplicationSlot::Claim claim = slot.claim.lock();
+    const Value position = as_lsn(slot.confirmed);
+    writer.add({{"slot_name", slot.name},
+                {"plugin", "pgoutput"},
+                {"slot_type", "logical"},
+                {"datoid", slot.database},
+                {"database", database->name},
+                {"temporary", slot.is_temporary},
+                {"active", claim != nullptr},
+                {"active_pid", claim ? Value::of_integer(*claim) : Value::null()},
+                {"restart_lsn", position},
+                {"confirmed_flush_lsn", position},
+                {"wal_status", slot.confirmed < slots.log().first_kept() ? "lost" : "reserved"}});
+  }
+}
+
+Routines publication_routines() {
+  using enum TypeId;
+  constexpr Stability each_time = Stability::volatile_call;
+  return {
+      {.name = "pg_create_logical_replication_slot",
+       .parameters = {name, name},
+       .result = record,
+       .evaluator = strict<create_logical_slot>,
+       .stability = each_time,
+       .outputs = {{"slot_name", name}, {"lsn", pg_lsn}}},
+      {"pg_drop_replication_slot", {name}, void_type, strict<drop_slot>, each_time},
+      {.name = "pg_get_publication_tables",
+       .parameters = {text},
+       .result = record,
+       .evaluator = strict<tables_of_publication>,
+       .stability = Stability::stable,
+       .generator = array_elements,
+       .outputs = {{"relid", oid}, {"attrs", int2_vector}, {"qual", text}}},
+      {"pg_get_replica_identity_index", {regclass}, oid, strict<replica_identity_index>, Stability::stable},
+      {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, Stability::stable},
+      {"spillway_feed_lsn", {}, pg_lsn, strict<end_of_feed>, each_time},
+  };
+}
+
+}  // namespace spillway::sql::system

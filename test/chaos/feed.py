@@ -1,0 +1,149 @@
+"""Writers add numbered links to a few chains, and a consumer follows them through a replication slot.
+
+It must get just the links that are there in the end, each chain's in order, and no position may ever stand for two transactions.
+The writers' steps are those of accounts.py, which judges their fates."""
+import select
+import struct
+import time
+
+from psycopg import OperationalError, pq
+
+from . import accounts
+from .checker import Violation
+from .connection import Connection, Lost, Refused
+
+_CHAINS = 4
+_LEVELS = ("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
+_SLOT_IN_USE = "55006"
+
+
+class Consumer(Connection):
+    def __init__(self, dsn, timeout_s=10):
+        super().__init__(f"{dsn} replication=database", timeout_s)
+
+    def start(self, slot, publication, position=0):
+        self._link.send_query(f"START_REPLICATION SLOT {slot} LOGICAL {position >> 32:X}/{position % 2**32:X} "
+                              f"(proto_version '1', publication_names '{publication}')".encode())
+        self._gather(self._failure())
+
+    def _failure(self):
+        result = self._next_result(time.monotonic() + self._timeout_s)
+        if result and result.status != pq.ExecStatus.COPY_BOTH:
+            yield result
+
+    def transactions(self, seconds):
+        """Yields the end of each, and its messages between Begin and Commit."""
+        deadline, messages = time.monotonic() + seconds, []
+        while data := self._next_data(deadline):
+            if data[:1] != b"w":
+                continue
+            messages.append(data[25:])
+            if messages[-1][:1] == b"C":
+                yield struct.unpack_from("!Q", messages[-1], 10)[0], messages[1:-1]
+                messages = []
+
+    def _next_data(self, deadline):
+        try:
+            while time.monotonic() < deadline:
+                size, data = self._link.get_copy_data(1)
+                if size > 0:
+                    return bytes(data)
+                if size < 0:
+                    self._gather(self._failure())
+                    raise Lost("the stream has ended")
+                select.select([self._link.socket], [], [], 0.05)
+                self._link.consume_input()
+        except OperationalError as failure:
+            raise Lost(str(failure)) from None
+        return None
+
+    def confirm(self, position):
+        try:
+            self._link.put_copy_data(struct.pack("!cQQQqB", b"r", position, position, position, 0, 0))
+            self._link.flush()
+        except OperationalError as failure:
+            raise Lost(str(failure)) from None
+
+
+def rows_in(message):
+    """Of an Insert, Update or Delete, by their letters. A value is its text, None, or ... if it has not changed."""
+    rows, offset = {}, 5
+    while offset < len(message):
+        letter, columns = struct.unpack_from("!cH", message, offset)
+        offset += 3
+        row = rows[letter.decode()] = []
+        for _ in range(columns):
+            form, offset = message[offset:offset + 1], offset + 1
+            if form == b"t":
+                start, offset = offset + 4, offset + 4 + struct.unpack_from("!I", message, offset)[0]
+                row.append(message[start:offset].decode())
+            else:
+                row.append(None if form == b"n" else ...)
+    return rows
+
+
+def create_tables(connection):
+    connection.run(["CREATE TABLE chain (id int PRIMARY KEY, links int)",
+                    f"INSERT INTO chain SELECT generate_series(1, {_CHAINS}), 0",
+                    "CREATE TABLE link (token bigint PRIMARY KEY, chain int, number int, filler text)",
+                    "CREATE TABLE last_word (word bigint)",
+                    "CREATE PUBLICATION links FOR TABLE link, last_word"])
+    connection.run(["SELECT pg_create_logical_replication_slot('follower', 'pgoutput')"])
+
+
+def add_link(dialogue):
+    draws, chain = dialogue.random, dialogue.random.randint(1, _CHAINS)
+    [[number]] = dialogue.ask(f"BEGIN ISOLATION LEVEL {draws.choice(_LEVELS)}",
+                              f"UPDATE chain SET links = links + 1 WHERE id = {chain} RETURNING links")
+    dialogue.steps.append(["transfer", dialogue.token, 1])
+    values = f"{dialogue.token}, {chain}, {number}, repeat('x', {draws.choice([0, 0, 0, 0, 3000, 40_000])})"
+    dialogue.ask("SAVEPOINT s", f"INSERT INTO link VALUES (-{values})", "ROLLBACK TO s", f"INSERT INTO link VALUES ({values})")
+    if draws.random() < 0.9:
+        dialogue.commit()
+
+
+def _inserts(position, messages):
+    return [["fed", position, *map(int, rows_in(message)["N"][:3])] for message in messages if message[:1] == b"I"]
+
+
+def follow(dialogue):
+    consumer = Consumer.to_leader(dialogue.dsns)
+    try:
+        consumer.start("follower", "links")
+        for position, messages in consumer.transactions(seconds=3):
+            dialogue.steps += _inserts(position, messages)
+            consumer.confirm(position)
+    except Refused as refusal:
+        if refusal.sqlstate != _SLOT_IN_USE:
+            raise
+    finally:
+        consumer.close()
+
+
+CLIENTS = 4 * [([add_link], 0.01)] + [([follow], 0.02)]
+
+
+def read_final(connection):
+    word, steps = time.time_ns(), []
+    connection.run([f"INSERT INTO last_word VALUES ({word})"])
+    consumer = Consumer(connection.dsn)
+    try:
+        consumer.start("follower", "links")
+        for position, messages in consumer.transactions(seconds=60):
+            steps += _inserts(position, messages)
+            if steps[-1][2] == word:
+                return {"audit": [], "fed": steps, "entries": {token: 1 for token, in connection.run(["SELECT token FROM link"])[0]}}
+    finally:
+        consumer.close()
+    raise Lost("the feed has not come to its end")
+
+
+def check(history, final):
+    steps = [step for transaction in history for step in transaction.steps] + final["fed"]
+    fed = sorted({tuple(step[1:]) for step in steps if step[0] == "fed" and step[3:]})
+    tokens, stored = {token for _, token, _, _ in fed}, set(map(int, final["entries"]))
+    chains = [[number for _, _, own, number in fed if own == chain] for chain in range(1, _CHAINS + 1)]
+    flaws = {"fed but not committed": tokens - stored, "committed but not fed": stored - tokens,
+             "position used twice": len(fed) - len({position for position, *_ in fed}),
+             "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))]}
+    return accounts.check(history, final) + [Violation(kind, str(found)[:1000]) for kind, found in flaws.items() if found]

@@ -1,0 +1,199 @@
+"""The change feed, read by PostgreSQL's own consumers and by one that shows each message."""
+import contextlib
+import random
+import subprocess
+
+import psycopg
+import pytest
+
+from chaos.connection import Refused
+from chaos.feed import Consumer, rows_in
+from harness import Background, eventually
+from postgres import PROGRAMS, Postgres
+
+BOOKS = """
+CREATE TYPE mood AS ENUM ('calm', 'cross');
+CREATE TABLE account (id int PRIMARY KEY, balance numeric(12, 2), profile text, mood mood, tags text[], facts jsonb);
+CREATE TABLE entry (id bigint, day int, account int REFERENCES account ON DELETE CASCADE, at timestamptz, PRIMARY KEY (id, day))
+  PARTITION BY RANGE (day);
+CREATE TABLE early PARTITION OF entry FOR VALUES FROM (0) TO (5);
+CREATE TABLE late PARTITION OF entry DEFAULT;
+CREATE TABLE note (number int, body bytea);
+"""
+CHANGES = [
+    "UPDATE account SET balance = balance + {few}.25, mood = 'cross' WHERE id = {account}",
+    "UPDATE account SET profile = repeat('é{few}', 3000), tags = ARRAY['a b', NULL], facts = '[{few}]' WHERE id = {account}",
+    "INSERT INTO account VALUES ({account}, 0) ON CONFLICT (id) DO UPDATE SET balance = account.balance - 1",
+    "DELETE FROM account WHERE id = {account}; INSERT INTO account VALUES ({account}, 1)",
+    "INSERT INTO entry SELECT {token} + n, n, {account}, now() FROM generate_series(0, {few}) n",
+    "MERGE INTO account USING (SELECT {account} AS wanted) one ON id = wanted WHEN MATCHED THEN UPDATE SET balance = {few}",
+    "UPDATE entry SET day = {few} WHERE account = {account}",
+    "INSERT INTO note VALUES ({few}, '\\x00ff'), ({few}, NULL), ({few}, convert_to(repeat('{token}', 500), 'UTF8'))",
+    "UPDATE note SET number = number + 1 WHERE number = {few}",
+    "DELETE FROM note WHERE number = {few} + 1",
+    "SAVEPOINT s; UPDATE account SET profile = repeat('x', 200000) WHERE id = {account}; ROLLBACK TO s",
+]
+CONTENTS = ["SELECT * FROM account ORDER BY id", "SELECT * FROM entry ORDER BY id", "SELECT * FROM note ORDER BY 1, 2"]
+
+
+def change_books(cluster, stopping, commits):
+    while not stopping.is_set():
+        with contextlib.suppress(psycopg.OperationalError, psycopg.IntegrityError), cluster.connect() as connection:
+            while not stopping.wait(0.005):
+                level = random.choice(["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+                changes = [change.format(few=random.randrange(10), account=random.randint(1, 500), token=random.getrandbits(60))
+                           for change in random.sample(CHANGES, 3)]
+                connection.execute(";".join([f"BEGIN ISOLATION LEVEL {level}", *changes, random.choice(5 * ["COMMIT"] + ["ROLLBACK"])]))
+                commits.append(None)
+
+
+@pytest.mark.parametrize("via_root", [False, True])
+def test_a_postgres_subscriber_has_the_same_books_after_failovers(start_cluster, via_root):
+    cluster, commits = start_cluster(), []
+    cluster.sql(BOOKS + "INSERT INTO account SELECT n, 100, repeat(md5(n::text), n), 'calm' FROM generate_series(1, 500) n")
+
+    def let_writers_work():
+        wanted = len(commits) + 200
+        eventually(lambda: len(commits) > wanted)
+
+    writers = Background(lambda: change_books(cluster, writers.stopping, commits), count=4)
+    with Postgres() as postgres, psycopg.connect(postgres.dsn, autocommit=True) as replica:
+        replica.execute("ALTER SYSTEM SET wal_retrieve_retry_interval = '100ms'")
+        # It would refuse to truncate the accounts together with just the partitions of the entries.
+        replica.execute(BOOKS + "ALTER TABLE entry DROP CONSTRAINT entry_account_fkey; SELECT pg_reload_conf()")
+        try:
+            with writers:
+                let_writers_work()
+                cluster.sql(f"CREATE PUBLICATION books FOR ALL TABLES WITH (publish_via_partition_root = {via_root})")
+                replica.execute(f"CREATE SUBSCRIPTION copy CONNECTION '{cluster.dsn}' PUBLICATION books")
+                eventually(lambda: replica.execute("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel").fetchone()[0])
+                for victims in (["primary"], ["storage", "primary"], ["standby", "primary"]):
+                    let_writers_work()
+                    for name in [eventually(lambda role=role: cluster.nodes(role))[0]["name"] for role in victims]:
+                        cluster.kill(name)
+                    cluster.up()
+                let_writers_work()
+            eventually(lambda: all(replica.execute(query).fetchall() == cluster.sql(query) for query in CONTENTS))
+            cluster.sql("CREATE TEMP TABLE own (id int); INSERT INTO own VALUES (1); TRUNCATE account, note CASCADE")
+            eventually(lambda: not any(replica.execute(query).fetchall() for query in CONTENTS))
+            replica.execute("DROP SUBSCRIPTION copy")
+            assert cluster.sql("SELECT slot_name FROM pg_replication_slots") == []
+        finally:
+            print(subprocess.check_output(["tail", "-n30", f"{postgres.directory}/log"], text=True))
+
+
+@pytest.fixture
+def feed(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, body text, amount int); CREATE PUBLICATION p FOR TABLE t")
+    cluster.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    with contextlib.closing(Consumer(cluster.dsn)) as consumer:
+        yield consumer
+    eventually(lambda: cluster.sql("SELECT pg_drop_replication_slot('s')"), tolerate=psycopg.errors.ObjectInUse)
+    cluster.sql("DROP TABLE t; DROP PUBLICATION p")
+
+
+def next_changes(consumer):
+    _, messages = next(consumer.transactions(seconds=60))
+    return [(chr(message[0]), rows_in(message)) for message in messages if message[:1] in b"IUD"]
+
+
+def test_a_subscriber_copies_an_idle_table(cluster, feed):
+    cluster.sql("INSERT INTO t VALUES (1)")
+    with Postgres() as postgres, psycopg.connect(postgres.dsn, autocommit=True) as replica:
+        replica.execute("CREATE TABLE t (id int PRIMARY KEY, body text, amount int)")
+        replica.execute(f"CREATE SUBSCRIPTION copy CONNECTION '{cluster.dsn}' PUBLICATION p WITH (binary, streaming)")
+        eventually(lambda: replica.execute("SELECT srsubstate = 'r' FROM pg_subscription_rel").fetchone()[0])
+        cluster.sql("UPDATE t SET amount = 2")
+        eventually(lambda: replica.execute("TABLE t").fetchall() == [(1, None, 2)])
+        replica.execute("DROP SUBSCRIPTION copy")
+
+
+def test_what_each_change_looks_like(cluster, feed):
+    long = 5000 * "x"
+    feed.start("s", "p")
+    cluster.sql(f"INSERT INTO t VALUES (1, '{long}'); UPDATE t SET amount = 5; UPDATE t SET id = 2; DELETE FROM t")
+    assert next_changes(feed) == [("I", {"N": ["1", long, None]}), ("U", {"N": ["1", ..., "5"]}),
+                                  ("U", {"K": ["1", None, None], "N": ["2", ..., "5"]}), ("D", {"K": ["2", None, None]})]
+    cluster.sql("INSERT INTO t VALUES (3); ALTER TABLE t ALTER amount TYPE numeric USING 1; CREATE INDEX ON t (amount); DELETE FROM t")
+    assert [action for action, _ in next_changes(feed)] == ["I", "D"]
+    cluster.sql("ALTER TABLE t REPLICA IDENTITY FULL; ALTER TABLE t ADD more int DEFAULT 7; ALTER PUBLICATION p SET (publish = 'update')")
+    cluster.sql(f"INSERT INTO t VALUES (1, '{long}', 5)")
+    cluster.sql("UPDATE t SET amount = 6")
+    assert next_changes(feed) == [("U", {"O": ["1", long, "5", "7"], "N": ["1", long, "6", "7"]})]
+
+
+def test_a_large_copy_comes_whole_without_what_a_function_took_back(cluster, feed):
+    with cluster.connect() as connection, connection.transaction():
+        with connection.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write("".join(f"{number}\tsome text\t0\n" for number in range(200_000)))
+        connection.execute("DO $$ BEGIN DELETE FROM t; RAISE 'no'; EXCEPTION WHEN OTHERS THEN INSERT INTO t VALUES (200000); END $$")
+    feed.start("s", "p")
+    assert [int(rows["N"][0]) for _, rows in next_changes(feed)] == list(range(200_001))
+
+
+def test_a_slot_begins_where_its_snapshot_ends(cluster, feed):
+    def insert():
+        with cluster.connect() as connection:
+            while not writer.stopping.is_set():
+                connection.execute("INSERT INTO t SELECT coalesce(max(id), 0) + 1 FROM t")
+
+    writer = Background(insert)
+    with writer:
+        for number in range(20):
+            with contextlib.closing(Consumer(feed.dsn)) as consumer, cluster.connect() as reader:
+                [[[_, _, snapshot, _]]] = consumer.run([f"CREATE_REPLICATION_SLOT s{number} TEMPORARY LOGICAL pgoutput"])
+                reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'")
+                [(copied,)] = reader.execute("SELECT count(*) FROM t")
+                consumer.start(f"s{number}", "p")
+                assert next_changes(consumer) == [("I", {"N": [str(copied + 1), None, None]})]
+
+
+def test_pg_recvlogical_goes_on_where_it_stopped(cluster, feed):
+    def receive(*arguments):
+        return subprocess.check_output([PROGRAMS / "pg_recvlogical", "-d", feed.dsn, "--slot=own", *arguments], timeout=60)
+
+    receive("--create-slot", "--plugin=pgoutput")
+    for number in range(3):
+        cluster.sql(f"INSERT INTO t VALUES ({number}, 'word {number}')")
+        [(end,)] = cluster.sql("SELECT spillway_feed_lsn()")
+        output = receive("--start", "--no-loop", "-f-", "-oproto_version=1", "-opublication_names=p", f"--endpos={end}")
+        assert (output.count(b"word"), output.count(b"word %d" % number)) == (1, 1)
+        eventually(lambda: cluster.sql("SELECT NOT active FROM pg_replication_slots WHERE slot_name = 'own'")[0][0])
+    receive("--drop-slot")
+
+
+def test_a_consumer_needs_its_rights(cluster, feed):
+    cluster.sql("CREATE ROLE clerk LOGIN PASSWORD 'a long enough secret'; INSERT INTO t VALUES (1)")
+
+    def read():
+        with contextlib.closing(Consumer(f"{feed.dsn} user=clerk password='a long enough secret'")) as consumer:
+            consumer.start("s", "p")
+            return next_changes(consumer)
+
+    for grant in ("ALTER ROLE clerk REPLICATION", "GRANT SELECT ON t TO clerk"):
+        with pytest.raises(Refused, match="42501"):
+            read()
+        cluster.sql(grant)
+    assert len(read()) == 1
+
+
+def test_a_forgotten_slot_is_lost_and_harms_nobody(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (0); CREATE PUBLICATION p FOR TABLE t")
+    cluster.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '2MB'")
+    with cluster.connect() as old, contextlib.closing(Consumer(cluster.dsn)) as keen, contextlib.closing(Consumer(cluster.dsn)) as late:
+        cluster.sql("SELECT pg_reload_conf(), pg_create_logical_replication_slot(name, 'pgoutput') FROM unnest('{keen,late}'::name[]) name")
+        old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        keen.start("keen", "p")
+
+        def write_more():
+            cluster.sql("UPDATE t SET body = repeat(md5(random()::text), 2000) WHERE id = 0")
+            keen.confirm(next(keen.transactions(seconds=60))[0])
+            return cluster.sql("SELECT slot_name FROM pg_replication_slots WHERE wal_status = 'lost'")
+
+        assert eventually(write_more) == [("late",)]
+        old.execute("INSERT INTO t VALUES (2); COMMIT")
+        assert next_changes(keen) == [("I", {"N": ["2", None]})]
+        with pytest.raises(Refused, match="55000"):
+            late.start("late", "p")
+            next_changes(late)
