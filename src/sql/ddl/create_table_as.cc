@@ -34,6 +34,10 @@ class CreateTableAs final : public Command {
   Completion run(Execution& execution, RowSink& /*rows*/) const override {
     const std::shared_ptr<const Table> table = create(execution);
     if (!table || !statement_.with_data) return {"CREATE TABLE AS"};
+    // The query's plan knows nothing of the table, which its functions must not alter or drop.
+    Plan filling;
+    filling.tables = filling.written_tables = {table->lock_tree()};
+    const TransactionBlock::Use use(execution.session().block, &filling);
     TableFiller filler(execution, *table);
     const Completion completion = query_->run(execution, filler);
     filler.finish();

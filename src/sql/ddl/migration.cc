@@ -151,6 +151,9 @@ class Migration {
       field.is_retired = true;
       appended.push_back(fresh_field(table_, field.column));
     }
+    Plan altering;  // A default's function must not change the table's definition meanwhile.
+    altering.tables = altering.written_tables = {old().lock_tree()};
+    const TransactionBlock::Use use(execution_.session().block, &altering);
     Evaluation evaluate(execution_);
     for (size_t position = 0; position < origins.size(); ++position) {
       if (origins[position].column) continue;

@@ -67,7 +67,9 @@ class BoundReader {
 
   BoundValue read_value(const ast::Expr& written, const Column& column) {
     Evaluation evaluate(execution_);
-    const Value value = evaluate(*bind_default(written, column, planner_));
+    const Expression& bound = *bind_default(written, column, planner_);
+    reject(scratch_.calls_functions, "a user's function in the bound of a partition");
+    const Value value = evaluate(bound);
     if (value.is_null()) return {Kind::null};
     BoundValue made;
     append_key({.type = column.type, .nullable = false}, value, made.key);

@@ -38,3 +38,18 @@ DROP FUNCTION look CASCADE
 INSERT INTO drafts VALUES (7) RETURNING md5(body)
 CREATE FUNCTION first_draft() RETURNS drafts LANGUAGE sql AS 'TABLE drafts' -- 0A000
 CREATE FUNCTION pg_temp.fleeting() RETURNS int LANGUAGE sql AS 'SELECT 1' -- 0A000
+-- CREATE TABLE AS is using its new table.
+CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 0; END'
+CREATE TABLE filled AS SELECT run('CREATE UNIQUE INDEX IF NOT EXISTS once ON filled (run)') FROM generate_series(1, 3)
+CREATE TABLE filled AS SELECT run('ALTER TABLE filled ALTER run TYPE text')
+CREATE TEMP TABLE filled AS SELECT run('DROP TABLE filled')
+SELECT run('TRUNCATE filled') INTO filled
+CREATE TABLE filled AS SELECT run('INSERT INTO filled VALUES (1)') FROM generate_series(1, 3)
+TABLE filled
+-- So is ALTER TABLE.
+CREATE FUNCTION quietly(command text) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN run(command); END'
+ALTER TABLE filled ADD more int DEFAULT quietly('CREATE INDEX ON filled (run)')
+ALTER TABLE filled ADD more int DEFAULT quietly('DROP TABLE filled')
+ALTER TABLE filled ADD more int DEFAULT quietly('SELECT 1')
+CREATE TABLE parted (n int) PARTITION BY LIST (n)
+CREATE TABLE part PARTITION OF parted FOR VALUES IN (run('DROP TABLE parted')) -- 0A000
