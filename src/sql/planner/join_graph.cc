@@ -81,6 +81,22 @@ class GraphBuilder {
     }
   }
 
+  // If a column is to equal two values, as when an ORM chains two scopes, no row is read unless they agree.
+  void note_fixed_values() {
+    for (const JoinCondition& condition : graph_.conditions) {
+      const Expression& test = *condition.test;
+      if (test.kind != ExpressionKind::comparison || test.comparison != Comparison::equal) continue;
+      const size_t side = test.argument(0).kind == ExpressionKind::column ? 0 : 1;
+      const Expression* value = test.arguments[1 - side];
+      const bool is_given =
+          value->kind == ExpressionKind::constant || value->kind == ExpressionKind::parameter;
+      if (test.argument(side).kind != ExpressionKind::column || !is_given) continue;
+      const auto [earlier, is_first] = fixed_values_.emplace(test.argument(side).index, value);
+      if (!is_first)
+        graph_.gate.push_back(make_comparison(Comparison::equal, earlier->second, value, planner_.arena()));
+    }
+  }
+
   void spread_over_equal_columns() {
     std::vector<Conditions> sets;
     const auto set_of = [&](const Expression* column) {
@@ -136,15 +152,8 @@ class GraphBuilder {
 
   // Null unless a condition gives it one.
   const Expression* fixed_value_of(const Expression& column) const {
-    for (const JoinCondition& condition : graph_.conditions) {
-      const Expression& test = *condition.test;
-      if (test.kind != ExpressionKind::comparison || test.comparison != Comparison::equal) continue;
-      for (const size_t side : {0, 1}) {
-        if (equivalent(test.argument(side), column) && test.argument(1 - side).depends_on.same_for_all_rows())
-          return test.arguments[1 - side];
-      }
-    }
-    return nullptr;
+    const auto found = fixed_values_.find(column.index);
+    return found == fixed_values_.end() ? nullptr : found->second;
   }
 
   RelationSet relations_in(Expressions tests) const {
@@ -276,6 +285,7 @@ class GraphBuilder {
   JoinGraph& graph_;
   const FromClause& from_;
   Planner& planner_;
+  std::map<Slot, const Expression*> fixed_values_;
 };
 
 }  // namespace
@@ -292,6 +302,7 @@ JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, Expressions
     (is_gate ? gate : last).push_back(condition.test);
     return true;
   });
+  builder.note_fixed_values();
   if (parts.size() <= 1) return;
   builder.spread_over_equal_columns();
   builder.let_semi_joins_lead();

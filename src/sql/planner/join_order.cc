@@ -111,6 +111,15 @@ class JoinSearch {
       }
     };
     for (const Prefix& prefix : prefixes) {
+      // A row that is found by its key comes first, since nothing else need be read if it is missing.
+      const auto by_key = std::ranges::find_if(graph_.parts, [&](const JoinPart& part) {
+        return prefix.has_one_row && part.kind == JoinKind::inner && (prefix.joined & part.members) == 0 &&
+               part.relation->table != nullptr && approach_to(part, prefix.joined).finds_one_row;
+      });
+      if (by_key != graph_.parts.end()) {
+        extend(prefix, *by_key, offer);
+        continue;
+      }
       for (const JoinPart& part : graph_.parts) {
         check_for_interrupts();
         const bool is_ready = (part.needs & ~prefix.joined) == 0 || (part.may_lead && prefix.has_one_row);
@@ -144,20 +153,25 @@ class JoinSearch {
     const std::optional<Estimate> lookup =
         approach.may_look_up ? std::optional(estimate_lookup(step, prefix.joined, approach)) : std::nullopt;
     const bool uses_index = lookup && (approach.finds_one_row || lookup->total < approach.alone.total / 4);
-    if (lookup && (uses_index || !approach.may_hash))
-      offer(join(prefix, step, *lookup, approach.finds_one_row));  // JO2.
     const bool fits = approach.hashed_rows <= most_hashed_rows;
-    if (!approach.may_hash || (uses_index && !(fits && estimator_.may_prefer_whole_table()))) return;
+    if (!approach.may_hash || (uses_index && !(fits && estimator_.may_prefer_whole_table())))
+      return offer(join(prefix, step, lookup.value(), approach.finds_one_row));
 
     const double build = approach.alone.total + approach.alone.rows * cost::hashed_row * (fits ? 1 : 100);
     const double probe = cost::hash_probe + approach.rows_per_probe * cost::passed_row;
     JoinStep hashed{.part = &part, .starts = starts, .is_hashed = true};
     Estimate each{approach.matches, build, build / starts + probe};
     if (lookup && planner_.has_effort_left() && (uses_index || lookup->total < 4 * each.total)) {
-      // Lookups that have cost a part of what hashing would are a sign that it will pay.
-      const bool may_stop_soon = request_.is_limited() || lookup->total < each.total;
-      hashed.lookups_before_hashing = build / lookup->total * (may_stop_soon ? 1 : 0.125);
+      // Where hashing is cheaper it begins at once, unless the key is unique: one common value can cost more.
+      const double gain = request_.is_limited() ? 1 : lookup->total / each.total;
+      hashed.lookups_before_hashing =
+          gain > 1 && !approach.finds_one_row ? 0 : build / lookup->total / std::max(gain, 1.0);
       if (!uses_index) each.total = std::min(each.total, lookup->total);
+    }
+    if (uses_index) {  // JO2.
+      // A LIMIT may make lookups cheaper, and then turn out not to end the join soon.
+      const bool may_turn_to_hash = hashed.lookups_before_hashing && each.total < lookup->total;
+      offer(join(prefix, may_turn_to_hash ? hashed : step, *lookup, approach.finds_one_row));
     }
     offer(join(prefix, hashed, each, approach.finds_one_row));
   }

@@ -81,6 +81,9 @@ TEST(Plans, AStatementAboutFewRowsReadsFewRows) {
             "SELECT * FROM payout p WHERE cents > 0 AND EXISTS (SELECT 1 FROM shop WHERE id = p.id) LIMIT 1",
             "SELECT max(made) FROM payout WHERE state = 'done' AND state IN (SELECT name FROM shop)",
             "SELECT * FROM payout WHERE made > '1999-01-12' AND cents > 0 LIMIT 1",
+            "SELECT * FROM payout WHERE cents = 1 AND cents = 2",
+            "SELECT max(p.id) FROM payout p, payout q, shop s WHERE q.id = p.id AND s.id = 1 AND s.region = "
+            "5",
             "SELECT * FROM total WHERE shop = 7",
             "SELECT * FROM shop s LEFT JOIN total ON shop = s.id WHERE name = 'shop 7'",
             "SELECT * FROM both_ways WHERE shop = 7",
@@ -113,6 +116,10 @@ TEST(Plans, WhatReadsMostOfATableScansOrHashesIt) {
                 Not(HasSubstr("Join")));
     EXPECT_THAT(sql("EXPLAIN SELECT (SELECT count(*) FROM dispute WHERE payout = id) FROM payout"),
                 HasSubstr("Hash Lookup"));
+    EXPECT_THAT(
+        sql("EXPLAIN ANALYZE SELECT * FROM payout p JOIN shop s ON s.id = shop WHERE cents + region < 0 "
+            "ORDER BY p.id LIMIT 1"),
+        testing::AllOf(HasSubstr("Hashed After"), Not(testing::ContainsRegex("shop_pkey[^;]*loops=20000"))));
     sql.must("SET enable_seqscan = off");
     EXPECT_THAT(sql(of_most), HasSubstr("by_state"));
   });
