@@ -203,3 +203,37 @@ def test_an_index_across_a_cast_misses_no_row_where_the_clocks_change(twins, zon
             f"< {value} AND {column} >= ({value} - interval '2 h')::{kind}"]))
 
     require_same([(statement, *twins.run(statement)) for statement in (query() for _ in range(400))])
+
+
+@pytest.mark.parametrize("direction", ["", "DESC"])
+def test_an_index_alone_gives_the_values_of_the_row(twins, direction):
+    twins.check("CREATE TYPE mood AS ENUM ('m2', 'm0', 'm1')")
+    values = {"smallint": "i - 20", "bigint": "(i - 20) * 400000000000000000", "boolean": "i % 2 = 0", "oid": "i * 100000000::bigint",
+              "date": "date '1999-12-01' + i", "time": "time '00:00' + i * interval '7 min'", "uuid": "md5(i::text)",
+              "timestamptz": "timestamptz '1999-12-31Z' + i * interval '1 h'", "text": "repeat('é', i % 4)", "varchar(9)": "i || ' '",
+              "char(5)": "i", "name": "'n' || i", "numeric": "round(i / 4, i % 3)", "float8": "-(i % 3)::float8",
+              "mood": "'m' || i % 3", "interval": "i * interval '12 h'", "bytea": r"'\x0001'"}
+    for kind, value in values.items():
+        twins.check(f"CREATE TABLE t (k {kind}, id int, v {kind}, PRIMARY KEY (k, id))")
+        twins.check(f"INSERT INTO t SELECT ({value})::{kind}, i, CASE WHEN i % 7 > 0 THEN ({value})::{kind} END "
+                    "FROM generate_series(1, 40) i")
+        twins.check(f"CREATE INDEX ON t (v {direction})")
+        twins.check(Statement(f"SELECT v, k, id FROM t ORDER BY v {direction}, k, id LIMIT 39", ordered=True))
+        twins.check("DROP TABLE t")
+
+
+def test_each_way_to_run_a_query_follows_its_parameters(tables):
+    """Only the higher values imply the predicate of the partial index."""
+    query = "SELECT x.id, s.word FROM large x JOIN small s ON s.id = x.c WHERE x.c < 9 AND x.b >= {}"
+    tables.check(f"PREPARE q (int) AS {query.format('$1')}")
+    tables.check("CREATE FUNCTION f(r tiny) RETURNS TABLE (n int, w text) LANGUAGE plpgsql AS "
+                 f"$$ DECLARE low int := r.id; BEGIN RETURN QUERY {query.format('low')} AND x.id > r.c; END $$")
+    for low in [200, 1, 51, 50, 200]:
+        tables.check(Statement(query.format("$1"), (str(low),)))
+        for text in [f"EXECUTE q ({low})", f"SELECT * FROM f(({low}, 0, 0, 5, NULL, NULL, NULL)::tiny)", "BEGIN",
+                     f"DECLARE rows CURSOR FOR {query.format(low)}", f"CREATE TABLE copied AS {query.format(low)}",
+                     f"MERGE INTO heap h USING ({query.format(low)}) q ON h.b = q.id WHEN MATCHED THEN DELETE",
+                     "FETCH ALL rows", "SELECT * FROM copied", "SELECT * FROM heap",
+                     f"SELECT * FROM (SELECT c, b, count(*) FROM large GROUP BY ROLLUP (c, b)) s WHERE b IS NULL AND c >= {low}",
+                     "ROLLBACK"]:
+            assert tables.check(text).sqlstate is None
