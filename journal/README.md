@@ -23,6 +23,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does code wait?](io-model.md) | In tasks with their own stacks, on one io_uring for each thread |
 | [How does it run in a container, or inside a program?](starting-anywhere.md) | On epoll and threads, and on a network of socket pairs |
 | [Who runs on which core?](cores.md) | Each worker of the primary has its own |
+| [Why did more clients and more workers not help?](what-bounded-the-rig.md) | Too few stacks, clients on the workers' cores, and a forwarder that queued among them |
 | [How does a long computation yield and stop?](interrupts.md) | At preemption points, behind short work; the log has its own thread |
 | [What do payments feel beside reports, scans and floods?](short-work-first.md) | Little: long work gives way for the CPU, for fetches and in the cache |
 

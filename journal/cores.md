@@ -92,3 +92,4 @@ round trip to a memory node took 0.8 ms. It waited 1.5 ms for its commit, of whi
 time waiting for its core. We take its rival for the standby, which `up` puts on the same cores and whose replay needs half of one. A worker
 serves links for all the others, so they all wait with it. A standby should keep off those cores until it takes over, which is not built.
 Moving it by hand gained 4 to 14% with 12 workers, so it is not the only cause. We have not found why 2,048 clients do no better than 1,024.
+[A later entry](what-bounded-the-rig.md) has the causes, and the present shares.
