@@ -122,6 +122,13 @@ def test_what_each_change_looks_like(cluster, feed):
     assert next_changes(feed) == [("U", {"O": ["1", long, "5", "7"], "N": ["1", long, "6", "7"]})]
 
 
+def test_the_first_rows_of_a_new_table_are_sent(cluster, feed):
+    cluster.sql("DROP PUBLICATION p; CREATE PUBLICATION p FOR ALL TABLES")
+    feed.start("s", "p")
+    cluster.sql("CREATE TABLE made AS SELECT 7 AS id; DELETE FROM made")
+    assert next_changes(feed) == [("I", {"N": ["7"]}), ("D", {"O": ["7"]})]
+
+
 def test_a_large_copy_comes_whole_without_what_a_function_took_back(cluster, feed):
     with cluster.connect() as connection, connection.transaction():
         with connection.cursor().copy("COPY t FROM STDIN") as copy:

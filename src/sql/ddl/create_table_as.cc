@@ -13,7 +13,9 @@ namespace {
 class TableFiller final : public RowSink {
  public:
   TableFiller(Execution& execution, const Table& table)
-      : writer_(table, {}, {}), entries_(execution, table, EntryQueue::Expected::several) {}
+      : writer_(table, {}, {}), entries_(execution, table, EntryQueue::Expected::several) {
+    writer_.publish_as(PublishedTable::of(*execution.session().catalog.schema(), table));
+  }
 
   void row(std::span<const Value> values) override {
     check_for_interrupts();
@@ -22,7 +24,7 @@ class TableFiller final : public RowSink {
   void finish() { entries_.flush(); }
 
  private:
-  const TableWriter writer_;
+  TableWriter writer_;
   EntryQueue entries_;
 };
 
