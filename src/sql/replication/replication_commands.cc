@@ -172,11 +172,13 @@ void ReplicationCommands::create(Words& words) {
   block.note_query();
   Value exported = Value::null();
   if (snapshot == "export") {
-    exported = Value::of_bytes(block.exported_snapshots()
-                                   .emplace_front(session_.workspace.exported_snapshots(),
-                                                  or_fail(start.view->export_snapshot()),
-                                                  session_.search_path().database(), session_.random_bits())
-                                   .name());
+    exported = Value::of_bytes(
+        block.exported_snapshots()
+            .emplace_front(session_.workspace.exported_snapshots(),
+                           ExportedSnapshots::Entry{or_fail(start.view->export_snapshot()),
+                                                    session_.search_path().database(), nullptr},
+                           session_.random_bits())
+            .name());
     exports_snapshot_ = true;
   }
   const std::string position = to_string(start.position);
