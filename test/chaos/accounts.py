@@ -8,6 +8,8 @@ import collections
 import hashlib
 import time
 
+from harness import noise
+
 from .checker import DOCUMENTED_ERRORS, Violation
 from .history import ACKNOWLEDGED, REFUSED
 
@@ -17,14 +19,18 @@ _SEATS, _HOT_ACCOUNTS = 2 * ACCOUNTS, 12
 
 def _note(id, balance):
     """It follows from the balance, so a row that is pieced together from two versions shows."""
-    return f"repeat(({balance})::text || ',', CASE WHEN {id} % 16 = 0 THEN 6000 ELSE 200 END)"
+    short, long = f"repeat(({balance})::text || ',', 200)", f"replace({noise(18_000)}, 'a', ({balance})::text)"
+    if id == "id":
+        return f"CASE WHEN id % 16 = 0 THEN {long} ELSE {short} END"
+    return short if int(id) % 16 else long
 
 
 _VIEWS = {
     "table": f"SELECT id, balance, seat FROM account WHERE note = {_note('id', 'balance')}",
     "index": "SELECT id, balance, seat FROM account WHERE balance > -1000000000 ORDER BY balance DESC",
     "unique index": "SELECT id, balance, seat FROM account WHERE seat >= 0",
-    "lookups": f"SELECT id, balance, seat FROM generate_series(0, {_SEATS}) AS wanted JOIN account ON seat = wanted",
+    "lookups": f"SELECT id, balance, seat FROM generate_series(0, {_SEATS}) AS wanted, "
+               "LATERAL (SELECT id, balance, seat FROM account WHERE seat = wanted LIMIT 2) AS found",  # A join would scan the table.
 }
 
 
@@ -167,6 +173,12 @@ def check(history, final):
         if transaction.sqlstate and not transaction.sqlstate.startswith(allowed):
             violations.append(Violation("undocumented error", transaction.to_json()))
     return violations
+
+
+def check_facts(history, final, breach, **facts):
+    """For the workloads that share these steps: each step that is named in `facts` must have that value."""
+    looks = [(transaction.steps, transaction.to_json) for transaction in history] + [(final["audit"], lambda: "at the end")]
+    return [Violation(breach, describe()) for steps, describe in looks if any(step[0] in facts and step[1] != facts[step[0]] for step in steps)]
 
 
 def _check_fates(transfers, entries):

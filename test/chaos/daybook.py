@@ -14,7 +14,8 @@ _VIEWS = {
     "index": f"SELECT {_TOTALS} FROM daybook WHERE token > 0",
     "backwards": f"SELECT {_TOTALS} FROM (SELECT number, token FROM daybook ORDER BY number DESC LIMIT 1000000000) AS lines",
     # Far beyond the last row of the snapshot, where the newer ones are.
-    "lookups": f"SELECT {_TOTALS} FROM generate_series(1, {{last}} + 20000) AS wanted JOIN daybook ON number = wanted",
+    "lookups": f"SELECT {_TOTALS} FROM generate_series(1, {{last}} + 20000) AS wanted, "
+               "LATERAL (SELECT number, token FROM daybook WHERE number = wanted LIMIT 2) AS found",  # A join would scan the table.
 }
 _LAST = "SELECT coalesce(max(number), 0) FROM daybook"
 

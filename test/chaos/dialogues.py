@@ -2,7 +2,7 @@
 
 A workload is a module with `create_tables(connection)`, `CLIENTS` as (stories, mean pause), `read_final(connection)` and
 `check(history, final)`. A story is a function that takes a Dialogue, and is one transaction. One that is named `audit` only
-reads, and is also told to each restored backup."""
+reads, and is also told to each restored backup. `STANDBY_CLIENTS`, if there are any, tell their stories to the standbys."""
 import functools
 import itertools
 import random
@@ -27,7 +27,7 @@ class Dialogue:
         self.ask("COMMIT")
 
     def tell(self, story):
-        record = Transaction(time.monotonic(), steps=self.steps, style=story.__name__)
+        record = Transaction(time.monotonic(), steps=self.steps, style=story.__name__, is_on_standby=self.connection.is_on_standby() or None)
         try:
             story(self)
             record.outcome = ACKNOWLEDGED if self._is_committing else REFUSED
@@ -55,7 +55,7 @@ def _tell_stories(stories, pause_s, dsns, timeout_s, draws, tokens, stopping):
         yield Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories))
 
 
-def make_clients(workload, dsns, seed, timeout_s):
+def make_clients(workload, dsns, seed, timeout_s, read_dsns=()):
     tokens = itertools.count(1)
-    return [functools.partial(_tell_stories, stories, pause_s, dsns, timeout_s, random.Random(f"{seed}/{number}"), tokens)
-            for number, (stories, pause_s) in enumerate(workload.CLIENTS)]
+    kinds = [(*kind, dsns) for kind in workload.CLIENTS] + [(*kind, read_dsns) for kind in getattr(workload, "STANDBY_CLIENTS", []) if read_dsns]
+    return [functools.partial(_tell_stories, *kind, timeout_s, random.Random(f"{seed}/{number}"), tokens) for number, kind in enumerate(kinds)]

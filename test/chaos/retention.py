@@ -86,6 +86,7 @@ def audit(dialogue):
 
 
 CLIENTS = 5 * [([post, post, post, move], 0.01)] + [([open_day], 0.2), ([retire_day], 0.2), ([audit], 0.3)]
+STANDBY_CLIENTS = [([audit], 0.3)]
 
 
 def read_final(connection):

@@ -1,5 +1,5 @@
 """The checks of the workloads, on records made by hand."""
-from . import accounts, daybook, invoices, migrations, users
+from . import accounts, bookings, daybook, dossiers, grants, invoices, migrations, users
 from .checker import check_endings
 from .connection import Lost, Refused, Silent
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
@@ -90,3 +90,24 @@ def test_no_snapshot_has_an_orphan_although_a_foreign_key_may_refuse_a_write():
     assert not found(during(0, 1, ["flaws", "invoices without a customer", 0], outcome=REFUSED, sqlstate="23503"))
     assert found(during(0, 1, orphan)) == found(audit=[orphan]) == {"broken reference"}
     assert found(during(0, 1, ["transfer", 7, 1])) == {"acknowledged but lost"}
+
+
+def test_a_booking_that_is_missing_and_a_torn_dossier_are_found():
+    def found(workload, *steps):
+        return {violation.kind for violation in workload.check([during(0, 1, *steps)], {"entries": {}, "audit": []})}
+
+    assert not found(bookings, ["total", 0], ["purses", bookings.PURSES]) | found(dossiers, ["whole", dossiers.DOSSIERS])
+    assert found(bookings, ["total", 7]) == found(bookings, ["purses", bookings.PURSES + 1]) == {"impossible snapshot"}
+    assert found(bookings, ["balances", "table", "1"], ["balances", "bookings", "2"]) == {"views disagree"}
+    assert found(dossiers, ["whole", dossiers.DOSSIERS - 1]) == {"torn row"}
+
+
+def test_a_right_is_held_from_its_grant_to_its_revocation():
+    def found(is_served, sent, revocation=ACKNOWLEDGED):
+        history = [during(2, 3, ["change", "r", True]), during(6, 8, ["change", "r", False], outcome=revocation),
+                   during(0, 10, ["use", "r", is_served, sent, sent + 0.5])]
+        return {violation.kind for violation in grants.check(history, [])}
+
+    assert not found(False, 1) | found(True, 4) | found(True, 7) | found(False, 7) | found(False, 9) | found(True, 9, UNKNOWN)
+    assert found(True, 1) == found(True, 9) == {"served without the right"}
+    assert found(False, 4) == found(False, 9, REFUSED) == {"acknowledged but lost"}

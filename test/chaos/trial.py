@@ -6,8 +6,29 @@ import random
 import re
 import time
 
-from . import (accounts, cargo, clients, daybook, dialogues, feed, invoices, lists, lockers, migrations, receipts, recorder, retention, revocations, savings,
-               stocktaking, tariffs, users)
+from . import (
+    accounts,
+    bookings,
+    cargo,
+    clients,
+    daybook,
+    dialogues,
+    dossiers,
+    feed,
+    grants,
+    invoices,
+    lists,
+    lockers,
+    migrations,
+    receipts,
+    recorder,
+    retention,
+    revocations,
+    savings,
+    stocktaking,
+    tariffs,
+    users,
+)
 from .checker import Violation, check, check_endings, check_reads_alone
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, Transaction, read_history
@@ -16,6 +37,7 @@ from .ledger import Ledger
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
+             "bookings": bookings, "dossiers": dossiers, "grants": grants,
              "daybook": daybook, "feed": feed, "invoices": invoices, "retention": retention, "stocktaking": stocktaking,
              "migrations": migrations}
 _USUAL_PATIENCE_S = 40
@@ -44,7 +66,7 @@ class Trial:
         with contextlib.ExitStack() as recordings:
             recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits, self._read_dsns), self._record))
             for name in self._workloads:
-                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S)
+                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S, self._read_dsns)
                 recordings.enter_context(recorder.recording(storytellers, self.directory / f"{name}.jsonl"))
             yield
 
@@ -122,6 +144,7 @@ class Trial:
         final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
         (self.directory / f"{name}-final.json").write_text(json.dumps(final))
         self._workloads[name].update(transaction.outcome for transaction in history)
+        self._workloads[name].update("standby_reads" for each in history if each.is_on_standby and each.outcome == ACKNOWLEDGED)
         violations = [*WORKLOADS[name].check(history, final), *(check_endings(history) if self._patience_s else [])]
         self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in violations]
 
