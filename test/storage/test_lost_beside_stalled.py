@@ -8,7 +8,7 @@ import signal
 import psycopg
 import pytest
 
-from harness import eventually, load_cold_table
+from harness import eventually, load_cold_table, noise
 
 from .tools import wait_for_health
 
@@ -16,7 +16,7 @@ PAUSE_FLUSHER = signal.SIGUSR1  # "As a stalled disk would", says docs/guide/ope
 
 
 def insert(cluster, id, size):
-    return cluster.sql("INSERT INTO entry VALUES (%s, repeat('x', %s)) RETURNING id", (id, size))
+    return cluster.sql(f"INSERT INTO entry VALUES (%s, {noise(size)}) RETURNING id", (id,))
 
 
 def fill_the_log(cluster, ids):
