@@ -1,5 +1,7 @@
 #include "txn/context/write_set.h"
 
+#include <sanitizer/asan_interface.h>
+
 #include <algorithm>
 #include <memory>
 
@@ -26,11 +28,15 @@ Workspace& WriteSet::workspace() {
 }
 
 char* WriteSet::allocate(size_t bytes) {
-  if (char* const piece = workspace().try_allocate(bytes)) return piece;
-  char* const piece = memory_.allocate(bytes);
-  // The next row's lock would otherwise wait for this row's bytes to reach memory that has long been cold.
-  constexpr size_t bytes_ahead = 1 * KiB;
-  preload(piece + bytes_ahead, std::min(bytes, bytes_ahead));
+  char* piece = workspace().try_allocate(bytes);
+  if (piece == nullptr) {
+    piece = memory_.allocate(bytes);
+    // The next row's lock would otherwise wait for this row's bytes to reach memory that has long been cold.
+    constexpr size_t bytes_ahead = 1 * KiB;
+    preload(piece + bytes_ahead, std::min(bytes, bytes_ahead));
+  }
+  // Abseil poisons the empty slots of a map's nodes, and those are dropped without being destroyed.
+  ASAN_UNPOISON_MEMORY_REGION(piece, bytes);
   return piece;
 }
 

@@ -5,8 +5,6 @@
 //   W3. Its notes, of locks and of reused keys, spill and roll back as writes do, but are not committed.
 #pragma once
 
-#include <sanitizer/asan_interface.h>
-
 #include <memory_resource>
 #include <ranges>
 #include <span>
@@ -84,10 +82,7 @@ class WriteSet {
 
    private:
     void* do_allocate(size_t bytes, size_t /*alignment*/) override { return owner_.allocate(bytes); }
-    // Abseil poisons a node's empty slots, and expects the sanitizer's own allocator to undo that.
-    void do_deallocate(void* node, size_t bytes, size_t /*alignment*/) override {
-      ASAN_UNPOISON_MEMORY_REGION(node, bytes);
-    }
+    void do_deallocate(void* /*node*/, size_t /*bytes*/, size_t /*alignment*/) override {}
     bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
     WriteSet& owner_;
