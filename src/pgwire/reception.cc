@@ -180,7 +180,13 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
                    defaults.status().message());
   }
   settings.set_user_defaults(*defaults);
+  // A default that names a role which the user has lost must not lock it out.
+  if (!engine.may_begin_with_role_of(settings)) settings.set_initial("role", "none");
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
+  if (!engine.may_begin_with_role_of(settings)) {
+    return failure(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")",
+                   settings.current_user());
+  }
   if (!is_known) return unknown_database(database);
   if (!engine.may_connect(login->user, database))
     return failure(sqlstate::insufficient_privilege, R"(permission denied for database "{}")", database);

@@ -73,9 +73,16 @@ def test_insert_alone_makes_a_table_append_only(dsn):
 def test_a_role_that_the_user_may_not_take_gives_nothing(dsn):
     ledger = make_ledger(dsn)
     for setting in "role=migrator", "session_authorization=spillway":
-        with log_in(ledger, "cashier", "x", options=f"-c {setting}") as cashier, pytest.raises(errors.InsufficientPrivilege):
-            cashier.execute("TABLE books.entry")
+        with pytest.raises(psycopg.OperationalError, match="permission denied to set role"):
+            log_in(ledger, "cashier", "x", options=f"-c {setting}")
+    psql(ledger, "ALTER ROLE cashier SET role = migrator")
+    with log_in(ledger, "cashier", "x") as cashier:
+        assert cashier.execute("SELECT current_user").fetchone() == ("cashier",)
     psql(ledger, "GRANT migrator TO posting")
+    for options, role in ("", "migrator"), ("-c role=posting", "posting"), ("-c role=cashier", "cashier"):
+        with log_in(ledger, "cashier", "x", options=options) as cashier:
+            assert cashier.execute("SELECT current_user").fetchone() == (role,)
+    psql(ledger, "ALTER ROLE cashier RESET role")
     with log_in(ledger, "cashier", "x") as cashier:
         cashier.execute("SET ROLE migrator; TABLE books.entry")
         psql(ledger, "REVOKE migrator FROM posting")

@@ -12,6 +12,7 @@
 #include "sql/repair/repairs.h"
 #include "sql/session/plan_cache.h"
 #include "sql/settings/parameters.h"
+#include "sql/settings/settings.h"
 #include "sql/users/accounts.h"
 #include "txn/api/read_replica.h"
 
@@ -110,6 +111,15 @@ bool Engine::may_connect(const User& user, std::string_view database) const {
   const Acl acl = Rights(seal(), no_changes, nullptr).acl_of(*entry);
   const auto shared = catalog_->authorities().get(seal(), seal().version(), user.name, entry);
   return overlap(shared->authority.privileges(acl, Securable::database), Privileges::connect);
+}
+
+bool Engine::may_begin_with_role_of(const Settings& settings) const {
+  const User& user = settings.user();
+  if (user.is_superuser || user.is_administrator()) return true;
+  if (settings.session_user() != user.name) return false;
+  if (!settings.role()) return true;
+  const auto shared = catalog_->authorities().get(seal(), seal().version(), user.name, nullptr);
+  return shared->authority.may_become(*settings.role());
 }
 
 void Engine::tend_change_feed() {

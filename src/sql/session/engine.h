@@ -29,6 +29,7 @@ class ReadBarrier;
 class Repairs;
 class Revocations;
 class Seal;
+class Settings;
 class Workspace;
 struct Role;
 struct User;
@@ -67,6 +68,8 @@ class Engine {
   // For a role that has logged in.
   User user_of(const Role& role) const;
   bool may_connect(const User& user, std::string_view database) const;
+  // Whether its user may have the role and the session authorization that a login's settings name.
+  bool may_begin_with_role_of(const Settings& settings) const;
   Seal& seal() const;
   Revocations& revocations() const;
 
