@@ -137,7 +137,7 @@ All five were run on both mixes on such machines, though not all on the same set
 ## 102 GiB on 61 machines
 
 Scale 16, which is 6.7 million pages, on guests like those above, with an idle round trip of about 2 ms. Each step was run once.
-[The journal](a-sixteenth-of-full-size.md) has the rehearsal and what went wrong, and [sizing.md](../docs/guide/sizing.md) the reasoning
+[The journal](a-sixteenth-of-full-size.md) has the rehearsal and what went wrong, and [sizing-measurements.md](sizing-measurements.md) the reasoning
 behind the projections.
 
 | Role | Machines | Cores each | Settings |
