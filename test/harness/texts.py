@@ -5,6 +5,6 @@ import string
 
 
 @functools.cache
-def noise(length):
+def noise(length: int) -> str:
     """A SQL literal of so many letters. Unlike a long repeat(), it is not compressed when it is stored."""
     return "'" + "".join(random.Random(length).choices(string.ascii_lowercase, k=length)) + "'"

@@ -136,8 +136,8 @@ def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_removed(start_clus
 
 def test_sound_rows_are_not_called_damaged_beside_writes_and_schema_changes(start_cluster):
     cluster = start_cluster(memory_nodes=0)
-    cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE, x numeric, m text); CREATE INDEX ON t (x DESC, n);
-        INSERT INTO t SELECT id, nullif(id, 5), id % 7 * 1.50, repeat('m', id % 100 / 99 * 9000) FROM generate_series(1, 2000) id""")
+    cluster.sql(f"""CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE, x numeric, m text); CREATE INDEX ON t (x DESC, n);
+        INSERT INTO t SELECT id, nullif(id, 5), id % 7 * 1.50, left({noise(9000)}, id % 100 / 99 * 9000) FROM generate_series(1, 2000) id""")
     stop, failures = threading.Event(), []
 
     def repeat(*statements):

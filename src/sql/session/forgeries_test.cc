@@ -22,7 +22,8 @@ constexpr std::array schema{
     "code char(4), note bytea)",
     "INSERT INTO account SELECT i, repeat('o', 600) || i, i * 1e20, '2020-01-01', '1990-01-01', '1 day', "
     "'00000000-0000-0000-0000-000000000001', i / 3.0, i % 2 = 0, i, 'ab', "
-    "CASE WHEN i % 40 = 0 THEN repeat('n', 9000)::bytea END FROM generate_series(1, 240) i",
+    "CASE WHEN i % 80 = 0 THEN (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 282) g)::bytea "
+    "WHEN i % 40 = 0 THEN repeat('n', 9000)::bytea END FROM generate_series(1, 240) i",
     "CREATE UNIQUE INDEX by_owner ON account (owner)",
     "CREATE INDEX by_balance ON account (balance DESC, born, code)",
     "CREATE TABLE entry (book text, amount numeric, at timestamp, serial_no bigserial, memo varchar(300), "

@@ -211,15 +211,16 @@ TEST_F(HeldBuild, ItShowsHowFarItHasCome) {
 }
 
 TEST(OnlineBuild, ItSkipsUpdatesOfOtherColumnsButNoneOfItsOwnHoweverLongTheRow) {
-  for (const int memo_bytes : {10, 9000}) {
+  for (const char* memo : {"'short'", "repeat('m', 9000)",
+                           "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 282) g)"}) {
     with_engine([&](TestEngine& engine) {
       TestSession ddl(engine);
       TestSession holder(engine);
       TestSession other(engine);
       ddl.must(fmt::format(
           "CREATE TABLE t (id int PRIMARY KEY, balance bigint NOT NULL, v int NOT NULL, memo text); "
-          "INSERT INTO t SELECT n, 0, n, repeat('m', {}) FROM generate_series(1, 20) n",
-          memo_bytes));
+          "INSERT INTO t SELECT n, 0, n, {} FROM generate_series(1, 20) n",
+          memo));
       holder.must("BEGIN; UPDATE t SET balance = 1 WHERE id = 1");
       ddl.start_blocked("CREATE INDEX ON t (v)");
       for (const char* change :
