@@ -14,7 +14,7 @@ double overlap_of(const std::function<std::string(int id)>& lookup) {
     TestClient client = server.log_in();
     client.query(
         "CREATE TABLE t (id int PRIMARY KEY, pad text);"
-        "INSERT INTO t SELECT n, repeat('p', 3000) FROM generate_series(0, 9999) AS n");
+        "INSERT INTO t SELECT n, repeat('p', 1500) FROM generate_series(0, 19999) AS n");
     client.query("SELECT count(*) FROM t");  // It leaves the inner nodes in the cache.
     client.send(parse_message("named", lookup_text) + parse_message("", lookup_text) + frame('S'));
     client.replies();

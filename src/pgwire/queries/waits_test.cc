@@ -40,8 +40,8 @@ TEST(Waits, AStatementThatWaitsForAPageEndsWithACancelRequest) {
   with_server({}, [](TestServer& server) {
     TestClient client = server.log_in();
     client.query("CREATE TABLE t (id int PRIMARY KEY, memo text)");
-    client.send(query_message("INSERT INTO t SELECT id, repeat('x', 3000) FROM generate_series(1, 3000) id"));
-    ASSERT_EQ(client.replies(60s), "C(INSERT 0 3000) Z(I)");
+    client.send(query_message("INSERT INTO t SELECT id, repeat('x', 1500) FROM generate_series(1, 6000) id"));
+    ASSERT_EQ(client.replies(60s), "C(INSERT 0 6000) Z(I)");
     server.database.storage().delay_answers(3s);
     client.send(query_message("SELECT count(memo) FROM t"));
     ASSERT_THAT(client.replies(200ms), EndsWith("silence"));
