@@ -22,7 +22,8 @@ constexpr std::string_view changes[] = {
     "DROP INDEX IF EXISTS by_code; COMMIT; BEGIN; CREATE UNIQUE INDEX by_code ON entries (code)",
     "DROP INDEX IF EXISTS by_code; COMMIT; BEGIN; SAVEPOINT s; CREATE INDEX by_code ON entries (tag); "
     "ROLLBACK TO s; CREATE UNIQUE INDEX by_code ON entries (code)",
-    "DROP INDEX IF EXISTS by_sum; COMMIT; BEGIN; CREATE INDEX by_sum ON entries ((code + id)) WHERE tag > 24",
+    "DROP INDEX IF EXISTS by_sum; COMMIT; BEGIN; CREATE INDEX by_sum ON entries ((code + id)) WHERE tag + 0 "
+    "> 24",
     "ALTER TABLE entries DROP COLUMN IF EXISTS number, ADD number bigserial UNIQUE",
     "ALTER TABLE entries ALTER tag TYPE numeric; COMMIT; BEGIN; ALTER TABLE entries ALTER tag TYPE int",
     "ALTER TABLE entries DROP CONSTRAINT IF EXISTS positive; COMMIT; BEGIN; UPDATE entries SET tag = 0 "
@@ -123,10 +124,12 @@ Status SqlClients::audit_entries(Session& session) {
     const std::string sums = fmt::format("SELECT count(*) || '/' || sum((id + 1) * {}) FROM entries", column);
     return fmt::format("({0}) IS DISTINCT FROM ({0} WHERE {1} >= -1)", sums, column);
   };
+  // No index serves the first ending, and only by_sum the second.
   const std::string partial =
       "SELECT count(*) || '/' || sum(code) FROM entries WHERE code + id >= -1 AND tag";
-  const std::string query = fmt::format("SELECT {0}, {1} OR ({2} + 0 > 24) IS DISTINCT FROM ({2} > 24)",
-                                        differs("tag"), differs("code"), partial);
+  const std::string query = fmt::format(
+      "SET LOCAL enable_seqscan = off; SELECT {0}, {1} OR ({2} + 1 > 25) IS DISTINCT FROM ({2} + 0 > 24)",
+      differs("tag"), differs("code"), partial);
   ASSIGN_OR_RETURN(const std::string replies, run(session, query, /*only_reads=*/true));
   if (replies.find("D(f,f)") == std::string::npos) {
     model_.violate(fmt::format("an index disagrees with its table: {:.200}", replies));
