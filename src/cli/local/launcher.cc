@@ -83,9 +83,12 @@ void Launcher::let_settle() {
       const auto is_in_use = [&](const cluster::MemoryLink& link) {
         return link.name == record.name && link.answers;
       };
+      // If etcd died now, a standby that had not heard of the memory nodes would take over without them.
+      const bool knows_all =
+          record.kind != NodeKind::database || status.roster_size >= survey.primary()->status.roster_size;
       const bool is_settled = record.kind == NodeKind::memory
                                   ? std::ranges::any_of(links, is_in_use)
-                                  : status.state == NodeState::up && status.trouble.empty();
+                                  : status.state == NodeState::up && status.trouble.empty() && knows_all;
       if (!is_settled && started_.contains(record.name)) return {Code::unavailable, record.name};
     }
     return {};
