@@ -204,3 +204,15 @@ def test_a_forgotten_slot_is_lost_and_harms_nobody(start_cluster):
         with pytest.raises(Refused, match="55000"):
             late.start("late", "p")
             next_changes(late)
+
+
+def test_a_slot_waits_for_a_table_that_was_being_filled_before_its_publication(start_cluster):
+    cluster = start_cluster(standbys=0)
+    make_slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"
+    with cluster.connect() as maker, cluster.connect(options="-c lock_timeout=100ms") as impatient:
+        maker.execute("BEGIN; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        cluster.sql("CREATE PUBLICATION p FOR ALL TABLES")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            impatient.execute(make_slot)
+        maker.execute("COMMIT")
+        impatient.execute(make_slot)

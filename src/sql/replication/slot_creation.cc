@@ -1,5 +1,7 @@
 #include "sql/replication/slot_creation.h"
 
+#include <algorithm>
+#include <memory>
 #include <set>
 
 #include "sql/catalog/engine_errors.h"
@@ -9,23 +11,36 @@
 namespace spillway::sql {
 namespace {
 
+void await_holders(SessionState& session, ObjectId object, LockMode mode) {
+  const Savepoint before = or_fail(session.transaction.savepoint());
+  session.catalog.lock(object, mode);
+  or_fail(session.transaction.rollback_to(before));
+  or_fail(session.transaction.release(before));
+}
+
+// Nobody else sees such a table yet, but its maker holds its schema.
+void await_makers_of_tables(SessionState& session, ObjectId database) {
+  const std::shared_ptr<const Schema> schema = session.catalog.schema();
+  if (std::ranges::none_of(publications_of(*schema, database), &Publication::has_all_tables)) return;
+  for (const Object* object : schema->objects_in(database)) {
+    if (object->as<Namespace>() != nullptr && !is_temporary(object->id))
+      await_holders(session, object->id, LockMode::exclusive);
+  }
+  session.catalog.refresh();
+}
+
 // One that began before its table was published has captured nothing, and must not commit after the slot's
 // start. The tables are taken one at a time, so that no payment is caught in a deadlock.
 void await_writers_of_published_tables(SessionState& session, ObjectId database) {
-  Transaction& transaction = session.transaction;
   session.catalog.refresh();
-  or_fail(transaction.confirm());  // Every later statement then knows the publications.
+  or_fail(session.transaction.confirm());  // Every later statement then knows the publications.
+  await_makers_of_tables(session, database);
   std::set<ObjectId> tables;
   for (const Publication* publication : publications_of(*session.catalog.schema(), database)) {
     for (const Table* table : publication->shown_tables(*session.catalog.schema()))
       tables.insert(table->is_partition() ? table->partition_of.table : table->id);
   }
-  for (const ObjectId table : tables) {
-    const Savepoint before = or_fail(transaction.savepoint());
-    session.catalog.lock(table, LockMode::sole_writer);
-    or_fail(transaction.rollback_to(before));
-    or_fail(transaction.release(before));
-  }
+  for (const ObjectId table : tables) await_holders(session, table, LockMode::sole_writer);
 }
 
 }  // namespace
