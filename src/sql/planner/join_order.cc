@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/check.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 

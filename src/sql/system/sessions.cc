@@ -5,6 +5,7 @@
 #include "io/tasks/task.h"
 #include "sql/activity/registry.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/strict.h"
 #include "sql/system/relations.h"
