@@ -45,3 +45,11 @@ promise looked well, so a candidate that needed it deposed the working primary a
 
 - We first ended a user's sessions on a standby only if its rights differed. A drop and a new user of the same name look like a new password there, so that ends them too.
 - A failed barrier first refused all but COMMIT and ROLLBACK. psycopg follows a ROLLBACK with DEALLOCATE ALL, and reported that as the ROLLBACK's failure.
+
+## Two bugs that the checks found
+
+**A stale read,** by seed 3135 of the simulation. A failed barrier left a doubt, which the first check of the statement used up as it failed. But a simple query of a new shape is first
+planned with parameters for its literals, and planned again as it stands if that fails. The second plan met no doubt, and ran. The doubt now stays until the client is told.
+
+**`XX001` for a sound page,** in 7 of 28,738 reads while the primary split leaves. Replay raises a page's version before it marks the step as applied, and a copy from storage that came
+in between looked as if it were from the future. Such a read now waits for the step.

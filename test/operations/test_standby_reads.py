@@ -183,6 +183,8 @@ def test_a_standby_that_cannot_be_sure_refuses_and_can_still_roll_back(start_clu
         with pytest.raises(errors.InsufficientResources, match="cannot make sure"):
             eventually(lambda: not standby.execute("SELECT 1"))  # Until the primary's lease is over.
         standby.execute("ROLLBACK")
+        with pytest.raises(errors.InsufficientResources, match="cannot make sure"):
+            standby.execute("SELECT 2 AS of_a_shape_that_has_no_plan_yet")
         for name in "storage-0", "storage-1":
             cluster.signal(name, signal.SIGCONT)
     assert one(first_reader(cluster), "SELECT 1") == 1

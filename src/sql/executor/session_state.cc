@@ -160,7 +160,7 @@ void SessionState::require_fresh(const Plan& plan) const {
   if (!standby) [[likely]] {
     return;
   }
-  if (const Status doubt = standby->take_doubt(); !plan.frees_memory) or_fail(doubt);
+  if (!plan.frees_memory) or_fail(standby->doubt());
 }
 
 void SessionState::require_runnable(const Plan& plan) const {

@@ -21,7 +21,9 @@ class StandbySession {
   // The question is then under way while the request's pages are fetched.
   void note_arrival() { ticket_ = barrier_.request(); }
   void begin_statement();
-  // Why the statement that has begun could not be made sure of (SS2).
+  // Why the statement that has begun could not be made sure of (SS2). Only whoever tells the client may take
+  // it: a statement whose first plan fails is planned again, and would then run on the stale state.
+  const Status& doubt() const { return doubt_; }
   Status take_doubt() { return std::exchange(doubt_, {}); }
   void become_idle();
 
