@@ -50,7 +50,8 @@ ATTACKS = {
     "cursors on sorts": (8, lambda: query("BEGIN;" + listed("DECLARE c{0} CURSOR FOR SELECT n FROM generate_series(1, 2000) n "
                                                            "ORDER BY repeat('x', 20), -n; FETCH 1 FROM c{0}", 1000, ";"))),
     "savepoints": (30, lambda: BEGIN + parse("s", "SAVEPOINT " + "x" * 60) + (bind("", "s") + frame(b"E", b"\0\0\0\0\0")) * 30_000 + SYNC),
-    "settings": (30, lambda: query("SELECT count(set_config('search_path', repeat('x', 1000), true)) FROM generate_series(1, 9000)")),
+    "settings": (30, lambda: query("BEGIN; SELECT count(set_config('search_path', repeat('x', 1000), true)) "
+                                   "FROM generate_series(1, 9000)")),
     "parse trees": (16, lambda: query(f"SELECT 1 IN ({listed('1', 200_000)})")),
     "many statements": (30, lambda: query("END;" * 500_000)),
     "hash tables": (16, lambda: query("SELECT count(*) FROM generate_series(1, 100000000) m "
