@@ -338,6 +338,8 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
       purpose == Purpose::demand ? page::ReadPriority::demand : page::ReadPriority::background;
   // Not into a frame, for a small pool has fewer of those than there are readers.
   const auto copy = std::make_unique_for_overwrite<page::Page>();
+  // L6. Replay names a version before its step has ended, and until then install() would refuse the copy.
+  if (standbys_fetches_ != nullptr) RETURN_IF_ERROR(tail_.wait_durable(versions.newest + 1, deadline));
   // Storage may have forgotten a slice's oldest version, and may not have its newest yet.
   const Lsn durable = tail_.durable();
   const Lsn first_choice =
