@@ -344,10 +344,6 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   const Lsn durable = tail_.durable();
   const Lsn first_choice =
       versions.newest < durable ? versions.newest : last_version_before(durable, versions.oldest);
-  // Replay raises a page's version a moment before it calls the record applied. Storage may answer within
-  // that moment, and its copy would be taken for one from the future.
-  if (standbys_fetches_ != nullptr && first_choice >= durable)
-    RETURN_IF_ERROR(tail_.wait_durable(first_choice + 1, deadline));
   Status read = storage_.read(id, first_choice, *copy, priority, deadline);
   if (read.is(Code::conflict) && first_choice != versions.newest) {
     RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));

@@ -48,8 +48,8 @@ struct Role {
   bool creates_roles = false;
   bool creates_databases = false;
   bool can_log_in = false;
-  bool replicates = false;  // These two are only shown.
-  bool bypasses_row_security = false;
+  bool replicates = false;
+  bool bypasses_row_security = false;  // Only shown.
   // A user that has been given nothing but predefined roles. Without pg_write_all_data, all its transactions
   // are read-only.
   bool is_basic = false;
