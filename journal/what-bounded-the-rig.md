@@ -75,8 +75,15 @@ About 30% of a worker's time is in the kernel. The rest is flat: no file of ours
 EPYC (family 26) took 21 us. A plain loop took 1.8 times as long on 16 or more of these cores as on one, so they are probably hardware threads.
 **pgbench alone would need 27 of them for a million a second.**
 
+## The final comparison
+
+`97eb78c0`, with a new profile, did 242, 329 and 304 on the standard rig, and `b691af1` 189, 136 and 186. The medians' ratio is 1.64, short of the 1.8 that we wanted.
+TLS reached 61% at best, not 70%. [All figures](../docs/performance.md#results) are in the manual.
+
 ## What is left
 
+- Loading took 50 s in that comparison, but 30 s in one run just after the cores were shared anew. At scale 512 it took 15 to 19 s on seven machines, and 23 s once the
+  experiments were rebased on `fd76703c`. So some change probably slowed it. We have not looked for it.
 - With TLS at scale 1024, flat out, one memory node is still late much of the time, and its fetches are raced against storage. It was the same node in each run. We suspect
   that it holds the busiest leaf, and that this fills the core which it shares with three others.
 - pgbench prepares each statement in a round trip that holds up its whole thread, so thousands of clients need some seconds of warm-up.
