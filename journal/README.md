@@ -3,7 +3,7 @@
 One file for each key decision: the problem and how we knew of it, the options with their numbers, why one was chosen,
 and the wrong guesses. Each entry says which options were only reasoned about. An entry tells what was so at the time,
 and points to what superseded it; [docs/](../docs) tells what is so now. Many figures were taken on a machine that was
-doing other work, and say so: read those as ratios. [The glossary](../docs/reference/glossary.md) explains the terms, among them
+doing other work, and say so: read those as ratios. [The glossary](../docs/reference/glossary.md) explains the terms, and [Measuring performance](../docs/performance.md)
 *standard rig*, *scale* and *flat out*.
 
 To begin, read [the main job](main-job-and-target.md), [the page directory](directory-and-fencing.md),

@@ -46,3 +46,19 @@ request has its own patience, and no turn is given further ahead than that.
 
 The writer also stops granting space as soon as its lease lapses. A commit that is refused has certainly not happened,
 which is kinder than one whose fate is unknown.
+
+## Freeing and granting log space, as built
+
+The writer tells the keepers the checkpoint that a majority of the page stores have reached. A keeper frees its log up
+to there, or up to where its own page store replays from, whichever is less. It [holds on to more](../docs/internals/repair.md#how-long-may-a-node-be-away) for a member or a page
+store that lags, but that room still counts as free. So a dead node pins nothing. When it
+returns and no peer has what it needs, it skips to the majority's checkpoint, and its page store [copies the pages
+that differ](../docs/internals/repair.md) from the peers. It does the same with a group that is larger than its own limit.
+
+Each report says from where on the keeper wants commits refused, and why: the log limit, a page store that cannot take
+more, or a full disk. The writer goes by the majority of those that answer, and whose disks have not hung for a second. It
+grants only log space for which a majority have their files, and asks for more where a commit needs it. It grants log space no faster than would use up the remaining
+room in 0.25 s, so commits slow down to the flusher's pace. If that has stopped they reach the limit within about a
+second, and are refused after 1.5 s more, until there is room again. The last 2 KiB are for markers, so a full log can
+still change writers (R10). Once the pages are spread, a sixteenth of the log before those, 16 MiB at most, is spare room.
+It takes only the [placements](../docs/internals/placement.md#moving-a-shard) that replace lost stores, for which the checkpoint may be waiting.

@@ -176,3 +176,64 @@ The first two were found by review, before anyone ran into them.
   that the log went on. The price: a hole that a power cut leaves in the unsynced end of the longest copy is refused as
   well, so the error names a time that can still be restored. Stepping over a chunk by its size was only reasoned
   about; a lost sector takes the sizes with it.
+
+## How the commands behave in detail
+
+`backup` copies the pages from all storage nodes at once, and records the log meanwhile. It has every transaction that
+was acknowledged before the command began, and all or none of each other one. It includes the users, and shares no file
+with the cluster. Its size is that of the rows in the pages, and about 1.1 times the log that is written while it runs.
+Pages that have been freed are not in it. It is not encrypted: protect it as you do the nodes' disks.
+
+The checkpoint and commits never wait for a backup. Each storage node reads at most 160 MiB a second for it.
+
+Put backups on another disk than the log's if you can, since their writes make each sync of the log wait. A backup that
+shares the disk of a cluster made by `up` slows from over 400 MiB a second to about 200 as the log gets busy.
+Likewise a storage node that keeps the log reads only half as fast for backups and
+`verify` while the log is busy. [The journal](backups-beside-payments.md) has what payments feel.
+
+**Incremental backups.** With `--incremental`, only the pages that have changed since the newest backup in the same
+directory are copied. If the cluster has none there, the backup is a full one. `--base NAME` chooses another base in that
+directory. To restore an incremental backup you name only that one, and its bases must still lie beside it under their
+names. A symbolic link beside them, such as `latest`, can be restored from, but is never a base, and expiry neither counts it nor
+touches what it leads to. If a base has lost a piece, or one is cut short, the machine that held it takes its share in full. Each machine also
+reads what it leaves to the bases, and copies an extent in full if that is damaged. An incremental backup saves what did not change, so it saves little where every page is written every day.
+
+**A local disk that hangs.** `backup`, `restore`, `check-backup` and `expire-backups` give up when their own machine's disks have not
+answered for two minutes, and `backup` after 15 s if it cannot even make its directory. The work is done by a child process, which the
+kernel may keep, with its lock on the directory, until that disk answers.
+
+**After a fault.** A backup goes on by itself when a storage node, a backup server or the primary is lost. It gives up
+when it has been able to copy nothing for two minutes, or when its disk is full. Then, and also if the command itself
+was killed, **run the same command again**. It keeps what it has copied:
+
+| How long it was stopped | What that costs |
+|---|---|
+| The keepers still have the log from where it stopped, which they keep for 15 minutes if they have room | The extents that were under way |
+| They have freed that log | The pages that have changed since they were copied are fetched again |
+
+A backup ends only if its destination takes the log before the keepers must free it.
+
+A place that holds anything but an unfinished backup of this cluster is refused and left alone.
+
+The keepers deal their files out to the servers, and pass over one that is down or full, or whose disk hangs. While three or more work, the
+copies of one stretch of the log are on different servers. A keeper that has to pass over its own server writes that log to
+two others. So with three servers or more, log is freed only when two of them have it. While only one works, it gets all the log, but
+`status` names the archive and the keepers' logs fill, as if it were full.
+
+`verify` has every storage node build every page that it holds, all nodes at once, which checks every checksum on the
+way. Each also reads from its disk what a restart would need: the index of every run, both manifests, and a keeper's control file.
+And it looks whether the files that it has open, of pages and of log, are still there.
+They send only a checksum of each page, and the command compares those. They must agree unless the page changed
+after the check began; a copy that could not be compared for that reason is counted apart. It does the same with the log that the keepers hold, whose newest 64 MiB they read from memory.
+Of older or newer log that only one keeper holds, it reads at most 4 GiB.
+
+Meanwhile the primary checks the trees, which holds up no transaction. It has the storage nodes check one copy of each leaf, again
+all at once, and send an outline of 8 bytes: the leaf's tree and range of keys. It then walks the inner pages, and reads a leaf
+only if its outline is not what its parent says, as after a split. For that time it needs 0.8 GiB more memory at 1.5 TB.
+It also checks that each table and index has its tree, and each tree a root of its own.
+The copies on memory nodes are not read: each is checked whenever it is used. Nor is a table compared with its indexes: that is
+[`verify-rows`](../docs/guide/damaged-pages.md#tables-that-disagree-with-their-indexes).
+
+It names each node that is damaged, differs or does not answer, and then exits with 1. A node repairs the damage that it
+has found by itself, so a second run should pass. Pages may move meanwhile: an extent that has left a store before it was read
+is checked again where it is then, and a node that an order has removed is not missed. A failover meanwhile ends it with 1 too, and with no verdict on the trees, and so does a primary that is silent for 30 s. On separate machines it takes `--config` instead of `--dir`.

@@ -70,3 +70,24 @@ the cap of 256 MiB/s.
 - That the peers served the copy on the keeper's thread. They do not.
 - That batches held back by the writer made slow syncs count threefold. Holding them for 0.1 to 0.5 ms, with one or two
   in flight, gave the same rate within the noise, also beside a disk hog.
+
+## Slow keepers and slow links, as built
+
+Nothing waits for one keeper. A slow one is sent more as it makes room. One that needs log which has left the writer's
+memory is told to fetch it from its peers. A peer answers if it has adopted the same epoch, and so has fenced every
+earlier writer, or if both sides know the bytes to be durable. If commits have waited for half a second, and the keeper
+gets nothing, the writer fetches that log for it, and so it does at once if there is no majority without that keeper. If the peers have
+freed it, the writer tells the keeper to skip to the checkpoint. So the keepers need not reach each other for the log. Page stores that
+cannot reach each other go by a [tunnel](../docs/internals/channel.md#tunnels) through the primary.
+
+No more log is on its way to a keeper than has arrived there in the last 0.18 s, plus as much again, but at least 16 KiB and at most 128. So the rounds of the lease
+never queue for long behind it, and reads go on while a slow link is full. Below about 10 Mbit/s for each keeper the lease may run out all the same. The 128 KiB
+then become 4, and double every 5 s, and for the first 10 s the time is halved. For a keeper whose best round trip is longer, the time is a quarter more than that. A group that is larger than
+this allows, or than 1 MiB, travels in pieces of up to 256 KiB. Each is answered, and counts as a heartbeat, so it neither ends the
+connection nor lets a standby take over.
+If the durable position stands still for 3 s, as when the keepers' disks hang, the writer takes no further commits.
+
+A keeper that is more than 8 MiB behind paces itself, so that it does not slow the others
+([why](catching-up-beside-commits.md)). It takes the log a quarter faster than that grows, plus 48 MiB a
+second, or plus 24 if it is incomplete. If the log stands still, it takes all it can. An incomplete keeper counts for no
+commit, so it gathers for 4 ms before each sync.

@@ -85,3 +85,64 @@ These are mistakes that other logs of this kind have made, or that are easy to m
 | A dead node pinning the log | ADeadNodeDoesNotPinTheLog |
 | Pages from the future | APositionThatIsUsedAgainWasNeverFedToAPageStore |
 | A throttle without an end | TheThrottleEndsInAnError |
+
+## The sizes of the models, and the rules that were broken
+
+`log.pml` is explored exhaustively at these sizes, always with three keepers:
+
+| Writers | Restarts, each perhaps with a lost or old disk | Entries in a log | States |
+|---|---|---|---|
+| 2 | 1 | 3 | 804,303 |
+| 2 | 2 | 2 | 977,658 |
+| 2 | 1, after all three have restarted | 3 | 3,884,691 |
+| 3 | 0 | 3 | 1,507,151 |
+| 4 | 0 | 2 | 12,512,937 |
+
+A writer may also make a marker that it inherits its own, instead of adding one. `REUSE` lets each writer choose. It also
+checks that what a writer has shut out with its marker is never committed later:
+
+| Writers | Restarts, each perhaps with a lost or old disk | Entries in a log | States |
+|---|---|---|---|
+| 2 | 1 | 3 | 1,044,619 |
+| 3 | 0 | 3 | 2,961,921 |
+| 4 | 0 | 2 | 26,802,269 |
+
+With `SKIP`, a writer may also tell a keeper to go on from a checkpoint. All that is skipped must be committed. With 2 writers, 1 restart and
+3 entries, that has 1,078,313 states.
+
+It then breaks eleven rules, one at a time, and requires SPIN to find a lost commit for each: fencing, the
+order of logs, the marker, keeping a reused marker, committing it anew, the proof, the second round of votes, both conditions of admission,
+and both conditions of a skip.
+
+`replacement.pml` adds a fourth, empty keeper, and memberships that any writer may move forward or back. Besides the
+assertion above it has one about availability: after any one disk is lost, at any moment, every membership that a keeper
+holds still has a quorum of admitted keepers. `logs.pml` is what the two models share.
+
+| Writers | Lost disks | Entries in a log | Changes of membership | States | In `make test` |
+|---|---|---|---|---|---|
+| 1 | 1 | 3 | 6 | 3,447,438 | Yes |
+| 2 | 0 | 2 | 4 | 3,316,198 | Yes |
+| 2 | 1 | 2 | 2 | 9,076,936 | Yes |
+| 2 | 1 | 2 | 3 | 20,521,052 | No |
+| 2 | 0 | 3 | 3 | 25,644,631 | No |
+
+A winner may leave out a learner, as one does that has no reason to believe in it. The last two rows are from before that step. Only a third writer could be
+misled by it, and a search with three was given up after 91 million states, without an error. The step is safe because a learner is part of no quorum.
+
+Four rules are broken in turn. Giving the newcomer its vote while it is empty, as Spillway once did, fails the second
+assertion. Skipping the joint stage, taking a step before the last is committed, and a candidate that ignores newer
+memberships each lose a commit. So does a step that does not wait for the earlier log (`HAS_EARLIER_LOG`), but that takes
+three entries and ten million states, and is left out of `make test`.
+
+This model begins with the first writer elected, and its only fault is a lost disk. It knows nothing of pages.
+
+`former_keepers.pml` has five keepers and two replacements in a row. Nobody looks after the disks of keepers that have left, so any number of those may be
+emptied. In every state it holds an election among every set of keepers, with every record that etcd may have, and asserts that a proof hides no commit.
+
+| What makes "everyone has answered" a proof | Old copies | Emptied disks | States |
+|---|---|---|---|
+| The members' own ids, or etcd's record | 1 | 2 | 3,789,478 |
+| Only etcd's record | 3 | 1 | 604,439 |
+
+A commit is lost if an empty directory may answer for a member, if a joint step may come before its record, or if the record is not compared with the membership.
+With two old copies the first row loses one too. A majority of old copies is a [copy that was put back](../docs/internals/histories.md), which is allowed to serve.

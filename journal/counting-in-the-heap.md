@@ -92,3 +92,79 @@ plans in the shared cache and the engine's spare lock holders, each with the hea
 100,000 rows had only 2% to spare, so any such remainder made it fail. Now the lock holders are charged to nobody, and the
 cache takes only 16 plans from clients whose blocks are watched for holes; the same attacks leave 5 to 6 MiB. One
 connection of a writer may have 7/8 of its user's share instead of 3/4, with which 110,000 rows pass and 120,000 do not.
+
+## The accounts and shares, as built
+
+Each connection has an account, and the heap charges to it every block that the connection's task allocates: messages,
+parse trees, plans, portals, savepoints, rows, locks and anything else. A block stays charged until it is freed. Three
+things that do not come from the heap are added: its stack, 16 KiB for TLS, and what PostgreSQL's parser takes while it runs.
+An idle connection keeps 8 KiB of stack. A request runs on a shared stack, of which there are 160 for each worker and at least 1,280, or else on its own, which then counts as 16 KiB, and more while it waits deeper than
+32 KiB. A connection is counted with 20 KiB from its login, so that it has room for its payments. That is also what it takes once
+192 MiB are in use, since it then frees its buffers between transactions. So 10,000 connections fit, or about 6,800 with TLS, and further ones get `53300`. `spillway_memory_budget_used_bytes` shows the sum.
+
+The allocator gives a page back only when all of its blocks are free. So the holes in the pages that clients' blocks keep
+count as well, beyond the first 16 MiB. Each user pays for those around its own blocks, and whoever fragments the heap is
+the one who runs out. Blocks that are charged to nobody lie in other pages.
+
+## Shares
+
+A share is a fraction of what the others leave at that moment. So the last of the memory is never handed out, and a
+newcomer always finds some. The first 128 KiB of each connection are *small* memory, and the rest is *large*. A user counts as read-only if it has no right to write anything.
+
+| Who | Small memory, of 280 MiB | Large memory, of 256 MiB | Connections |
+|---|---|---|---|
+| A read-only user | with its large memory, 5/8 of 256 MiB | half | half of the places that others leave |
+| A user who may write | 15/16 | 7/8 | all but 3 places |
+| The administrator | all, and 8 MiB more | all, and at least 4 MiB of those 8 | all of `max-connections` |
+| Clients that have not logged in, together | half; then the oldest is dropped, unless only 32 are there | | |
+| One connection | | 7/8 of what its user's other connections leave; a reader's, 3/4 | |
+
+On an idle server, one statement can thus have 96 MiB if its user only reads, 196 MiB if that user may write, and 224 MiB
+if it is the administrator's. That is enough to copy rows of 16 MiB out and in, in any format, to sort them, and to insert
+100,000 short rows in one statement. Give the ledger a user
+of its own: the administrator's room is kept from other users, even from those that are over their shares, but not from the administrator's own connections.
+
+A connection that does not grow is never refused, whatever others take. One that is over its share can still run
+`ROLLBACK`, `COMMIT`, `CLOSE`, `DEALLOCATE` and `DISCARD`, however far over it is, in a text of up to 1 KiB. It may keep 16
+prepared statements and portals of those.
+
+5,000 connections draw about 150 MiB, and so leave 40 for what can spill. Beyond 6,500 nothing is left for it: large writes
+and sorts still work, but in pieces of 16 and 64 KiB.
+
+A definition is charged to the connection that made it. Those that a primary has loaded count in the budget, and so shrink
+everybody's share alike. A schema that an earlier version let grow beyond the limit still loads, and its tables can be used and dropped.
+
+A session that has changed tables, or whose snapshot is older than an index, holds only that difference. An open statement, a
+prepared one and an idle session keep the schema that they last saw. It shares all but some kilobytes with the next one, and the old definitions of the
+tables that have changed. Those stay charged to whoever made them.
+
+| Who | Together | One user, of what the others leave | One sort, of what its user's others leave | A lone sort |
+|---|---|---|---|---|
+| Read-only users | a third | half of half the space | three quarters | 3/16 |
+| Users who may write | half, whatever readers take | 7/8 | 7/8 | 38% |
+| The administrator | within that half | all | 7/8 | 44% |
+
+Read-only users do shrink each other's shares. `--temporary-file-limit` bounds all files together, so where it is the
+tighter bound, readers shrink the writers' shares too.
+
+The files together may have an eighth of the process's limit on descriptors. A read-only user gets half of those that
+others leave, and a user who may write 7/8. One more fails with 53400 too. A sort or a grouping has one file.
+If that reaches the process's limit on the size of a file (`ulimit -f`), the statement fails with 53100.
+
+Every 4 KiB of every temporary file has a checksum (`io/scratch_file.h`): those of sorts and builds, the history of old
+snapshots, and the caches of old rows. A statement that meets damage there fails with `XX001`. The database is not harmed, and
+it is the database node's own disk that is at fault.
+
+- The part of a request's stack between 16 and 32 KiB. Anything deeper is given back when the task next waits.
+- A connection may be over its share by 24 KiB, and by what it allocates in small blocks between two checks or in one
+  call into the engine, or by what its [schema](../docs/reference/memory.md#the-schema) differs in, which is 4 bytes for each index that is newer than its snapshot.
+  That memory is counted, and so shrinks the shares of others, but it is not refused.
+  A user who keeps more than 32 MiB of holes does not get those 24 KiB.
+- What exceeds 96 MiB of a schema that an earlier version made.
+- The first 16 MiB of holes. On an ordinary day these are pages that the workers have opened and hardly touched.
+- The engine's spare lock holders, about 1 KiB for each of the most connections that there have been at once.
+- Unfinished handshakes at the port for other nodes, up to 8 MiB.
+- Up to 32 clients that have not logged in may be over their share, so that logins do not push each other out of a full server.
+- The page directory, 16 bytes a page: 1/1024 of the data.
+- Up to some 60 bytes for each page that has left the cache and is [checked by a digest](../docs/guide/security.md#a-memory-node-is-trusted-with-what-it-holds):
+  inner nodes, and the pages in which large transactions keep their changes.

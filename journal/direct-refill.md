@@ -86,3 +86,57 @@ processor time at p99, and 12 ms at the worst.
   reads nothing from storage failed by one page. The home now names the old holder in its answer.
 - The listing dropped stale copies before any read could meet them, and so `remote_copies_rejected` stayed at zero after
   a frozen node had returned. They are now counted there too.
+
+## Races, pace and bounds, as built
+
+| What if | Then |
+|---|---|
+| The page changes while it is under way? | The home became its holder when it was announced, so it is sent that redo. A store is asked for at least the version that the page had at that moment. So each record is in the copy or is forwarded |
+| The redo overtakes the copy? | The home keeps the redo, and applies it before anyone can fetch the copy |
+| The copy overtakes the redo? | The home skips the records that the copy already has |
+| A client misses the page meanwhile? | The home says that it awaits the page. The primary asks the old holder, or else storage |
+| The page is evicted to the home, or freed, meanwhile? | The home awaits it no longer, and ignores the delivery. So a transfer never replaces a newer copy (R3) |
+| The source dies, freezes or is cut off? | After 3.5 s at most, another store is tried, or the pages are strays again |
+| A firewall keeps the source from the home? | An order without pages finds that out first, so no copy is given up. The stores stand in for an old holder. If they cannot reach the home either, the refill does not end, and the primary's log says why |
+| The home restarts, or meets a new primary? | It knows none of the old tickets, and ignores the delivery (R3) |
+| The copy is wrong all the same? | The primary checks it when it fetches it, like any other (R2) |
+
+The **ticket** is a random number that the primary makes for each batch. A memory node takes a page only if its present
+primary has announced that page under that ticket. So a memory node that has been
+taken over can pass on only the pages that it was asked to, which it could alter anyway (R12).
+
+Each page has a *heat* from 0 to 3 in its directory entry. A miss raises it, and all heats fall by one whenever there have
+been as many misses as there are pages. The refill makes one pass over the directory for each heat, the hottest first.
+A heat whose pages would move in less time than a pass takes goes with the next one. Pages that are whole in the local cache count as heat 1: nobody waits for them now, but a successor would. A pass visits
+the directory in stretches of 256 pages that lie far apart, so that all stores are at work at once.
+
+A store serves the misses that clients wait for first. With `--slow-storage` a transfer takes only those of the 30,000
+turns a second that would otherwise go unused, but at least one in twenty, so that the refill ends.
+No node sends or receives more than 40,000 pages a second for the refill. That moves a memory node of 8 million pages in
+200 s. A memory node has threads of the kernel touch its fresh memory 8 MiB ahead of the pages that arrive, so that its worker
+takes no faults for them.
+
+A refill ends when no stray is left that has room, or after two sweeps that have moved all they found. Copies that are
+lost later, for instance to a node that was late for a moment, are made good in the same way. They make the cluster
+Degraded only if there are more than 256, and more than one page in 256.
+
+A [warm standby](../docs/internals/standby.md) knows the versions of all pages. A cold successor learns them from the stores, which takes some 20 s for 107 million. Until then `status`
+is Degraded but gives no count. It then has all memory nodes list their pages, each up to 512,000 a second, which takes 16 s for a node of 8 million. Until they have,
+the count is of the pages that they hold too few to have. It adopts every current copy, also one that an unfinished drain has left away from its home, and tells the node
+to drop the others. A node that comes back from a partition lists its pages in the same way, and so keeps no stale ones.
+A cold successor has no heats, and its own misses make them anew.
+
+The B+tree logs a `free` record of 24 bytes for each page that it gives up. For a dropped or truncated table, or a dropped
+index, it does so in the background once no snapshot can read the tree, at 250,000 pages a second at most. It reads no
+leaf for that. The page leaves the local cache at once, and its memory node when the record is durable. Within a second
+or so the node gives the memory back to the system. A free page is no stray, and stores list it as never written, so no
+refill fetches it.
+
+| What | Bound | Metric |
+|---|---|---|
+| Orders that one source has | 12, of 32 pages each | `store_pages_transferred_total`, `memory_pages_transferred_total` |
+| Batches under way from one source to one home | 3, each on its own connection | |
+| Reads that a store has under way for transfers | 32, or 6 beside a keeper, less the misses, and at least 2 | |
+| Pages that a memory node awaits | 32,768, with 4 MiB of redo | `memory_awaited_pages` |
+| The primary's memory | one unfinished batch for each pair of a source and a home; no list of strays | |
+| A walk over the directory | rests after every 4,096 pages | |

@@ -5,7 +5,7 @@ All machines were virtual.
 
 **No run of this suite has shown a wrong answer or a lost commit.** On the latest code that was checked, 7362888, none found a fault of the system.
 But each round of checking has found something, mostly where it tried something new: the last one found a `verify` that blamed a sound
-page. So read the list of [what is not checked](../test/chaos/README.md#promised-but-not-checked-from-the-clients-record-under-faults) too.
+page. So read the list of [what is not checked](checking-from-outside.md#promised-but-not-checked-from-the-clients-record-under-faults) too.
 
 ## The latest code
 

@@ -184,3 +184,64 @@ changed. The difference is within the noise of two runs each.
 | 17 MB/s on a disk that others kept busy | Only 16 flushes were under way, and a merge read its runs one by one |
 | Holes were punched at 20 MB/s | A block's last sector was never written, so the file had two extents for each block, and the file system discards them one at a time. Blocks are now written to their end |
 | After a drop the flusher stayed at full speed | The 50 bytes that each free page keeps counted as redo that a fold would win back |
+
+## The thresholds that were chosen
+
+Redo goes into the extent's **buffer**, which grows by 1 KiB at a time. A small buffer is searched by reading through it.
+From 72 KiB on, each record is linked to the previous one of its page. A page whose chain then outgrows 24 KiB is built
+once, and kept as an image to which its redo is applied every 6 KiB.
+
+A flush writes the buffer as a **run**: for each page that changed, one **fragment**, in the order of pages. A fragment
+is either redo or an image. The same pass may merge the newest runs into the new one. If it takes them all, the result
+is only images; that is a **fold**. A fragment that would exceed 24 KiB, or that begins with a format or a free record, is
+written as an image, so a bulk load is written once and needs no fold.
+
+Nothing is merged until an extent has reached its limit of runs. That limit is 8 where flushes are large, and rises to 16
+where they are small. Then the newest runs, as far back as they have the same **level**, become one run of the next level.
+Runs are also merged when reads from several of them have cost more disk time than the merge would.
+
+To build a page, the store collects its fragments from the newest back to an image, reading from all runs that have one
+at once, and applies them. Every page's latest version is in memory, so listing versions (R8) reads no disk.
+
+An empty store looks like a sound one at the start of the log, so no store goes by its own looks. It asks how far the log has come:
+its own keeper once that is admitted, or else the stores beside at least two keepers. It flushes all redo before that position at
+once, and has **caught up** when it has a checkpoint there and has read all its indexes. Until then `status` names it.
+A store without a log does all that again after it has for 5 s heard neither a keeper that has a primary, nor a majority of the keepers.
+
+Whichever of memory, lag and disk is nearest its bound picks the next extents and sets the pace, between 48 MiB and 3 GiB
+a second. One write carries at most 256 KiB. One or two large flushes run at a time, or up to 64 small ones. With no
+pressure, a buffer is flushed when the log has been quiet for 2 s, or after 60 s; in a store of over 3,000 extents that is
+20 ms for each of them.
+
+Images leave out a page's free space, so pages that are not full leave more room for redo. The disk bound is exceeded by
+up to two extents while they are rewritten, which shows only in a store of under 2 GiB.
+
+A page that is freed becomes an image of 40 bytes, and a primary that lists versions is told that it does not exist. What
+it held leaves the runs with the extent's next fold. That comes at once, at about 110 MiB a second, if a quarter of the
+extent's pages are in that state, and otherwise when the daily check next comes to the extent. Its order is random, so
+that can take two days, and longer if the node is restarted.
+
+When more than a sixteenth of the file is in blocks that nothing uses, the store punches holes in it, of at most 8 MiB
+each and for at most a fifth of the time. The same happens after it has handed shards to others. So `du` and `spillway_store_file_bytes` fall, while the
+size that `ls -l` shows does not. This is not a secure erasure: free space that stays in the file keeps its old bytes until
+it is used again.
+
+A checkpoint syncs `blocks`, then writes and syncs the older manifest, then the other. Only then is the space of replaced
+runs used again, and the position reported. It comes when it would free 1/32 of the log's limit or 1% of the file, within
+a second if it ends a repair, a move or the flushing of all redo, and otherwise after 10 s. After a crash the log is replayed from that position; a record is skipped if
+its extent or its page already has it.
+
+While anything in a shard is known to be missing or damaged, the store does not count toward that shard's checkpoint
+(R9). The manifest records that at once, and after a restart the store reads all of such a shard before it counts again.
+Each store also builds all its pages and reads all its indexes and manifests about once a day, to find damage that no read
+meets.
+
+An extent is copied while its pages change. The store first begins to buffer the extent's redo, and then asks for images
+that are at least as recent as that moment. The two overlap, and the overlap is skipped by version. The peer holds
+nothing between requests, so the next extent can come from another. A store that has old pages [copies only those that
+differ](repair-at-full-speed.md#the-steps-and-their-pace-as-built). Copies have a bounded pace, for [repairs](../docs/internals/repair.md#how-fast-is-a-copy) and for [backups](../docs/guide/backup.md#taking-a-backup).
+
+The primary sends each request to the holder with the fewest unanswered ones, and to another as well after 3 ms plus
+twice the usual latency. It has at most 384 requests under way, of which 64 may be background reads, or 8 when demands
+are many. A read fails after 4 s in which no store said anything. A store that has been asked nothing for a second is asked for no versions,
+so that `status` learns of a cut before a read does.

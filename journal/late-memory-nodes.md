@@ -30,3 +30,15 @@ Under the main job at 199,200 a second, the longest wait was 0.08 s with a node 
 The rule is not perfect. With whole pages on a full link, round trips were uneven as well as long, nodes turned late and
 back 188 times in 8 s, and a fifth of the misses went to storage. With slices the link is not full, and
 scans are [no longer allowed to fill it](short-work-first.md#why-an-audit-made-memory-nodes-late).
+
+## Beside a late node
+
+"Typical" is the median over all nodes, so a busy machine or a full link does not send everything to storage.
+Nor is a store asked for many more pages than it has sent in the last 0.15 s. On a narrow link further reads wait their turn, so the keepers'
+answers do not queue behind them. A read fails after 4 s, not counting its wait in a line that moves, and after a minute in that line.
+A store that lags lets reads past the line, which is a [known issue](../docs/known-issues.md).
+
+[The refill](../docs/internals/refill.md) counts a node as lost that has been silent, or far slower than the others, for 5 s.
+
+A **new primary** that was no [warm standby](../docs/internals/standby.md) starts with an empty directory. It learns versions from storage 4,096 pages at a time, as they are
+needed. It presumes each copy to be at its home, which depends only on the nodes' names and capacities, [until it knows better](../docs/internals/refill.md#after-a-failover).

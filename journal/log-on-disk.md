@@ -83,3 +83,27 @@ a sync wake four threads: the keeper, a thread of the kernel's twice, and the ke
 
 So one request is quicker after all, unless a program that never sleeps sits on that one CPU. A disk with a queue for
 each CPU has no such CPU, and one that can force a single write needs no flush at all.
+
+## Finding the end, step by step
+
+The log reaches at least to `base`. Beyond it only sectors count whose stamp is the adopted epoch. Adopting an epoch
+sets `base` to the point of divergence in the same write, so the cut is atomic and nothing has to be erased.
+
+1. Read the sectors from `base` on, and take the furthest position that any of them says was synced.
+2. From there, read on until a sector is invalid, and keep the whole groups. That was the last write, which may be torn.
+
+A bad sector before the position of step 1 is damage. It does not end the log: it is fetched from a peer when it is
+read. Damage within the last write, in the second before `base` passes it, cannot be told from a torn write. It shortens
+the log as an old copy of the disk would, which the [protocol](../docs/internals/log-protocol.md) allows for.
+
+Since a cut erases nothing, a disk that loses the next write leaves a sector with a good checksum and the old log. So a
+sector whose stamp is older than a cut holds nothing beyond that cut, and is damage there. For a file of version 1 the
+starts of the epochs stand in for the cuts.
+
+## When no peer can mend a sector
+
+A read that meets a bad sector has it fetched from a peer and written again. If no peer has it any more, a majority has
+checkpointed it, and the keeper skips it as above, though never to a checkpoint that no keeper's log has reached. The
+bytes were never committed if a majority of admitted keepers say that their logs never got that far, or if any majority
+say so and all the others are damaged there too. Then the keeper cuts its log back to what it knows to be durable, and becomes incomplete. In every other
+case it waits, and says for whom.

@@ -46,3 +46,36 @@ absent and the unadmitted making up a majority with it, a commit may lie on exac
 - **A member is known by its address.** Ids would need a second table that can disagree. Two addresses of one process
   are recognised by its incarnation. A cluster cannot move to other addresses except by replacing its nodes, or through
   a backup.
+
+## The rules of timelines
+
+A log is a series of **timelines**, each with an id and a start. That list is its **lineage** (`src/log/protocol/lineage.h`).
+
+- The first is the **origin**. It is zero for an empty database. For a restored one it is a digest of the source's cluster,
+  timeline and position, and of the first placement. So every node works it out by itself, and equal restores agree.
+- The first writer begins a timeline under a random id, which also names the whole **history**. So two restores to the very same
+  position part at their first byte.
+- A later writer begins another, unless a majority of the keepers **vouch** for the present one: each has been running since a
+  writer admitted it, or since it voted for the writer that began the timeline. `--trust-disk` does not make it vouch.
+
+So a failover stays on its timeline, and a start of the whole cluster begins a new one. Nobody can tell that start from the
+start of an old copy, and nobody needs to. A timeline never uses a position twice, so a **point**, which is a timeline and a
+position, names all log before it. A lineage *includes* a point if it has that timeline, and has not left it before that position.
+
+| Who | Keeps | Is checked |
+|---|---|---|
+| Keeper | The lineage, in its control file | Against the other ballots in an election, against a writer before its epoch is looked at, and against a peer in each fetch |
+| Page store | Its point, in its manifest | By itself with every batch of redo, by a keeper with every report, and by a primary, a peer, a backup or `verify` on every connection. Whoever keeps its pages asks again after each copy. A primary takes no placement from a node whose store fails that |
+| Memory node | The point of its newest page | At each hello |
+| Backup | Its point while it is taken, and the lineage in its label | With every batch of redo and every piece, and when it is chosen as a base or expired |
+| Archive | The history, the timeline, its parent and its start, in the name of each file | By the keeper that writes it, and by a restore |
+
+Three rules cover a log that is still at its origin, which every attempt's log continues equally well:
+
+- An election fails if a majority of the keepers have never been asked for a vote, and another has had a writer.
+- A keeper that has never had a writer follows only one that it has voted for, or that a majority follow.
+- A store without a log enters a timeline only on the word of an admitted keeper.
+
+A lineage remembers its last 65,536 timelines, at 16 bytes each, so a node may be off for that many starts of the whole cluster and still
+come back by itself. What is from before those cannot be told from another history, and is treated as such. All that was written before there were timelines is on timeline zero,
+which the next writer continues.

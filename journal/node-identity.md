@@ -66,3 +66,21 @@ At a switchover the old primary makes the claim in its successor's name, and ren
 
 The cluster's simulation later showed two nodes deposing each other every 0.6 s, which looked like the same fault and was not. One of them reached only a sound keeper and one whose disk hung.
 Both answered its survey, so it kept taking the sound one's promise, and could never win. A survey now leaves out a keeper whose disk hangs.
+
+## Names, addresses and repeated commands
+
+Several orders may run at once, but not about the same node. A node that an order has removed is no longer shown or used,
+even if it is started again later, and its process should be stopped. With `--dir` the command does that, if it is still watching or is repeated.
+A keeper that was removed may come back under its old name, with an empty directory, as the newcomer of a later `replace-storage`.
+A storage node without a log is known by its directory, which cannot change its address. A directory that was drained stays out under any name, and its former
+names leave the list with it. A new one joins if it has another name or another address. Once one has joined at the same address, the old directory stops as soon as it reaches a keeper.
+A store that is down and has two names is drained by its address. That removes every name that is listed there, so a new one needs yet another.
+
+To forget a name takes no order. The command tells each database node, and names those that it could not tell. Repeat it if one
+of those brings the name back.
+
+A command reports only what still holds. Once a later order has named one of an order's nodes or addresses, repeating the
+command gives a new order or is refused, and `abort`, or a command that was suspended meanwhile, fails and names that later order.
+
+A switchover is over in a second, and is not stored. Before the primary disturbs any client, it makes sure that its
+successor runs and reaches a majority of the storage nodes.

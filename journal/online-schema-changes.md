@@ -99,3 +99,43 @@ under a reader's lock (seed 87), and a last round that begins before the lock is
 A row has no header, so the catalog now lists its fields apart from its columns. A dropped column leaves a field of zeros. A column that
 comes to allow NULL, or a wider integer, gets a second field at the end, which old rows lack. So `int` to `bigint` is instant, which it is
 not in PostgreSQL, at four wasted bytes a row. The alternative, a version in each row, would cost every table a byte and a lookup.
+
+## Throttling, rounds and the lock, as built
+
+- A change that drops or replaces a tree waits until any large commit to it has been folded in. It does not hold the table
+  meanwhile, but keeps its place, and keeps out the sessions that were slow to leave. If it meets a new large commit four times in a row, it
+  holds the table for the rest of that one's fold.
+
+A writer that is slowed waits at the end of its COMMIT. Its rows are committed by then, and it holds no locks. A cancel request or
+`statement_timeout` ends the wait, and the commit succeeds.
+
+Writers that always do that would not be slowed at all. So once a wait has been cut short, the longer waits on that table begin
+*before* the commit, for twice as long as that one lasted. A writer that is as impatient then gets `57014`, and has committed nothing.
+One that is more patient keeps its locks for that long, commits, and waits for the rest as usual. This ends when the writers are let go.
+
+Nobody waits long for those locks. Within some 25 ms of somebody's asking for one, the writer commits, or gets its `57014` early if its
+time would have run out. After three writers have committed in this way and then *cancelled* the rest of their wait, those who are in
+somebody's way get `40001` instead, also patient ones, until the writers are let go. Asking with NOWAIT or SKIP LOCKED counts too.
+
+- **Bulk writers are held** first, once the build falls a second behind the log or they keep it from ending. These are commits that write 256 rows or 128 KiB to the table.
+  They go on when it has caught up or ended, or has waited a second or more for its lock.
+- **Other writers pause** only if the build keeps losing ground with no bulk work on the table. The pause is 1 ms for each row, and grows fourfold for as long as that goes on.
+
+Payments beside a build that keeps up with them are not slowed. `sql/ddl/online/writer_throttle.h` has the rules, and `writer_throttle.cc` their thresholds.
+
+1. The statement locks the table in mode *alter*, which keeps out only other schema changes.
+2. It follows the log to learn which rows change, and what they were before (`include/spillway/online.h`). So payments do nothing for the build.
+3. Up to four helpers scan ranges of the table. They always read at a recent position, so no snapshot grows old.
+4. The entries of scanned and changed rows are checked against the new constraints, and sorted together. The last word on each counts, so the result is one committed state
+   of the table. It is written into trees that no catalog names yet.
+5. Each further round writes what was committed during the one before. Once a round takes under 30 ms, the statement asks for the lock, and runs a last one.
+   If that takes over 60 ms, it lets the table go and tries again with more time (`sql/ddl/online/online_build.h`).
+6. The commit only writes the trees' roots into the catalog.
+
+A request for a strong lock (`txn/locks/tree_locks.h`) first waits for those who held the table when it came, while newcomers pass.
+Then it closes the table to newcomers for at most 40 ms. If that was too short, it opens the table and begins again. Sessions that
+still hold the table 60 ms later are running reports or batches, so their next transactions wait for the next attempt, while payments
+go on. That wait is at most 2 s at first, and twice as long after each attempt, so payments should not share connections with reports.
+Such a session is let in at once if a payment waits for a row that it holds, or if the change itself comes to wait for it. All are let
+in once the transactions that the change waits for have been idle for 2 s. Meanwhile `pg_blocking_pids` names the change.
+If long transactions keep coming from ever new sessions, the closures double after every four attempts, and payments feel that.

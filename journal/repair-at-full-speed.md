@@ -90,3 +90,38 @@ The first step is so short that noticing the loss is probably a large part of it
 its home. Stores could send slices, but such a miss would not bring its page home. At 120,000 transactions a second the misses
 are more than 30 stores can build, so they would crowd out the refill, and the outage would last longer. What would help is a miss that
 makes the store send the slice to the primary and the page to its home. That is not built, and with `--slow-storage` it would gain nothing.
+
+## The steps and their pace, as built
+
+A store copies eight extents at a time. They belong to different shards, and each comes from whichever of its holders is the
+least busy, so many peers are at work. A store without a log copies as fast as it can, up to 320 MiB a second.
+Each peer sends at most 128 MiB a second in all, or 64 if it keeps the log.
+
+A node that keeps the log rests between its writes while commits go on, and the longer the more its disk struggles. But its rests
+leave it 64 MiB a second, or as much more as ends the copy within 45 minutes. `spillway_store_copy_rests_total` counts them.
+
+A store that needs log which is gone goes on from a later position, and marks all its extents as missing. It keeps their
+runs. For each extent, it then does this:
+
+1. It begins to buffer the extent's redo, and asks a peer that has come at least as far for the version of every page.
+2. It copies the pages that are newer there, and writes them as one more run. If none is, it writes nothing. If more than half
+   are, it drops the old runs and copies the extent whole, which spares a fold.
+3. It checks that the run has every page that the peer listed as newer. Only then is the extent present again.
+
+A missing extent answers no read, and its shard does not count toward freeing the log (R9). The manifest marks the extents as
+missing in the same edit that names the later position. So after a crash the store goes on with those that are still missing.
+A freed page has a version and a small image, and a quarantined page carries its mark in its image, so both travel like any other.
+
+When a store has been silent for 60 s, the placement marks it as **awaited**, and the moves that replace it begin. A store
+that finds this mark on itself keeps the shards that are moved away, and goes on applying their redo. They count for nothing.
+Once it reports again, the moves that are still under way are given up. Once it has read the log, it is given back the shards
+that it has kept, by ordinary moves in which there is nothing to copy. The wait ends when the store is drained or replaced, or
+after a day.
+
+A commit needs two keepers, so nothing in the protocol stops the third from falling behind.
+
+- **[Bulk work waits for it](../docs/reference/transactions.md#large-transactions)**, without its locks, unless it is down or has synced nothing for a second.
+- **A keeper that is behind fetches up to eight pieces at once**, from all its peers. It asks for the least that lets it gain
+  on the log, because commits queue behind those reads.
+- **A keeper reads the log once for all the stores on other nodes.** It sorts what it has read by shard, and keeps 48 MiB of
+  that. A store that is further behind costs reads of its own, but only of the stretches that have some of its redo.

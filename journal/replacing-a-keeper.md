@@ -41,7 +41,7 @@ begin whenever there is a writer.
 
 ## How it is checked
 
-[The model](../spec/README.md#replacing-a-keeper) now asserts availability too, and finds the old logic in 22,057 states.
+[The model](../spec/README.md) now asserts availability too, and finds the old logic in 22,057 states.
 Our first version of it let the first writer be elected as well, and did not end within a minute even with two entries.
 Beginning with that writer in office made it small enough. The old logic is kept as
 `test/simulation/planted_bugs/joint-before-catching-up.patch`, which fails four of the `Replacement` stories.

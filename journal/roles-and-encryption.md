@@ -79,3 +79,43 @@ connection string from these records, so a forged database node would have been 
 Until 0.3.0, clients' rows crossed the network in the clear unless the operator gave a certificate. libpq and JDBC use TLS whenever it is offered, so a node
 beyond loopback now makes a self-signed certificate. It makes a new one in memory at each start: a file would let clients pin it, but a database node must need
 nothing from its disk, and each node would have another. TLS is not demanded then, since that would lock out clients that worked before.
+
+## The limits of trust, as built
+
+That trust ends at the rows of a table's or an index's leaves (`src/pool/misses/screen.h`):
+
+| A copy of | Is taken from a memory node only if |
+|---|---|
+| A leaf, or a slice of one | Its parent, which is in the cache, points to it and gives it those keys of that tree |
+| An inner node, a root, or a page of the allocator | It matches the SHA-256 digest that this primary made when the page left its cache |
+| A page with roles, grants, orders, definitions of tables or functions, the list of trees, or a large transaction's changes to existing tables | The same |
+
+Anything else is read from storage. So no pointer, fence or map is ever a memory node's word, and it cannot lead a read, a
+write, a split, a merge, a fold or a drop to a page other than the one that it was asked for.
+
+A forged row still has its consequences. A statement acts on what it reads, and a forged entry of an index may name any row of
+its table. And since a change holds what it overwrote, a change to a forged row does not apply on the stores, which then
+[quarantine](../docs/internals/page-store.md#redo-that-does-not-apply) that one leaf.
+
+No page makes the primary crash, read out of bounds or retry for ever, whether it comes from a memory node or a storage node. Its
+layout and order are checked when it arrives, and every size in a row before it is followed. What cannot be right fails with `XX001`.
+A forged text may reach the client as malformed UTF-8. A storage node that forges the list of trees or a table's definition can keep a
+primary from opening, with an error in its log, until you stop that node.
+
+A candidate learns of replacements from the keepers. If it believed any one of them, a storage node that has been taken over could name itself
+alone, or addresses of its own, and no honest keeper would be asked. So the primary signs each membership, with a key that storage nodes lack.
+One keeper can then prove any number of replacements to a database node that has missed them.
+
+A membership has no signature that can be checked after `--create`, after an upgrade from 0.2.0 or earlier, and after a change of the master secret. Until the next primary signs it, it is
+believed only if it has the keepers that the database node remembers, that etcd has recorded, or that `--storage-nodes` names, and as many. For one that `--create` made,
+two known keepers are enough if all answer. Otherwise the ballot does not count, and the log names the node that sent it. If you are sure that it lies, empty it.
+
+An old signed value can be put back. A node's former address leads nowhere, or to another true node of the cluster, and the
+node corrects it within 3 s. The record of a node that the operator has had forgotten counts only if it was written since, or once that node answers, for each database node that the command has told. An old claim has an old epoch, and an old head has an old counter. An old list of keepers yields to any newer one. A node that runs with the wrong secret counts as a forger, so if it
+never had the right one, `status` names it in a warning and not in its table.
+
+Epochs only rise, so one vote for a huge epoch could use them all up. Keepers, memory nodes, candidates and the writer
+therefore refuse any epoch above a ceiling: 2^32, plus ten for every second since 1970 (`src/io/epoch_ceiling.h`). No honest
+cluster comes near 2^32, so the clocks do not matter to it, and a node that has missed any number of elections is never shut
+out. A vote for the ceiling itself takes a database node's or the administrator's keys, and costs one failover. A memory node forgets an epoch
+whose primary has been silent for 10 s.

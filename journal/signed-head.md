@@ -44,3 +44,14 @@ outranks it. Epochs alone fail since a restore counts them anew, and the clock w
 
 The first primary of a restored log believes the backup, since nobody remembers that log. A liar can still hide users, as it can any row.
 And a node that remembers nothing, with no etcd and a bare majority, cannot tell a liar from a keeper that has missed nothing. It admits only the administrator.
+
+## Which heads count
+
+| A head | Counts if |
+|---|---|
+| By the present key | The log includes its point. So a restore, or a copy that is put back, has the users of its time |
+| By another key, or unsigned | Also, a database node holds it, or a majority of the keepers hold heads by that signer. The primary signs it anew |
+| In the pages of a log of which no witness has a head | Always. That is a restore |
+
+If there is no head at all, the log is new or from an earlier version. The rows of 0.2.0 count if their old seals do, by what the node and etcd
+remember from that version. The node keeps that memory in `seals-0.2.json`. The rows of 0.1.0 all count.

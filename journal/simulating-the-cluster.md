@@ -85,3 +85,29 @@ One run of `test/simulation/planted_bugs/run` found all 20 that name this simula
 | undurable-redo-sent-to-memory | 2 | a CHECK |
 | unknown-called-refused | 32 | Z2 |
 | versions-from-a-lagging-store | 7 | Z3 |
+
+## One run, step by step
+
+1. `cluster/setup.cc` draws the numbers of nodes, their zones and all sizes. A cache has 16 to 64 pages and a log at most 2 MiB, so a
+   few hundred transactions evict, spill, fill the log and outlive its tail. All timeouts are those of production.
+2. The bank opens. Its tellers run inside whichever database nodes believe that they lead. They pay, look up balances,
+   audit with long snapshots, change hundreds of rows at once, and create, truncate and drop trees. In one run of three,
+   clients on another machine do the like in SQL (`cluster/sql_clients.h`), and build indexes and rewrite a table beside
+   their writes (`cluster/migrations.cc`). Others read from the standbys (`cluster/standby_readers.cc`).
+3. Up to 27 faults, orders and backups strike (`cluster/faults.cc`), each during a rush of transactions. Disks lose data
+   on no more nodes than the cluster promises to survive (`cluster/disk_faults.h`). Disks hang, links narrow to as little as
+   64 KiB a second, and keepers are swapped out and back in under their old names.
+4. The faults stop, and the cluster must recover by itself. Only if etcd has lost its record of the keepers, and one of them its disk, do the others get `--trust-disk`.
+5. In half of the runs it must then serve through 9 s without its flushers, its memory nodes, etcd or one storage node.
+   Some of the others get up to four faults that come together and stay (`cluster/lasting_faults.cc`): dead nodes, cut links,
+   hung or full disks, and then often a failover. `cluster/truth.h` works out from the true state of the world whether reads, or
+   writes too, are still owed. If so they must resume within 30 s, and go on.
+6. Every row is read once more, `verify` compares all copies, and `status` must say Healthy. The last backup is restored
+   as a new cluster, and the bank is audited there too.
+
+All the while, `status` is asked whenever a node is down, frozen, cut off or without its pages, and must not say Healthy
+(`cluster/inspector.h`).
+
+One run in seven has three backup servers (`cluster/backup_servers.h`). The keepers archive the log to them, and each backup
+has two copies there. They crash, freeze, fill up and are cut off, mostly in the middle of a backup, and one may lose its disk. Even
+then the restore applies the archive too, and must have every commit.

@@ -32,3 +32,9 @@ smoothed round trip keeps it late for good. It was already left out, but `status
 Each connection looked its name up within its own deadline of 0.7 s, so lookups of 1 s prevented every failover. Longer deadlines would have slowed all failovers.
 `getaddrinfo` gives no time to live, so an answer is refreshed after a second, by the next use, and kept if that fails. A stale address is safe, since the handshake
 and the node's id decide who answered. With lookups of 5 s, `test/operations/test_name_lookups.py` demands a commit within 4 s of the kill.
+
+## How host names are resolved
+
+A node waits for the name server only the first time that it uses a name. Afterwards it goes by the last answer, which it
+refreshes aside once that is a second old. It tries every address of a name, those that have failed last. `status` names a node
+whose lookups fail or take over half a second.

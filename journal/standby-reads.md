@@ -53,3 +53,13 @@ planned with parameters for its literals, and planned again as it stands if that
 
 **`XX001` for a sound page,** in 7 of 28,738 reads while the primary split leaves. Replay raises a page's version before it marks the step as applied, and a copy from storage that came
 in between looked as if it were from the future. Such a read now waits for the step.
+
+## What a read relies on
+
+| Question | Answer | Code, under `src/` |
+|---|---|---|
+| Is the read fresh? | It first passes a *read barrier*: the primary names its durable end under its lease, and the standby applies that much. All waiting reads share one question | `cluster/reads/shared_barrier.h` |
+| Which schema applies? | That of the statement's position. Changed rows of the first tree are read again, whatever kind of object they hold | `sql/catalog/catalog_follower.h` |
+| Which users count? | Those under a [signed head](../docs/internals/signed-head.md) that is as new as the primary's answer demands | `sql/catalog/seal.h` |
+| Who keeps a dropped table? | Each question names the oldest snapshot, and the primary then frees no tree that it needs for 10 s. If it does so later, that snapshot fails | `txn/engine/catalog_mirror.h` |
+| Where do misses go? | To its own memory nodes, or as a *guest* to the primary's. An older copy is rolled forward, and a newer one waits for replay | `pool/misses/receiver.h` |

@@ -51,3 +51,18 @@ already. One cost stays: an idle keeper now writes to its archive, so it too can
 It judged a backup by the names and sizes of its files, so one flipped bit in the newest removed the last good one. It now builds every page of each
 backup that it counts, and only when something would go. Days must have passed by the running time too; a floor by count would not have helped,
 since `--keep` is one.
+
+## The rules for clocks
+
+Each keeper's answer to a round of the lease carries a reading of its wall clock. The round's start and the answer's arrival bound that clock's
+offset. The wall time is the median of the primary's and the voting keepers' clocks. Where the bounds allow it, that is the primary's own clock.
+
+| The clocks | The ticks |
+|---|---|
+| More than half of all of them are within 0.5 s of the median | Have that time, agreed |
+| Only half are, or can be heard, and they continue the time agreed in this epoch | Have their time, agreed |
+| Neither holds | Go on from the last agreed time by the monotonic clock, not agreed. The metric `clocks_disagree` is 1, and commits go on |
+| Most are set forward by over 0.5 s | Follow, and the first says so |
+| Most are set back | Stand still until the clocks have caught up, or follow them if that would take over a minute |
+
+Each keeper remembers the latest tick that it has held, in its control file, and names it when it votes. A new primary goes on from the latest.

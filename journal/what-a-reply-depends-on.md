@@ -51,3 +51,14 @@ Three traps were found by reading, before any test:
 `sql_bench --benchmark_filter=pay/prepared` ran with and without this change and [the check of a row's identity](rows-after-a-wait.md), both programs at once on one core of a busy machine.
 In five pairs, a payment took 8.6 to 10.8 us of CPU, and the two sides of a pair differed by 0.4% at most, in both directions. Runs one after the other varied by 60%, and showed nothing.
 That benchmark has neither the responder nor contention, and the whole main job was not measured.
+
+## Which replies are dropped
+
+The error answers the first message that had no reply yet. If that was a step of an extended query, all up to the next Sync is skipped, as in
+PostgreSQL. So the replies to such steps are confirmed and sent before a simple query that follows them without a Sync.
+
+If a refused transaction has had a savepoint, its COMMIT rolls back and fails with `53000`, since a driver may believe that ROLLBACK TO has saved it.
+Some replies say nothing of the database, and go out unconfirmed if no others wait with them: those to BEGIN, SAVEPOINT, Close and a Sync that commits
+no write, a Parse or Bind of a statement that neither queries nor uses a table, and the error `57014`.
+A statement whose Parse was among the dropped replies may be used, or prepared again. A connection keeps the latest 100 of these.
+But if the end of an earlier statement of that name was among dropped replies too, neither is left, and the name gets `26000`.

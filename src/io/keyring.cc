@@ -1,3 +1,7 @@
+// `derive(secret, purpose)` is HKDF-SHA-256 with the salt `spillway`, for 32 bytes. A role's *seed* is
+// `derive(master secret, the role's name)`. Its X25519 key is `derive(seed, "agreement")`, and its Ed25519
+// key, which signs values in etcd, is `derive(seed, "signing")`. A role's file is one line:
+// `spillway-role-1`, the role, its seed, and then each role's name and its two public keys, in base64.
 #include "io/keyring.h"
 
 #include <absl/strings/escaping.h>

@@ -1,4 +1,4 @@
-// The traps that other systems fell into, in the order of docs/internals/log-protocol.md. The one about
+// The traps that other systems fell into, in the order of journal/checking-the-log.md. The one about
 // prefetches belongs to the buffer pool, and is tested there.
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// What a primary and a memory node say to each other, over an io::Channel. docs/internals/memory-protocol.md
+// What a primary and a memory node say to each other, over an io::Channel. protocol.cc
 // has the formats. After hello and welcome, every request gets one reply, in order, with one answer
 // for each of its operations. An empty request is a ping. Decoders accept any bytes.
 #pragma once

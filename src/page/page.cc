@@ -1,3 +1,29 @@
+// The layout of a page.
+//
+//   Header field                                    Bytes   Meaning
+//   checksum                                        4       Of the other 16,380 bytes. Set just before the
+//                                                           page leaves a process
+//   root                                            4       The root page of its tree
+//   id                                              8
+//   lsn                                             8       Its version: the LSN of the last record that
+//                                                           changed it
+//   generation                                      8       With root, the name of its tree
+//   kind, is_slice, is_quarantined, format_version  1       3, 1, 1 and 3 bits. The kind is free, B+tree
+//                                                           node or allocator page. A quarantined page lacks
+//                                                           a record that did not apply
+//   level                                           1       Level 0 is a leaf
+//   count, heap_start, used_bytes, absent_bytes     2 each
+//   lower_size, upper_size, prefix_size             2 each  The fences, and how much they have in common
+//
+// A slot is `head, offset, key_size, value_size`, two bytes each. The head is the two bytes of the key that
+// follow the fences' common prefix. A page holds the keys `lower <= key < upper`; an empty upper fence means
+// no bound. A key is at most 2,112 bytes, and a key with its value at most 4,096.
+//
+// An inner node has one entry for each child: the child's lower fence, and its 8-byte page id.
+//
+// Page 0 holds the allocator's totals. Page ids come in regions of 32,768, and the second page of each
+// region gives two bits to each page: free, part of a tree, a root, or the root of a tree that is being
+// destroyed. Page 2 is the root of the list of trees.
 #include "page/page.h"
 
 #include <algorithm>

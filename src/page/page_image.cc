@@ -1,3 +1,10 @@
+// Content is a page without its layout: `root (4), lower_size (2), upper_size (2), kind (1), level (1),
+// format (2)`, in format 2 the generation (8), the two fences, and then for each entry `key_size (2),
+// value_size (2), key, value`. Slices, and pages of generation zero, have format 0.
+//
+// An image is `checksum (4), is_slice (1), is_quarantined (1), absent_bytes (2), id (8), lsn (8)`, then
+// content.
+//
 // The compact form of a page or a slice: a header, then the content.
 #include "base/checksum.h"
 #include "page/page.h"

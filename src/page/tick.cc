@@ -1,3 +1,11 @@
+// A tick is a group of 27 bytes that changes no page. Its preamble holds:
+//
+//   Field         Bytes  Meaning
+//   Running time  8      Microseconds for which the cluster has had a primary, by the primaries' monotonic
+//                        clocks
+//   Wall time     8      Microseconds since 1970, UTC
+//   Flags         1      1: a majority of the clocks agreed. 2: the clocks were set forward since the tick
+//                        before
 #include "page/tick.h"
 
 namespace spillway::page {

@@ -1,4 +1,4 @@
-"""The signed head, as a witness keeps it in its directory (docs/internals/signed-head.md)."""
+"""The signed head, as a witness keeps it in its directory (src/sql/catalog/head.cc)."""
 import struct
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey

@@ -27,7 +27,7 @@ def damage_manifests(pages):
 
 
 def damage_an_index(pages):
-    """That of the last run in the manifest's last edit, which ends with it. See docs/internals/page-store.md."""
+    """That of the last run in the manifest's last edit, which ends with it. See src/storage/files/manifest.cc."""
     manifest = (pages / "manifest-0").read_bytes()
     places_size, = struct.unpack_from("<I", manifest, 28)  # After the frame, the magic, the version and the generation.
     offset, size, _ = struct.unpack_from("<QII", manifest, 32 + places_size - 16)

@@ -1,3 +1,17 @@
+// A frame, whose numbers are little-endian:
+//
+//   Bytes  Field
+//   4      CRC-32C of the next three fields and the payload
+//   4      Size of the payload
+//   4      Size of the attachment
+//   2      Type, which each service defines
+//   2      The low half of the CRC-32C of the three fields before it
+//          The payload, then the attachment
+//
+// The last field lets a receiver reject a damaged size at once, instead of waiting for bytes that will never
+// come. The attachment is not checked here: it is for pages and redo, whose own checksums are verified where
+// they are used. A frame that is damaged or over the limit (32 MiB unless the service says otherwise) ends
+// the connection.
 #include "io/channel/channel.h"
 
 #include <mutex>

@@ -1,3 +1,15 @@
+// The bounds on connections, and on their handshakes.
+//
+// A server allows 5 s for a handshake, and holds 4,096 connections at most, or half the process's limit on
+// descriptors. When it is full, the oldest one that has not passed the handshake makes way. That also
+// happens when such connections have their share of the descriptors or of memory. Those that have yet to
+// greet have 1/32 of the descriptors and a third of the memory, at 16 KiB each. Those that have greeted have
+// another 1/32 and the rest, at 16 KiB each or 128 KiB with TLS. Each kind has at least 16 places.
+//
+//   Server                             Memory for unfinished handshakes
+//   A memory node                      4 MiB, and 1/32 of its capacity
+//   A database node                    8 MiB
+//   A storage node or a backup server  64 MiB
 #include "io/channel/channel_server.h"
 
 #include <spdlog/spdlog.h>

@@ -1,3 +1,22 @@
+// Both ends first send a greeting of 40 bytes. Numbers are little-endian.
+//
+//   Bytes  Field
+//   8      SPILLWAY
+//   2      Format version, 5. The two must be equal
+//   2      The service that the caller wants (log, pages, memory, control, ...); 0 from the server
+//   1      1 if this end uses TLS. The two must be equal
+//   1      1 if this end has a secret. The two must be equal
+//   1      Its role: 0 database, 1 storage, 2 memory, 3 administrator, 4 backup
+//   1      1 if it wants encryption: the server's address or its own is beyond loopback, or it was told to
+//   8      Cluster id. The two must be equal
+//   8      A random number
+//   8      From a caller with a secret, its ticket (see below). Otherwise random too
+//
+// A caller with a ticket never makes way for one without. The ticket is the first 8 bytes of an HMAC-SHA256
+// of the greeting, in which the server's port stands in its place. The key is the public key of the caller's
+// role in Noise, which every role's file holds and which is never sent. A ticket can be replayed by
+// whoever has seen it, so it gives no right. A caller whose connection ends before the verdict tries up to 8
+// times.
 #include "io/channel/handshake.h"
 
 #include <array>

@@ -1,3 +1,44 @@
+// Two copies, at offsets 0 and 32 KiB, are written and synced one after the other. The valid one with the
+// higher sequence number counts. With neither, the node takes its disk for lost. A valid copy of another
+// cluster or format version stops it from starting. A copy that outgrows its 32 KiB, after some two thousand
+// starts of the whole cluster, goes on in every second block of that size.
+//
+//   Offset  Bytes  Field
+//   0       4      Checksum of the rest of the header and the state
+//   4       4      Format version, 3. control_file_upgrade.cc reads versions 1 and 2
+//   8       8      SPILLLOG
+//   16      8      Cluster id
+//   24      8      Sequence number
+//   32      8      Size of the state
+//   40             The state, below
+//
+//   State                                                Encoding
+//   Segment size                                         8 bytes
+//   Promised epoch, and to which writer                  8 + 8
+//   History                                              A count in 4 bytes, with the top bit set, then how
+//                                                        much the epoch and the start rise in each entry, as
+//                                                        varints. The last 64 at least. Version 1 has a
+//                                                        size, and entries of 8 + 8
+//   Membership                                           Epoch and version in 8 + 8. The voters, the
+//                                                        proposed and the incoming voters, each a count in 1
+//                                                        byte and addresses. The id at each distinct address
+//                                                        in 8, or zero. Then the retired ids and the
+//                                                        writer's signature, each with its size in 4
+//   Own address                                          Host (size in 4 bytes, text) and port in 2
+//   Incomplete: it knows that it has lost something      1
+//   Lineage                                              The history in 8, a size in 4 bytes, then
+//                                                        (timeline, start) in 8 + 8 each. The last 65,536
+//   Own id                                               8
+//   start: the log before it is freed                    8
+//   durable: a majority has the log at least this far    8
+//   base: this copy reaches at least this far            8
+//   Cuts: in which epoch this copy was cut back to       Like the history. At most the last 256
+//   which position. Not in version 1
+//   The running time and the wall time of the latest     8 + 8
+//   tick. Not in versions 1 and 2
+//
+// It is written for every vote, adoption and freed segment, and otherwise once a second if the log has
+// grown.
 #include "log/keeper/control_file.h"
 
 #include "base/check.h"

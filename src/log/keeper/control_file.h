@@ -1,4 +1,4 @@
-// ControlFile holds what a keeper must remember beside the log itself. docs/internals/log-format.md draws it.
+// ControlFile holds what a keeper must remember beside the log itself. control_file.cc has its layout.
 //   C1. It has two copies, written one after the other. So a crash leaves the old or the new state,
 //       and damage to one copy loses nothing.
 //   C2. It is overwritten in place, so a full disk cannot keep a keeper from voting. It grows with the

@@ -8,7 +8,7 @@
 namespace spillway::log {
 namespace {
 
-// As docs/internals/log-format.md had it then.
+// As version 1 of the format had it.
 std::string copy_of_version_1(const EpochHistory& history, Lsn durable, Lsn base) {
   std::string state;
   Encoder fields(state);

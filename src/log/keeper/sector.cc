@@ -1,3 +1,14 @@
+// A segment is an array of sectors of 512 bytes. Position `p` lies in sector `p / 496` of the log, at `p %
+// 496` of its payload.
+//
+//   Offset  Bytes  Field
+//   0       4      Checksum of the other 508 bytes, seeded with the cluster id and the sector's number
+//   4       2      first: the payload is valid from here. Not zero only after a skip or next to damage
+//   6       2      end: to here
+//   8       4      stamp: the low bits of the epoch that the keeper had adopted
+//   12      4      The log had been synced up to this many bytes before the end of this sector. All ones:
+//                  not said
+//   16      496    Payload
 #include "log/keeper/sector.h"
 
 #include <algorithm>

@@ -1,5 +1,5 @@
-// The log lies on disk in sectors of 512 bytes, each with its own checksum. docs/internals/log-format.md
-// draws them.
+// The log lies on disk in sectors of 512 bytes, each with its own checksum.
+// sector.cc has their layout.
 //   S1. A position always maps to the same place, so nothing is padded and nothing needs an index.
 //   S2. The last sector is written again as it fills. A crash leaves its old or its new content, and
 //       both hold the bytes that were acknowledged.

@@ -1,3 +1,13 @@
+// The messages. Sizes in brackets are in bytes, and numbers are little-endian.
+//
+//   Type            From     To       Payload                                                     Attachment
+//   1 order         primary  source   ticket (8), size of the home's host (4), host, port (2),
+//                                     size of the list (4), and for each page its id (8) and
+//                                     least version (8)
+//   2 report        source   primary  nothing, or why the order failed
+//   3 page          source   home     ticket (8)                                                  the image
+//   4 end of batch  source   home
+//   5 receipt       home     source
 #include "page/transfer/protocol.h"
 
 #include "base/codec.h"

@@ -1,3 +1,24 @@
+// A head is stored as:
+//
+//   Bytes        Field
+//   13 + 1       spillway head, and the version, which is 1
+//   4 + 32       The length of the signer's public key, and that key. Without a secret the length is 0
+//   8 + 8        The counter: a generation, to which a primary adds its epoch when it first signs, and a
+//                sequence number
+//   24           The point: history, timeline and position
+//   2 + 33 each  The buckets that have rows: the number of each, and the SHA-256 of its keys and values in
+//                order
+//   64           An Ed25519 signature over all of the above
+//
+// A row's bucket is the first byte of the SHA-256 of its key. Only a bucket that does not match is ignored,
+// and later heads keep its true digest until one of its rows is changed.
+//
+//   Where                                                What
+//   The first tree, h and the counter                    The head. Older ones are erased in the background
+//   The first tree, x and a row's key                    A mark that the row is ignored, and left out of its
+//                                                        bucket's digest
+//   head in a node's directory, and                      A witness's copy
+//   /spillway/CLUSTER/head in etcd
 #include "sql/catalog/head.h"
 
 #include "base/check.h"

@@ -1,5 +1,5 @@
 // The head is one signed statement about all rows that grant rights: a counter, and a digest of the rows.
-// docs/internals/signed-head.md has the format.
+// head.cc has the format.
 //   HD1. Counters rise along a log, whatever the clocks say. Of two heads, the higher counter is the newer.
 //   HD2. The digest has one part for each of 256 buckets of keys. So a forged row costs the rows of its
 //        bucket, and not all.

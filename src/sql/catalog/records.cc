@@ -1,3 +1,35 @@
+// Defaults, checks, and the expressions and predicates of indexes are SQL text, in which a relation's id
+// stands for its name: `nextval('16390')`. A view is the text of its query, with the id and the columns that
+// each relation in it had when the view was made.
+//
+// The records lie in the engine's first tree, and are read once, when a primary takes over. DDL writes them
+// as part of its transaction.
+//
+//   Key                                         Value
+//   v, four zeros                               The catalog's format, which is 5. A later one is refused
+//   d, the object's id (4)                      The format, the kind, what all objects have, and the fields
+//                                               of the kind
+//   c, the counter's id (4)                     The format, and the position from which a sequence, a
+//                                               table's row ids or the object ids (counter 0) go on after a
+//                                               crash
+//   f, four zeros                               The replication slots, and the trees of the change feed
+//                                               (sql/feed/feed_log.h)
+//   n, the parent's id (4), a name              Never stored. DDL locks this key to claim the name
+//   r, a user's name, or nothing for all users  The defaults of ALTER ROLE and ALTER DATABASE: a database's
+//                                               name, a setting and its value for each
+//   s                                           The defaults of ALTER SYSTEM, in the same form
+//   u, a role's name                            Its attributes, memberships and password verifier. Users of
+//                                               0.2.0 have one byte of rights instead of the first two
+//   g, an object's id (4)                       Its owner and grants. With a kind and a role after the id,
+//                                               default privileges in that schema or database
+//   w, a tree's id (8)                          Nothing. The tree is a temporary table's, and the next
+//                                               primary drops it
+//   h, x                                        The signed head, and the marks of rows that it leaves out
+//
+// Versions 0.1.0 and 0.2.0 stored only tables, under `t`, in formats 1 to 4. While there is no `v`, a
+// primary converts those in memory (`catalog_upgrade.h`), so it opens even on a full log. It writes the
+// objects at once if it can, and otherwise before the first DDL. It writes `v` last, so a crash only repeats
+// the work.
 #include "sql/catalog/records.h"
 
 #include <algorithm>

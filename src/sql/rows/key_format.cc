@@ -1,3 +1,29 @@
+// A key is its columns one after another, encoded so that comparing bytes compares values. Sorts, groupings
+// and hash joins use the same encoding. Each type's part of it is in its descriptor, under
+// `src/sql/types/builtin/`.
+//
+//   Type                                                 Bytes
+//   Integers, boolean, date, time, timestamps, the rank  0x80 + n (or 0x7f - n if negative), then the n
+//   of an enum                                           significant bytes, most significant first
+//   text, varchar, char                                  The bytes, for char without padding, then 00
+//   bytea                                                The bytes, with 00 written as 00 01, then 00 00
+//   uuid                                                 16 bytes
+//   numeric                                              The sign (1), which is all of a zero. Then the
+//                                                        place of the first digit (3), the digits in pairs
+//                                                        without trailing zeros (1 for each pair), and a
+//                                                        zero byte, all inverted if it is negative
+//   real, double precision                               The bits of the double, with the sign flipped, or
+//                                                        all flipped if negative (8)
+//   interval                                             Its length in microseconds, plus 2^126 (16)
+//   inet, cidr                                           1 for IPv6, or 0; the network; the length of the
+//                                                        mask (1); the whole address
+//   jsonb                                                A byte for its kind. Then a scalar's key, or else
+//                                                        the number of parts, their keys and 00
+//   Arrays                                               01 and a key for each element, or 02 for NULL; 00;
+//                                                        the lower bound, unless it is empty
+//
+// A descending column has its bytes inverted. A column that may be NULL is preceded by `01`; NULL itself is
+// `00` if it sorts first and `02` if last.
 #include "sql/rows/key_format.h"
 
 #include "sql/types/descriptor.h"

@@ -1,3 +1,28 @@
+// The value holds the columns in their declared order, little-endian, with no header. It leaves out those
+// that can be read back from the key: integers, times, text and uuids.
+//
+//   Type                                                 Bytes
+//   boolean; smallint; int, date                         1; 2; 4
+//   bigint, real (as a double), double precision, time,  8
+//   timestamps
+//   uuid, interval                                       16
+//   numeric                                              The scale (2), whose top two bits tell the form of
+//                                                        the coefficient that follows: 64 bits, 128 bits,
+//                                                        or, beyond 38 digits, a size and then the sign and
+//                                                        digits as text
+//   text, varchar, char, bytea, json, jsonb              The size, 7 bits to a byte, then the bytes. A jsonb
+//                                                        is its canonical text
+//   Enums; inet, cidr; arrays                            Likewise, with the rank (8) and the label; the
+//                                                        length of the mask (1) and the address; the layout
+//                                                        of array.cc
+//
+// A column that may be NULL is preceded by `01`, or is just `00`. A value may end early: the columns that it
+// lacks were added later, and the catalog holds what they are worth in such rows.
+//
+// ALTER TABLE never moves a field or changes its form, so the catalog lists the fields apart from the
+// columns. The field of a dropped column is filled with zeros. So is one that its column has outgrown, by
+// allowing NULL or becoming a wider integer; the column then has a second field at the end, which counts in
+// the rows that have it. SET NOT NULL keeps the marker, in rows and in keys.
 #include "sql/rows/row_format.h"
 
 #include <algorithm>

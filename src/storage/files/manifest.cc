@@ -1,3 +1,19 @@
+// The layout of the manifest. Numbers are little-endian. "Sized" is a 4-byte length and then the bytes.
+//
+// `manifest-0` and `manifest-1` are two copies of a series of at most 200 edits. Each checkpoint adds one,
+// which has the extents that changed, and restates in full the 1/128 of all extents that have gone longest
+// without that. An edit is dropped when all that it restated has been restated since, and a later one takes
+// its place in the file.
+//
+//   Part                 Fields
+//   Header, at offset 0  checksum (4), and sized: SPILLMAN, format version (4), generation (8), sized places
+//                        of the edits, and the store's point (24), which format 3 lacks
+//   Place of an edit     offset (8), size (4), checksum (4)
+//   Edit                 cluster (8), layout (12), position to replay from (8), listed shards (32), sound
+//                        shards (32), sized placement, the store's role, address and zone; then its extents
+//   Extent               id (8), present, missing or dropped (1), runs kept (1), runs that follow (1)
+//   Run                  id (8), position that it reaches (8), level (1), index offset (4), index size (4),
+//                        sized block numbers (4 each), first sector in the last block (1), sectors there (1)
 #include "storage/files/manifest.h"
 
 #include <spdlog/spdlog.h>

@@ -1,3 +1,20 @@
+// The layout of a run. Numbers are little-endian. "Sized" is a 4-byte length and then the bytes.
+//
+// `blocks` is read and written with direct I/O. A run takes whole blocks of 256 KiB, and then as many
+// consecutive sectors of 4 KiB as it still needs, so small runs share a block. It holds frames and then its
+// index, none of which crosses a block. An image has a frame to itself. Fragments of redo share one of up to
+// 8 KiB.
+//
+//   Part                  Fields
+//   Frame                 checksum (4) over the run's id, the first slot and the body; body
+//   Body of an image      As in page/page_image.cc
+//   Body of redo          For each page: its distance from the slot before (varint), a size (varint), the
+//                         fragment
+//   Fragment of redo      Items of two varints. 0, v: the page's version here is v. Else size << 3 | kind,
+//                         lsn - previous, then the payload
+//   Index                 checksum (4); sized frames; the least version (8); for each page two varints:
+//                         distance << 2 | is quarantined << 1 | is free, and its version above the least
+//   A frame in the index  offset in the run (31 bits), is an image (1 bit), size (2), first slot (2)
 #include "storage/files/run.h"
 
 #include <algorithm>

@@ -1,3 +1,22 @@
+// Service `fleet`, on keepers' nodes, one request at a time. The reply has the request's type.
+//
+//   Request                                              Reply
+//   1 fetch_redo: position, wanted shards                oldest position kept; the checkpoint; end; the
+//                                                        wanted records and those of the placement, each
+//                                                        after its LSN. It waits 50 ms for redo
+//   2 report: role, address, zone, applied, can apply    the keeper's log-limit, and the other keepers
+//   until, replay from, sound shards, shards of which
+//   it has pages, point, id, name
+//   3 describe                                           its own report, the pages in an extent, the
+//                                                        placement, and the last report of each other store
+//                                                        with its age
+//   4 settings: nothing, or the primary's record:        the record that it has saved, its flags, its limit,
+//   epoch, version, limit and archive, the flags that    and whether a primary has told it since it started.
+//   have had their effect, signature                     The node's file settings holds a CRC-32C, the
+//                                                        format version (1) and that record
+//
+// A store fetches from each keeper in turn, for a second or until one has nothing new, and skips those that
+// are late with their answers to its reports.
 #include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::storage {

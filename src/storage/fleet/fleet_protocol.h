@@ -1,5 +1,5 @@
 // What page stores and the primary ask of the keepers' nodes, one request at a time on a connection.
-// docs/internals/placement.md describes the exchanges.
+// fleet_protocol.cc describes the exchanges.
 #pragma once
 
 #include <memory>

@@ -1,3 +1,10 @@
+// The placement is logged as a format record for page 2^48.
+//
+// A placement is: its format, 2, and a mark of all ones (4 + 4), version (8), the position at which the
+// cluster was restored (8), pages in an extent (4), a sized table with three 8-byte words for each shard
+// (current holders and next holders as bit sets, and the start of the joint state), the sized list of
+// removed ids, and then each store's host, zone, port, role, two ids, and whether it is draining or awaited.
+// It is cut into the entries of one page.
 #include "storage/placement/placement.h"
 
 #include "log/protocol/encoding.h"

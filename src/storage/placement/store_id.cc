@@ -1,3 +1,14 @@
+// A store without a log keeps its id in the file `id`: a checksum (4), the format version (4) and the id
+// (8). It draws a new one if that file is damaged or its pages are gone. Whichever directory runs at a
+// store's address catches up and holds its shards, unless an order has removed it.
+//
+// An order that removes a store bars, for good, every id that the primary or the roster knew at that
+// address. The primary ignores their reports. The placement lists up to 32 of them whose address has a
+// successor, so that such a directory stops. The order also keeps the store's name from joining at that
+// address, since a machine whose directory has been deleted may boot with its old settings.
+//
+// An order of 0.2.0 or earlier has no ids. So an id is odd if its directory had pages before it had an id,
+// and the placement remembers the first odd id at each address. Such an order bars every other odd id there.
 #include "storage/placement/store_id.h"
 
 #include <spdlog/spdlog.h>

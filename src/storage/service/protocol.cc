@@ -1,3 +1,28 @@
+// Requests and replies travel over a channel, and begin with an 8-byte number that the caller chose.
+//
+//   Service    Request                                        Reply
+//   pages      1 read_page: page, version                     page: exactly that version
+//   pages      2 read_versions: first page, count, position   data: versions, as far as the store holds the
+//                                                             pages
+//   pages      34 read_outlines: first page, count, position  data: for each leaf, a checksum of its tree
+//                                                             and fences (4), its entries (2) and their
+//                                                             bytes (2). It is for verify, at a backup's
+//                                                             pace
+//   Both       3 read_latest_page: page, least version        page, even if it is quarantined
+//   Both       36 read_point, first on a connection           data: the point of its pages
+//   page_peer  4 read_placement: 0, position, 0, 0            data: the placement
+//   page_peer  5 list_extents: 0, position, 0, 0              data: listed shards, sized extent ids
+//   page_peer  6 copy_extent: extent, position, is urgent,    a page for each that is as recent, then an
+//              least version                                  empty data
+//   page_peer  7 list_versions: extent, position, 0, 0        data: the version of each page, freed or not
+//   page_peer  35 check_files                                 an empty data, if both manifests and a
+//                                                             keeper's control file are whole on the disk,
+//                                                             and no file has been removed. It is for verify
+//
+// `page` (64) has the image as its attachment; `data` is 65. A `refusal` (66) has a code and a text, and may
+// take the place of any reply. A store waits 20 ms for redo that a primary's request needs, and 500 ms for a
+// peer's. The code `conflict` says that the version has been folded into a later image, and `corrupt` that
+// the page is quarantined. A malformed request closes the connection.
 #include "storage/service/protocol.h"
 
 #include "log/protocol/encoding.h"

@@ -1,4 +1,4 @@
-// The messages of the page service. docs/internals/page-store.md describes the exchanges. Every request
+// The messages of the page service. protocol.cc describes the exchanges. Every request
 // begins with a number of the caller's choice, and so does every reply to it. Replies come in any order.
 #pragma once
 

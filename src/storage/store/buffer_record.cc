@@ -1,3 +1,5 @@
+// `buffer-size` has the largest `--buffer` under which the store has promised log that it may still have to
+// replay (8), and its complement (8). It is only a hint.
 #include "storage/store/buffer_record.h"
 
 #include <utility>

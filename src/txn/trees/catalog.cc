@@ -1,3 +1,14 @@
+// The entries of the list of trees. A generation's top bit marks a confidential tree, whose pages go to no
+// memory node. Trees from before 0.3.0 have generation zero.
+//
+//   Key                             Value
+//   Tree id (8, big-endian)         The root (4) and the generation (8) of its base. Before 0.3.0, only the
+//                                   root
+//   Tree id, an overlay's root (4)  The overlay's generation (8). Before 0.3.0, nothing
+//   Zero (8), f                     The list's format, 2
+//   Zero, s                         done, once no page of generation zero is outside its tree
+//   Zero, r                         The tree id and the key up to which the upgrade has compared tables and
+//                                   indexes, or done
 #include "txn/trees/catalog.h"
 
 #include <absl/container/flat_hash_set.h>

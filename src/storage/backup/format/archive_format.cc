@@ -1,3 +1,21 @@
+// A file is `<cluster>/<node>/<its first position>-<history>-<parent>-<timeline>-<start of the
+// timeline>.v2`, in hexadecimal. The suffix is the format's version. Log from before there were timelines
+// has only the first number. It ends where the log crosses a multiple of 64 MiB, with its timeline, or where
+// the node was interrupted. Files are only ever appended to, and a second one with the same first position
+// has `.1` after that. A file is a series of chunks: checksum (4), cluster (8), position (8), the node's
+// time (8), size (4), whole groups. A chunk without groups at the start of a file may bear an earlier
+// position: the node has passed over the log from there, which had been freed. One whose position is all
+// ones is a trailer. It is added to a file once the node has a later one, so that a check can tell that one
+// is lost.
+//
+// A keeper without a primary may hold log beyond what it knows to be durable. It writes up to 16 MiB of that
+// as one chunk to a file with such a name and `.tail` after it. A restore to the end of the archive takes
+// the longest tail that begins just there.
+//
+// Files of version 1, of 0.1.0 and 0.2.0, have no suffix and no ticks. A restore goes by their chunks'
+// times, if two nodes agree to within 50 ms. It does not trust the time of a chunk that holds an epoch's
+// marker, or follows an empty chunk with the same position. 0.2.0 kept tails among the chunks of its
+// `.notes` files.
 #include "storage/backup/format/archive_format.h"
 
 #include <charconv>

@@ -1,5 +1,5 @@
 // The files of a log archive: <archive>/<cluster>/<node>/<position of the first chunk>-<timeline>. Each
-// is a series of chunks of one timeline, without gaps. docs/internals/backup-format.md describes them.
+// is a series of chunks of one timeline, without gaps. archive_format.cc describes them.
 #pragma once
 
 #include <optional>

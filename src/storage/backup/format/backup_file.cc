@@ -1,3 +1,8 @@
+// Sizes in brackets are in bytes. Numbers are little-endian, and checksums are CRC-32C.
+//
+// Every file has the same frame: `SPILLBAK`, the format version (4), which is 3, the body, zeros up to a
+// multiple of 4 KiB, the body's size (8), and a checksum of all the rest (4). Version 2, of 0.1.0 and 0.2.0,
+// is read too. Its label ends with the lineage, or before it.
 #include "storage/backup/format/backup_file.h"
 
 #include <algorithm>

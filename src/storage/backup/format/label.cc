@@ -1,3 +1,28 @@
+// The files of one part of a backup:
+//
+//   File                    Holds                                    Written
+//   plan                    The backup's random id, the cluster,     First
+//                           the layout, which part this is, the
+//                           number of copies, the position at which
+//                           it began, and the id and name of its
+//                           base. A part whose machine had lost the
+//                           base names none, and has all its pages
+//   pages-<extent>-<as of>  A piece: the pages of one extent, with   As each is copied
+//                           every change before the position as of,
+//                           and perhaps later ones
+//   redo-<start>-<end>      A segment: the part's redo from that     Every 5 s or 32 MiB
+//                           stretch of the log
+//   history                 The point in the log's history that the  Before the first segment of each
+//                           part has reached, so that it is not      timeline, and before each piece that is
+//                           resumed in another                       ahead of it
+//   label                   The plan, the position and the time at   Last
+//                           which the backup ends, its size, the
+//                           names of all pieces and segments, the
+//                           log's lineage, the latest tick, the
+//                           keepers' addresses, and the cluster's
+//                           directory if up made it
+//   expired                 Nothing. It marks a backup that is       By expire-backups
+//                           about to be removed
 #include "storage/backup/format/label.h"
 
 #include <algorithm>

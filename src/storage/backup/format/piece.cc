@@ -1,3 +1,7 @@
+// A piece is the backup's id (8), the extent (8) and `as of` (8), and then one entry for each page that
+// existed. An entry is a size (4) and the page's image. In an incremental backup it may instead be a zero
+// (4), the page's id (8) and its version (8). The base then has that very version, or names it in the same
+// way. A page without an entry did not exist, whatever the base has. A base's redo is never needed.
 #include "storage/backup/format/piece.h"
 
 #include <algorithm>

@@ -1,3 +1,5 @@
+// A segment is the backup's id (8), the start (8) and the end (8), a size (4) and a checksum (4) for each of
+// the 256 shards, a checksum of all that (4), and then each shard's records, each after its LSN (8).
 #include "storage/backup/format/redo_segment.h"
 
 #include <array>

@@ -1,3 +1,17 @@
+// Service `backup`, with all ones for the cluster's id. A connection carries one call of `Repository`
+// (`src/storage/backup/repository/repository.h`), with its arguments in order. The server sends an empty
+// message every second until it has the reply, so that a slow call can be told from a dead server. A call
+// that is overdue, as when the disk hangs, is refused as timed out: an append after 10 s and one more for
+// each 256 KiB, bulk reads, listing whole files, sealing and removing after 10 minutes, the check of a shard
+// after an hour, and all else after 30 s.
+//
+//   Calls                                                                     Who may
+//   List a directory, or the whole files of a part; say whether a name is a   storage, backup, administrator
+//   link; read a file, the pages of an extent, some shards of a segment, or
+//   some shards of a file of the archive
+//   Append to a file of the archive; sync one                                 storage
+//   Advance or seal a part; check a shard; mark or remove a part; remove a    backup, administrator
+//   file of the archive
 #include "storage/backup/server/backup_server.h"
 
 #include <absl/cleanup/cleanup.h>
