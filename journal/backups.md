@@ -237,3 +237,13 @@ The copies on memory nodes are not read: each is checked whenever it is used. No
 It names each node that is damaged, differs or does not answer, and then exits with 1. A node repairs the damage that it
 has found by itself, so a second run should pass. Pages may move meanwhile: an extent that has left a store before it was read
 is checked again where it is then, and a node that an order has removed is not missed. A failover meanwhile ends it with 1 too, and with no verdict on the trees, and so does a primary that is silent for 30 s. On separate machines it takes `--config` instead of `--dir`.
+
+## A layer of its own
+
+Backups lay inside `storage`, though they were larger than the pool, and a reader of the page store could not tell what it needed of them.
+It needs two things: a keeper archives its log, and a restored store asks the keepers whether they come from the same restore. Those are now
+`storage/common/backup_hooks.h`, and the rest is `src/backup`. The library's users no longer link it.
+
+`ArchivingFeed` stays in `storage`, since holding the log back until it is archived is the node's duty. A program that supplies no hooks gets ones that refuse.
+Hooks that did nothing would have freed log that the cluster's setting says must be archived. Moving the restore's mark down into `storage` was
+rejected, because it is a file in the backups' format, which would have had to move with it.

@@ -29,8 +29,8 @@ seconds even if it had spent them writing a segment, and was then opened again f
 ## Tests
 
 `test/backup/test_restored_twice.py`, `test/backup/test_copy_put_back.py`, `src/log/keeper/histories_test.cc`,
-`src/log/protocol/lineage_test.cc`, `src/storage/backup/rebuild/archived_lineage_test.cc`, and cases in
-`src/memory/service_test.cc` and `src/storage/backup/expiry_test.cc`. `test/old_data/` opens and restores what 8dac77e wrote.
+`src/log/protocol/lineage_test.cc`, `src/backup/rebuild/archived_lineage_test.cc`, and cases in
+`src/memory/service_test.cc` and `src/backup/expiry_test.cc`. `test/old_data/` opens and restores what 8dac77e wrote.
 
 ## Cost
 

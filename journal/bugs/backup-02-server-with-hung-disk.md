@@ -20,7 +20,7 @@ waited for 10 s now counts as its trouble, for `status` and for the refusal.
 ## Tests
 
 `test/backup/test_server_with_hung_disk.py`, and `OneWhoseDiskHangsSaysSoAndTakesAppendsAgainWhenThatPasses` in
-`src/storage/backup/server/backup_server_test.cc`. `ALocalDiskThatHangsIsNamedToo` is in `src/storage/backup/archiver_test.cc`.
+`src/backup/server/backup_server_test.cc`. `ALocalDiskThatHangsIsNamedToo` is in `src/backup/archiver_test.cc`.
 
 ## Cost
 

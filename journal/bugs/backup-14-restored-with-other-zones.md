@@ -15,7 +15,7 @@ The placement goes into the [origin](../../docs/internals/histories.md). Keepers
 ## Tests
 
 `test/backup/test_restored_with_other_zones.py`, and `KeepersThatWereToldOfDifferentStoresElectNobody` in
-`src/storage/backup/restore_test.cc`.
+`src/backup/restore_test.cc`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ and a memory node gives up such pages. For storage nodes that was [mended later]
 ## Tests
 
 `NorIsOneWhosePagesAreAheadOfTheRedoThatItHasSaved`, `ThePointOfACopyCoversPagesThatChangedAfterItsLinkWasMade` and
-`ABackupOfAnotherIsNoBaseHoweverOftenTheClusterIsStarted` in `src/storage/histories_test.cc`; `GivesUpPagesOfATimelineThatThePrimaryHasForgotten` in
+`ABackupOfAnotherIsNoBaseHoweverOftenTheClusterIsStarted` in `src/backup/histories_test.cc`; `GivesUpPagesOfATimelineThatThePrimaryHasForgotten` in
 `src/memory/service_test.cc`.
 
 ## Cost

@@ -14,12 +14,12 @@ The lineage was chosen from the names of the files, without regard to the time.
 ## Fix
 
 Where the log has gone on in more than one way, a branch that every node saw begin after the chosen time is left out
-(`src/storage/backup/rebuild/archived_log.cc`). The refusal lists all timelines of both branches.
+(`src/backup/rebuild/archived_log.cc`). The refusal lists all timelines of both branches.
 
 ## Tests
 
-`ARestoreToATimeBeforeACopyWasPutBackHasWhatWasThereAtThatTime` in `src/storage/histories_test.cc`, and
-`NamesEveryTimelineThatHasToBeMovedAway` in `src/storage/backup/rebuild/archived_lineage_test.cc`.
+`ARestoreToATimeBeforeACopyWasPutBackHasWhatWasThereAtThatTime` in `src/backup/histories_test.cc`, and
+`NamesEveryTimelineThatHasToBeMovedAway` in `src/backup/rebuild/archived_lineage_test.cc`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ slow one. Interrupt the command.
 
 ## Tests
 
-`src/storage/backup/forgery_test.cc`, `AStorageNodeThatClaimsAnEpochIsNotTakenForThePrimary`, and the corpora of the two fuzzers.
+`src/backup/forgery_test.cc`, `AStorageNodeThatClaimsAnEpochIsNotTakenForThePrimary`, and the corpora of the two fuzzers.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Siblings: a primary took the placement from a keeper of another history, and `ve
 
 ## Tests
 
-`test/storage/test_from_another_history.py`, `test/backup/test_copy_put_back.py`, `src/storage/histories_test.cc`.
+`test/storage/test_from_another_history.py`, `test/backup/test_copy_put_back.py`, `src/backup/histories_test.cc`.
 
 ## Cost
 

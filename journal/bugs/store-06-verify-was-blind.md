@@ -20,7 +20,7 @@ So it does if one was [replaced](store-replaced-files.md).
 
 ## Tests
 
-`test/storage/test_verify_is_blind.py` and `test_files_out_of_reach.py`; in `src/storage/backup/verify_test.cc`, manifests that are damaged, unreadable or gone, control files likewise, and the count;
+`test/storage/test_verify_is_blind.py` and `test_files_out_of_reach.py`; in `src/backup/verify_test.cc`, manifests that are damaged, unreadable or gone, control files likewise, and the count;
 `Repair.ManifestsThatAreDamagedOnDiskAreWrittenAgainWithinADay`.
 
 ## Cost

@@ -3,8 +3,7 @@
 #include "io/channel/channel_server.h"
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
-#include "storage/backup/archiving_feed.h"
-#include "storage/backup/first_placement.h"
+#include "storage/feed/archiving_feed.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
 #include "storage/placement/store_id.h"
@@ -64,7 +63,8 @@ struct Node::Parts {
       }
       keeper->serve(*server);  // N3.
     } else {
-      RETURN_IF_ERROR(confirm_restore(environment, options.directory, options.cluster, options.keepers));
+      RETURN_IF_ERROR(options.backup_hooks->confirm_restore(environment, options.directory, options.cluster,
+                                                            options.keepers));
       ASSIGN_OR_RETURN(store_id, open_store_id(environment, options.directory));
       remote = std::make_unique<RemoteSource>(environment, store_options(options), options.keepers);
     }
@@ -89,7 +89,8 @@ struct Node::Parts {
     const LogSettings in_effect = settings->in_effect();
     options.log_limit_bytes = in_effect.limit_bytes;
     ASSIGN_OR_RETURN(keeper, log::Keeper::open(environment, keeper_options(options)));
-    feed = std::make_unique<ArchivingFeed>(environment, store_options(options), keeper->feed());
+    feed = std::make_unique<ArchivingFeed>(environment, store_options(options), keeper->feed(),
+                                           *options.backup_hooks);
     // A wrong flag should show at once. A wrong setting can be changed only while the keepers run.
     if (Status started = feed->start(in_effect.archive); !started.ok() && in_effect.archive == flags.archive)
       return started;

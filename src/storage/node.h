@@ -18,6 +18,7 @@
 #include "io/environment.h"
 #include "log/keeper/options.h"
 #include "log/protocol/lineage.h"
+#include "storage/common/backup_hooks.h"
 #include "storage/common/store_options.h"
 #include "storage/disk_trust.h"
 #include "storage/store/store_figures.h"
@@ -42,6 +43,7 @@ struct NodeOptions {
   // end. Turn it on, before the first backup, if losing what followed a backup is too much. What it costs
   // payments was not measured by itself (journal/backups.md).
   std::string archive;
+  const BackupHooks* backup_hooks = &BackupHooks::refusing();
 
   // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second than
   // this, and each of them 3 ms late. That gains benchmarks in which a local disk cannot hide what the memory

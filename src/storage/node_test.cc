@@ -124,6 +124,22 @@ TEST(StorageNode, RefusesPagesOfAnOlderFormatAndTouchesNoFile) {
   });
 }
 
+TEST(StorageNode, WithoutTheBackupLayerRefusesAnArchiveAndARestoredDirectory) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    fleet.crash(0);
+    fleet.options(0).archive = "/archive";
+    EXPECT_CODE(fleet.start(0), Code::invalid_argument);
+
+    io::Machine& machine = fleet.machine(1);
+    machine.run([&] {
+      const auto confirm = [&] { return BackupHooks::refusing().confirm_restore(machine, "/node", {}, {}); };
+      EXPECT_OK(confirm());
+      ASSERT_OK(machine.disk().replace_file("/node/restored", "a mark"));
+      EXPECT_CODE(confirm(), Code::invalid_argument);
+    });
+  });
+}
+
 TEST(StorageNode, ServesTheLogWhileItsPageStoreIsStillBeingOpened) {
   with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
     ASSERT_OK(fleet.write(1000));

@@ -3,14 +3,15 @@
 // be started from what it has made. The input is a series of edits.
 #include <spdlog/spdlog.h>
 
+#include "backup/expiry.h"
+#include "backup/testing/backup_story.h"
 #include "forgery.h"
 #include "fuzz.h"
-#include "storage/backup/expiry.h"
-#include "storage/testing/backup_story.h"
 
 namespace spillway {
 namespace {
 
+using namespace backup;
 using namespace storage;
 using Files = std::map<std::string, std::string>;
 

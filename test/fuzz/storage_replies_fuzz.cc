@@ -6,15 +6,16 @@
 #include <bit>
 #include <deque>
 
+#include "backup/expiry.h"
+#include "backup/testing/backup_story.h"
+#include "backup/verify.h"
 #include "forgery.h"
 #include "fuzz.h"
-#include "storage/backup/expiry.h"
-#include "storage/backup/verify.h"
-#include "storage/testing/backup_story.h"
 
 namespace spillway {
 namespace {
 
+using namespace backup;
 using namespace storage;
 
 struct Lie {

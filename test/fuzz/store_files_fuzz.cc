@@ -1,17 +1,18 @@
 // What a page store or a restore reads from disk: whatever is accepted must be safe to use, and must
 // survive being written again. The first byte chooses the file. Checksums are repaired.
+#include "backup/format/archive_format.h"
+#include "backup/format/fields.h"
+#include "backup/format/piece.h"
 #include "base/checksum.h"
 #include "fuzz.h"
 #include "io/sim/simulation.h"
-#include "storage/backup/format/archive_format.h"
-#include "storage/backup/format/fields.h"
-#include "storage/backup/format/piece.h"
 #include "storage/extents/extent_view.h"
 #include "storage/files/manifest.h"
 
 namespace spillway {
 namespace {
 
+using namespace backup;
 using namespace storage;
 
 constexpr Layout layout = Layout::tiny();

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(simulation_test ${sources})
-target_link_libraries(simulation_test PRIVATE spillway_storage_testing GTest::gtest_main)
+target_link_libraries(simulation_test PRIVATE spillway_backup_testing GTest::gtest_main)
 spillway_add_sharded_test(simulation_test 16)
 add_subdirectory(cluster)

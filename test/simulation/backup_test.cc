@@ -8,10 +8,12 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "storage/testing/backup_story.h"
+#include "backup/testing/backup_story.h"
 
-namespace spillway::storage {
+namespace spillway::backup {
 namespace {
+
+using namespace storage;
 
 constexpr uint64_t backup_batches = 8;
 constexpr uint64_t usual_backup_seeds =
@@ -161,4 +163,4 @@ TEST_P(FaultsDuringBackups, EachIsFinishedInTheEndAndHoldsTheDatabaseAtOnePositi
 INSTANTIATE_TEST_SUITE_P(, FaultsDuringBackups, testing::Range<uint64_t>(0, backup_batches));
 
 }  // namespace
-}  // namespace spillway::storage
+}  // namespace spillway::backup

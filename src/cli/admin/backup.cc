@@ -4,10 +4,10 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include "backup/backup.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
-#include "storage/backup/backup.h"
-#include "storage/backup/repository/location.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 namespace {
@@ -32,33 +32,33 @@ bool shares_disk_with_cluster(const Target& target, const std::string& location)
          stat(target.local()->directory().c_str(), &cluster) == 0 && backup.st_dev == cluster.st_dev;
 }
 
-std::string_view describe(storage::BackupFate fate, bool is_dry_run) {
+std::string_view describe(backup::BackupFate fate, bool is_dry_run) {
   switch (fate) {
-    case storage::BackupFate::kept:
+    case backup::BackupFate::kept:
       return "kept";
-    case storage::BackupFate::kept_as_base:
+    case backup::BackupFate::kept_as_base:
       return "kept, as the base of a later one";
-    case storage::BackupFate::unfinished:
+    case backup::BackupFate::unfinished:
       return "kept, with its base and the log since it began; finish it, or it expires after a later one";
-    case storage::BackupFate::lacking_a_label:
+    case backup::BackupFate::lacking_a_label:
       return "kept, but not counted: a server lacks its label, so a restore needs all the others";
-    case storage::BackupFate::broken:
+    case backup::BackupFate::broken:
       return "kept, but it CANNOT BE RESTORED: a file, a base or a server's part is missing, damaged or cut "
              "short";
-    case storage::BackupFate::quarantined:
+    case backup::BackupFate::quarantined:
       return "kept, but not counted: it has a QUARANTINED page";
-    case storage::BackupFate::linked:
+    case backup::BackupFate::linked:
       return "only a link, so it is left alone and not counted";
-    case storage::BackupFate::expired:
+    case backup::BackupFate::expired:
       return is_dry_run ? "would be removed" : "removed";
   }
   UNREACHABLE();
 }
 
-std::string describe(const storage::CatalogEntry& backup) {
+std::string describe(const backup::CatalogEntry& backup) {
   if (!backup.has_ended()) return backup.is_damaged ? "damaged" : "unfinished";
   return fmt::format(
-      "{}, {}, {}{}", storage::format_time(backup.taken_at), format_size(backup.size_bytes),
+      "{}, {}, {}{}", backup::format_time(backup.taken_at), format_size(backup.size_bytes),
       backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full",
       backup.lost_parts.empty() ? "" : fmt::format(", lost on {} of the servers", backup.lost_parts.size()));
 }
@@ -66,26 +66,26 @@ std::string describe(const storage::CatalogEntry& backup) {
 }  // namespace
 
 Status back_up(Target& target, const BackupRequest& request) {
-  storage::BackupOptions options{.cluster = target.cluster_id(),
-                                 .location = request.location,
-                                 .is_incremental = request.is_incremental || !request.base.empty(),
-                                 .copies = request.copies};
+  backup::BackupOptions options{.cluster = target.cluster_id(),
+                                .location = request.location,
+                                .is_incremental = request.is_incremental || !request.base.empty(),
+                                .copies = request.copies};
   options.shares_disk_with_log = shares_disk_with_cluster(target, request.location);
   if (target.local() != nullptr) options.cluster_directory = target.local()->directory();
   ASSIGN_OR_RETURN(options.base, name_of_base(request));
   ASSIGN_OR_RETURN(options.keepers, target.keepers());
-  ASSIGN_OR_RETURN(const storage::BackupSummary backup,
-                   storage::take_backup(target.environment(), options, show_progress));
+  ASSIGN_OR_RETURN(const backup::BackupSummary backup,
+                   backup::take_backup(target.environment(), options, show_progress));
   fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,
-             storage::format_time(backup.taken_at), format_size(backup.size_bytes),
+             backup::format_time(backup.taken_at), format_size(backup.size_bytes),
              backup.base.empty() ? "" : " on top of " + backup.base);
   return {};
 }
 
-Status check_backup(const Access& access, storage::RestoreSource source) {
+Status check_backup(const Access& access, backup::RestoreSource source) {
   return run_on_source(access, source, [&](io::Environment& environment) -> Status {
-    ASSIGN_OR_RETURN(const storage::BackupCheck check,
-                     storage::check_backup(environment, source, show_progress));
+    ASSIGN_OR_RETURN(const backup::BackupCheck check,
+                     backup::check_backup(environment, source, show_progress));
     if (check.quarantined_pages != 0) {
       return error(Code::corrupt,
                    "{} has {} quarantined pages, whose rows could not be read after a restore. Keep an older "
@@ -104,19 +104,19 @@ Status check_backup(const Access& access, storage::RestoreSource source) {
     }
     fmt::print("{} is sound{}. It restores {} of pages, as of {}.\n", source.backup,
                check.bases == 0 ? "" : ", and so is what it needs of its bases",
-               format_size(check.page_bytes), storage::format_time(check.end_of_backup.as_of));
+               format_size(check.page_bytes), backup::format_time(check.end_of_backup.as_of));
     if (const auto& end = check.end_of_archive) {
       fmt::print("The archive goes on from there without a gap for {}, up to {}.\n",
-                 format_size(end->position - check.end_of_backup.position), storage::format_time(end->as_of));
+                 format_size(end->position - check.end_of_backup.position), backup::format_time(end->as_of));
     }
     return {};
   });
 }
 
-Status expire_backups(const Access& access, const storage::ExpiryOptions& options) {
+Status expire_backups(const Access& access, const backup::ExpiryOptions& options) {
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
-    ASSIGN_OR_RETURN(const storage::ExpiryReport report,
-                     storage::expire_backups(environment, options, show_progress));
+    ASSIGN_OR_RETURN(const backup::ExpiryReport report,
+                     backup::expire_backups(environment, options, show_progress));
     if (report.backups.empty()) return error(Code::not_found, "there are no backups in {}", options.backups);
     for (size_t index = 0; index < report.backups.size(); ++index) {
       fmt::print("{} ({}): {}\n", report.backups[index].name, describe(report.backups[index]),
@@ -124,7 +124,7 @@ Status expire_backups(const Access& access, const storage::ExpiryOptions& option
     }
     if (!options.archive.empty()) {
       fmt::print("{} files of the archive: {}\n", report.expired_archive_files,
-                 describe(storage::BackupFate::expired, options.is_dry_run));
+                 describe(backup::BackupFate::expired, options.is_dry_run));
     }
     return {};
   });

@@ -3,9 +3,9 @@
 
 #include <string>
 
+#include "backup/expiry.h"
+#include "backup/restore.h"
 #include "cli/admin/target.h"
-#include "storage/backup/expiry.h"
-#include "storage/backup/restore.h"
 
 namespace spillway::cli {
 
@@ -24,8 +24,8 @@ struct BackupRequest {
 Status back_up(Target& target, const BackupRequest& request);
 
 // These need no running cluster. Of `access` they use the credentials, to reach backup servers and keepers.
-Status check_backup(const Access& access, storage::RestoreSource source);
-Status expire_backups(const Access& access, const storage::ExpiryOptions& options);
+Status check_backup(const Access& access, backup::RestoreSource source);
+Status expire_backups(const Access& access, const backup::ExpiryOptions& options);
 
 // As 2027-01-04T15:30:00Z, or as PostgreSQL prints a timestamptz. The offset from UTC is required.
 Result<io::WallTime> parse_time(const std::string& text);

@@ -4,7 +4,7 @@
 
 #include "cli/admin/orders.h"
 #include "cli/node/run_node.h"
-#include "storage/backup/repository/location.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 

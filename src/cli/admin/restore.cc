@@ -2,13 +2,13 @@
 
 #include <filesystem>
 
+#include "backup/restore_mark.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
 #include "cli/local/create.h"
 #include "cli/node/unfinished_restore.h"
 #include "io/real/directory_lock.h"
 #include "io/real/disk_call.h"
-#include "storage/backup/first_placement.h"
 
 namespace spillway::cli {
 namespace {
@@ -35,25 +35,25 @@ Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::Functio
   return status;
 }
 
-Status restore_cluster(io::Environment& environment, const storage::RestoreSource& source,
+Status restore_cluster(io::Environment& environment, const backup::RestoreSource& source,
                        const Manifest& manifest) {
-  storage::RestoreOptions options{.source = source, .new_cluster = manifest.access().cluster};
+  backup::RestoreOptions options{.source = source, .new_cluster = manifest.access().cluster};
   for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
     options.stores.push_back(
         {{node.keeps_log ? StoreRole::beside_keeper : StoreRole::pages_only, node.address, node.zone},
          storage::Node::pages_directory(manifest.path(node.name))});
   }
-  ASSIGN_OR_RETURN(const storage::RestorePoint point,
-                   storage::restore_pages(environment, options, show_progress));
+  ASSIGN_OR_RETURN(const backup::RestorePoint point,
+                   backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
-             storage::format_time(point.as_of), manifest.directory());
+             backup::format_time(point.as_of), manifest.directory());
   return {};
 }
 
-Result<std::vector<storage::RestoreOptions::Store>> list_stores(const RestoredFleet& fleet,
-                                                                const storage::NodeOptions& node) {
-  std::vector<storage::RestoreOptions::Store> stores;
+Result<std::vector<backup::RestoreOptions::Store>> list_stores(const RestoredFleet& fleet,
+                                                               const storage::NodeOptions& node) {
+  std::vector<backup::RestoreOptions::Store> stores;
   for (const io::Address& keeper : fleet.keepers) stores.push_back({{StoreRole::beside_keeper, keeper}});
   for (const io::Address& store : fleet.stores) stores.push_back({{StoreRole::pages_only, store}});
   if (!fleet.zones.empty() && fleet.zones.size() != stores.size()) {
@@ -73,24 +73,24 @@ Result<std::vector<storage::RestoreOptions::Store>> list_stores(const RestoredFl
   return stores;
 }
 
-Status restore_own_share(io::Environment& environment, const storage::RestoreOptions& options,
+Status restore_own_share(io::Environment& environment, const backup::RestoreOptions& options,
                          const storage::NodeOptions& node, const std::vector<io::Address>& keepers) {
   const bool keeps_log = std::ranges::count(keepers, node.listen) != 0;
   // First with a position that no keeper can confirm, in case the command is killed between the two steps.
-  if (!keeps_log) RETURN_IF_ERROR(storage::mark_as_restored(environment.disk(), node.directory, Lsn{1}));
-  ASSIGN_OR_RETURN(const storage::RestorePoint point,
-                   storage::restore_pages(environment, options, show_progress));
+  if (!keeps_log) RETURN_IF_ERROR(backup::mark_as_restored(environment.disk(), node.directory, Lsn{1}));
+  ASSIGN_OR_RETURN(const backup::RestorePoint point,
+                   backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
-                            : storage::mark_as_restored(environment.disk(), node.directory, point.position));
+                            : backup::mark_as_restored(environment.disk(), node.directory, point.position));
   fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
-             storage::format_time(point.as_of), point.position);
+             backup::format_time(point.as_of), point.position);
   return {};
 }
 
 }  // namespace
 
 Status restore(const RestoreRequest& request) {
-  storage::RestoreSource source = request.source;
+  backup::RestoreSource source = request.source;
   return run_on_source(request.access, source, [&](io::Environment& environment) -> Status {
     ASSIGN_OR_RETURN(const Manifest manifest,
                      Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
@@ -106,9 +106,9 @@ Status restore(const RestoreRequest& request) {
   });
 }
 
-Status restore_node(const Access& access, const storage::RestoreSource& source,
+Status restore_node(const Access& access, const backup::RestoreSource& source,
                     const storage::NodeOptions& node, const RestoredFleet& fleet) {
-  storage::RestoreOptions options{.source = source, .new_cluster = node.cluster};
+  backup::RestoreOptions options{.source = source, .new_cluster = node.cluster};
   ASSIGN_OR_RETURN(options.stores, list_stores(fleet, node));
   return run_bulk_work(access, [&](io::Environment& environment) -> Status {
     RETURN_IF_ERROR(environment.disk().create_directories(node.directory));

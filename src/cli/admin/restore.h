@@ -3,14 +3,14 @@
 
 #include <string>
 
+#include "backup/restore.h"
 #include "cli/local/manifest.h"
-#include "storage/backup/restore.h"
 #include "storage/node.h"
 
 namespace spillway::cli {
 
 struct RestoreRequest {
-  storage::RestoreSource source;
+  backup::RestoreSource source;
   std::string directory;
   LocalSettings settings;
   Access access;  // To backup servers.
@@ -27,7 +27,7 @@ struct RestoredFleet {
 };
 
 // Makes the directory of one of those nodes.
-Status restore_node(const Access& access, const storage::RestoreSource& source,
+Status restore_node(const Access& access, const backup::RestoreSource& source,
                     const storage::NodeOptions& node, const RestoredFleet& fleet);
 
 }  // namespace spillway::cli

@@ -1,17 +1,17 @@
 #include "cli/admin/restore_source.h"
 
+#include "backup/server/local_repository.h"
 #include "cli/local/manifest.h"
-#include "storage/backup/repository/location.h"
-#include "storage/backup/server/local_repository.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 namespace {
 
 Result<Manifest> find_cluster_of(const std::string& backup) {
   io::RealEnvironment environment;
-  ASSIGN_OR_RETURN(const storage::BackupLabel label, environment.run([&] {
-    storage::LocalRepository repository(environment);
-    return storage::read_label(repository, backup);
+  ASSIGN_OR_RETURN(const backup::BackupLabel label, environment.run([&] {
+    backup::LocalRepository repository(environment);
+    return backup::read_label(repository, backup);
   }));
   if (label.cluster_directory.empty()) return error(Code::not_found, "it ran on separate machines");
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(label.cluster_directory));
@@ -22,7 +22,7 @@ Result<Manifest> find_cluster_of(const std::string& backup) {
 
 }  // namespace
 
-Status run_on_source(const Access& access, storage::RestoreSource& source, const BulkWork& work) {
+Status run_on_source(const Access& access, backup::RestoreSource& source, const BulkWork& work) {
   const auto find_access = [&] {
     if (!access.secret_file.empty() || source.archive.empty() ||
         storage::Location::names_servers(source.backup) || storage::Location::names_servers(source.archive))

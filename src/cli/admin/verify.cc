@@ -1,8 +1,8 @@
 #include "cli/admin/verify.h"
 
+#include "backup/verify.h"
 #include "cli/admin/bulk_work.h"
 #include "page/page.h"
-#include "storage/backup/verify.h"
 
 namespace spillway::cli {
 namespace {
@@ -24,7 +24,7 @@ class StageMeter {
  private:
   const std::string stage_;
   std::optional<uint64_t> earlier_pages_;
-  std::optional<storage::ProgressMeter> meter_;
+  std::optional<backup::ProgressMeter> meter_;
   uint64_t bytes_ = 0;
 };
 
@@ -55,8 +55,8 @@ Status verify(Target& target) {
   io::TaskGroup walk(target.environment());
   walk.spawn([&] { trees = walk_trees(target); }, io::StackSize::large);
   ASSIGN_OR_RETURN(
-      const storage::ReplicaReport replicas,
-      storage::verify_replicas(target.environment(), target.cluster_id(), keepers, {}, show_progress));
+      const backup::ReplicaReport replicas,
+      backup::verify_replicas(target.environment(), target.cluster_id(), keepers, {}, show_progress));
   for (const std::string& problem : replicas.problems) fmt::print("{}\n", problem);
   walk.join();
   RETURN_IF_ERROR(trees.status());

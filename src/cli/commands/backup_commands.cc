@@ -6,7 +6,7 @@
 #include "cli/commands/repair_commands.h"
 #include "cli/node/run_node.h"
 #include "io/real/directory_lock.h"
-#include "storage/backup/repository/location.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 namespace {
@@ -61,7 +61,7 @@ void add_backup(Commands& commands) {
 void add_check_backup(Commands& commands) {
   struct Flags {
     Access access;
-    storage::RestoreSource source;
+    backup::RestoreSource source;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = commands.add({backup_group,
@@ -76,7 +76,7 @@ void add_check_backup(Commands& commands) {
 void add_expire_backups(Commands& commands) {
   struct Flags {
     Access access;
-    storage::ExpiryOptions options;
+    backup::ExpiryOptions options;
     int keep_days = 0;
   };
   const auto flags = std::make_shared<Flags>();
@@ -90,7 +90,7 @@ void add_expire_backups(Commands& commands) {
        "Remove old backups, and the archived log that only they need",
        {"spillway expire-backups --in /backups --keep 2 --keep-days 7 --archive /archive --dry-run"}},
       expire);
-  storage::ExpiryOptions& options = flags->options;
+  backup::ExpiryOptions& options = flags->options;
   command.add_option("--in", options.backups, "The directory that holds the backups")
       ->required()
       ->type_name("PLACE");
@@ -140,7 +140,7 @@ void add_restore(Commands& commands) {
 
 }  // namespace
 
-CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, storage::RestoreSource& source) {
+CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, backup::RestoreSource& source) {
   CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")->type_name("PLACE");
   CLI::Option* archive =
       command.add_option("--from-archive", source.archive, "Also apply the log that was archived here")

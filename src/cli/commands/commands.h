@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "backup/restore.h"
 #include "cli/admin/target.h"
 #include "io/real/cores.h"
-#include "storage/backup/restore.h"
 
 namespace spillway::cli {
 
@@ -56,7 +56,7 @@ void add_target_flags(CLI::App& command, TargetOptions& options);
 void add_access_flags(CLI::App& command, Access& access);
 void add_credential_flags(CLI::App& command, Access& access, const std::string& group);
 // Returns the flag that names the backup.
-CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, storage::RestoreSource& source);
+CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, backup::RestoreSource& source);
 void add_cluster_settings(CLI::App& command, LocalSettings& settings);
 
 template <typename Number>

@@ -2,7 +2,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/local/up_and_down.h"
-#include "storage/backup/repository/location.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 namespace {

@@ -84,7 +84,7 @@ struct StorageFlags {
   NodeProcess process;
   storage::NodeOptions options;
   std::vector<io::Address> founders;
-  storage::RestoreSource restore;
+  backup::RestoreSource restore;
   RestoredFleet restored_fleet;
 };
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "backup/server/backup_server.h"
 #include "cli/node/allocator.h"
 #include "cli/node/message_sink.h"
 #include "cli/node/systemd.h"
@@ -14,7 +15,6 @@
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 #include "io/real/machine_limits.h"
-#include "storage/backup/server/backup_server.h"
 
 namespace spillway::cli {
 namespace {
@@ -236,7 +236,7 @@ Status run_backup_server(const NodeProcess& process) {
       {.workers = process.workers, .thread_name = "backup", .credentials = credentials});
 
   std::optional<io::DirectoryLock> lock;
-  std::unique_ptr<storage::BackupServer> server;
+  std::unique_ptr<backup::BackupServer> server;
   RETURN_IF_ERROR(start_on(environment, 0, [&]() -> Status {
     RETURN_IF_ERROR(wait_until_free(environment.network(), process.self.address));
     RETURN_IF_ERROR(environment.disk().create_directories(process.directory));
@@ -244,7 +244,7 @@ Status run_backup_server(const NodeProcess& process) {
                      io::DirectoryLock::take(process.directory, io::after(predecessor_time_limit)));
     lock.emplace(std::move(taken));
     ASSIGN_OR_RETURN(server,
-                     storage::BackupServer::start(environment, process.self.address, process.directory));
+                     backup::BackupServer::start(environment, process.self.address, process.directory));
     return {};
   }));
   spdlog::info("version {} is listening on {} for {}", cluster::version, process.self.address,

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "backup/node_hooks.h"
 #include "base/readings.h"
 #include "cluster/registry/registry.h"
 #include "cluster/witnesses/witness.h"
@@ -163,6 +164,7 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
   storage::NodeOptions named = options;
+  named.backup_hooks = &backup::node_hooks();
   named.name = settings.self.name;
   if (options.trust_disk) named.trust_record = record_trust(environment, settings);
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, named));

@@ -1,6 +1,6 @@
 #include "storage/client/outline_reader.h"
 
-#include "storage/testing/backup_story.h"
+#include "storage/testing/store_story.h"
 
 namespace spillway::storage {
 namespace {

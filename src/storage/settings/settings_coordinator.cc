@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "base/units.h"
-#include "storage/backup/repository/location.h"
+#include "storage/common/location.h"
 
 namespace spillway::storage {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "storage/backup/server/backup_server.h"
+#include "backup/server/backup_server.h"
 
 namespace spillway::simulation {
 namespace {
@@ -51,7 +51,7 @@ void BackupServers::restart(io::Machine& machine) {
   machine.start([&machine] {
     // It cannot start while its disk is full or fails.
     do {
-      const auto server = storage::BackupServer::start(machine, {machine.name(), backup_server_port}, "/srv");
+      const auto server = backup::BackupServer::start(machine, {machine.name(), backup_server_port}, "/srv");
       if (server.ok()) io::sleep_until(io::no_deadline).ignore();
     } while (io::sleep_for(100ms).ok());
   });

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "backup/backup.h"
 #include "cli/admin/target.h"
-#include "storage/backup/backup.h"
 
 namespace spillway::simulation {
 namespace {
@@ -55,13 +55,13 @@ void Backups::go_on() {
 // As cli::back_up does, but with the simulation's layout.
 Status Backups::take() {
   return cli::Target::run_on(machine_, cluster_.access(), [&](cli::Target& target) -> Status {
-    storage::BackupOptions options{.cluster = target.cluster_id(),
-                                   .location = location(),
-                                   .layout = cluster_.layout(),
-                                   .is_incremental = is_incremental_,
-                                   .copies = cluster_.backup_servers().exist() ? 2U : 1U};
+    backup::BackupOptions options{.cluster = target.cluster_id(),
+                                  .location = location(),
+                                  .layout = cluster_.layout(),
+                                  .is_incremental = is_incremental_,
+                                  .copies = cluster_.backup_servers().exist() ? 2U : 1U};
     ASSIGN_OR_RETURN(options.keepers, target.keepers());
-    return storage::take_backup(machine_, options, show).status();
+    return backup::take_backup(machine_, options, show).status();
   });
 }
 
@@ -82,8 +82,8 @@ Status Backups::restore_and_audit() {
   return machine_.run([this] { return run_restored_cluster(); }).with_context("the restored backup");
 }
 
-Result<storage::RestorePoint> Backups::restore(const storage::NodeOptions& node) {
-  storage::RestoreOptions options{
+Result<backup::RestorePoint> Backups::restore(const storage::NodeOptions& node) {
+  backup::RestoreOptions options{
       .source = {location()},
       .new_cluster = restored_cluster,
       .stores = {{{.address = node.listen}, storage::Node::pages_directory(node.directory)}},
@@ -103,7 +103,7 @@ Result<storage::RestorePoint> Backups::restore(const storage::NodeOptions& node)
         BackupServers::restart(*servers.machines()[random_.below(servers.machines().size())]);
     });
   }
-  return storage::restore_pages(machine_, options, show);
+  return backup::restore_pages(machine_, options, show);
 }
 
 // One storage node and the primary, both on this machine.
@@ -113,7 +113,7 @@ Status Backups::run_restored_cluster() {
                                      .directory = "/restored",
                                      .log_limit_bytes = 1 * MiB,
                                      .layout = cluster_.layout()};
-  ASSIGN_OR_RETURN(const storage::RestorePoint point, restore(options));
+  ASSIGN_OR_RETURN(const backup::RestorePoint point, restore(options));
   machine_.set_credentials({});
   RETURN_IF_ERROR(storage::Node::create(machine_, options, {options.listen}, point.position));
   ASSIGN_OR_RETURN(const std::unique_ptr<storage::Node> node, storage::Node::start(machine_, options));

@@ -3,8 +3,8 @@
 // has backup servers, each backup has two copies there, and the archive is applied as well.
 #pragma once
 
+#include "backup/restore.h"
 #include "cluster.h"
-#include "storage/backup/restore.h"
 
 namespace spillway::simulation {
 
@@ -25,7 +25,7 @@ class Backups {
   std::string location() const { return cluster_.backup_servers().place(fmt::format("/backups/{}", count_)); }
   void go_on();
   Status take();
-  Result<storage::RestorePoint> restore(const storage::NodeOptions& node);
+  Result<backup::RestorePoint> restore(const storage::NodeOptions& node);
   Status run_restored_cluster();
 
   Cluster& cluster_;

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "backup/verify.h"
 #include "cli/admin/operations.h"
 #include "cli/admin/orders.h"
 #include "cli/admin/storage_operations.h"
-#include "storage/backup/verify.h"
 
 namespace spillway::simulation {
 namespace {
@@ -22,9 +22,9 @@ constexpr size_t max_replacements = 2;
 // As cli::verify does, but with the simulation's layout.
 Status verify_all(Target& target, const storage::Layout& layout) {
   ASSIGN_OR_RETURN(const std::vector<io::Address> keepers, target.keepers());
-  ASSIGN_OR_RETURN(const storage::ReplicaReport replicas,
-                   storage::verify_replicas(target.environment(), target.cluster_id(), keepers, layout,
-                                            [](const std::string&) {}));
+  ASSIGN_OR_RETURN(const backup::ReplicaReport replicas,
+                   backup::verify_replicas(target.environment(), target.cluster_id(), keepers, layout,
+                                           [](const std::string&) {}));
   if (!replicas.problems.empty()) return error(Code::corrupt, "verify says: {}", replicas.problems.front());
   return target.ask_primary({.kind = cluster::ControlKind::verify}, io::no_deadline).status();
 }

@@ -1,0 +1,1 @@
+spillway_library(backup LINKS spillway_storage TEST_LINKS spillway_storage_testing)

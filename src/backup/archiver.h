@@ -1,0 +1,116 @@
+// Archiver copies a keeper's durable log to an archive. It lets no checkpoint through to the keeper's
+// feed that is ahead of the archive.
+//   AV1. So log is freed only when a majority of the nodes have archived it. One node's archive has gaps
+//        where it was away; all of them together have none.
+//   AV2. If the archive cannot be written, the log fills, and writes are refused (P4) for that reason.
+//   AV3. Given several backup servers, it deals its files out to them, and passes over one that fails.
+//   AV4. A file has log of one timeline, and says which. Files of another history count for nothing.
+//   AV5. Of three servers or more, log is let go only when two have it. Each keeper has its own server for a
+//        stretch of the log, so a majority make two. What a keeper has put on any other, it writes twice.
+//   AV6. A client learns before the keepers that its commit is durable. So a keeper that has no writer also
+//        archives the log that it holds beyond what it knows to be durable, in a file of its own.
+//   AV7. Before it is destroyed, it archives all that the node has, or says that it could not.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "backup/archiving/archive_writer.h"
+#include "backup/repository/archive_files.h"
+#include "io/environment.h"
+#include "log/redo_feed.h"
+#include "storage/common/backup_hooks.h"
+
+namespace spillway::backup {
+
+class Archiver final : public storage::LogArchive {
+ public:
+  // See Location for the form of `archive`.
+  static Result<std::unique_ptr<Archiver>> open(io::Environment& environment,
+                                                const storage::StoreOptions& options,
+                                                const std::string& archive, log::RedoFeed& feed);
+  ~Archiver() override;
+
+  void report(const log::StoreProgress& progress) override;
+  std::string trouble() const override;
+  Lsn archived() const override;
+
+ private:
+  // Log that needs a second copy (AV5).
+  struct Stray {
+    Lsn start;
+    Lsn end;
+    size_t server;
+  };
+
+  Archiver(io::Environment& environment, const storage::StoreOptions& options, Destination archive,
+           log::RedoFeed& feed);
+
+  Status make_directory();
+  void run();
+  Status archive_the_rest();
+  Status follow_lineage();
+  Lsn find_end(const log::Lineage& lineage, bool finds_strays);
+  Status copy_next();
+  Status write_gathered();
+  Status write_tail();
+  // Runs something that may wait for the archive, and says so if its disk hangs.
+  void watching_disk(absl::FunctionRef<void()> wait);
+
+  void run_second_copies();
+  Status copy_stray();
+
+  Status gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io::Deadline deadline);
+  Lsn end_of_timeline_at(Lsn position) const;
+  Lsn next_file_boundary(Lsn position) const;
+  bool ends_file(const ArchiveBatch& batch) const;
+  Result<size_t> write(ArchiveWriter& writer, const ArchiveBatch& batch, std::vector<size_t> servers);
+  std::vector<size_t> servers_for(Lsn position) const;
+  bool keeps_two_copies() const { return archive_.repositories.size() >= 3; }
+  bool has_own_server_at(Lsn position);
+
+  void note_outcome(std::string& trouble, std::string_view failure, const Status& status);
+  void publish();
+  void pass_on_progress();
+
+  io::Environment& environment_;
+  const ClusterId cluster_;
+  const io::Address self_;
+  const uint64_t file_bytes_;
+  const uint64_t most_gathered_bytes_;
+  uint64_t burst_bytes_;  // The same, while it keeps up with the log.
+  bool is_local_ = false;
+  const Destination archive_;
+  const std::string directory_;
+  log::RedoFeed& feed_;
+
+  // All tasks run on one worker, and these are theirs.
+  ArchiveWriter writer_;
+  ArchiveBatch gathered_;           // All before it is archived.
+  Lsn passed_over_from_ = max_lsn;  // Until the archive has been told of that gap.
+  io::Instant synced_at_;
+  std::string groups_;
+  std::pair<Lsn, Lsn> written_tail_;  // Its start and end.
+  ArchiveWriter second_writer_;
+  std::deque<Stray> strays_;
+  std::vector<io::Address> peers_;
+  io::Instant peers_settled_at_;
+  Lsn own_servers_from_{};
+  bool has_ended_ = false;
+
+  std::atomic<bool> is_stopping_ = false;
+  mutable Latch latch_;
+  log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
+  Lsn synced_{};          // With all the copies that it needs.
+  log::StoreProgress progress_;
+  std::string trouble_;
+  std::string trouble_with_second_copies_;
+
+  io::TaskGroup making_directory_;
+  io::TaskGroup tasks_;
+};
+
+}  // namespace spillway::backup

@@ -1,0 +1,302 @@
+#include "backup/backup.h"
+
+#include <algorithm>
+
+#include "backup/common/log_end.h"
+#include "backup/common/parallel.h"
+#include "backup/repository/catalog.h"
+#include "backup/server/local_repository.h"
+#include "storage/common/location.h"
+
+namespace spillway::backup {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr io::Duration order_interval = 100ms;
+constexpr io::Duration obstacle_shown_after = 5s;
+constexpr io::Duration patience_with_server = 5s;
+
+Status refuse_complete(const Destination& destination) {
+  return error(Code::already_exists, "{} is not empty: it holds a complete backup, so it is left alone",
+               destination.repositories.front()->describe(destination.path));
+}
+
+Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination,
+                                                  const BackupOptions& options) {
+  const Status labels = read_labels(destination, destination.path).status();
+  if (!labels.is(Code::not_found)) return labels.ok() ? refuse_complete(destination) : labels;
+  std::optional<BackupPlan> found;
+  for (const auto& repository : destination.repositories) {
+    Result<BackupPlan> plan = read_plan(*repository, destination.path);
+    if (plan.status().is(Code::not_found)) continue;
+    RETURN_IF_ERROR(plan.status());
+    if (!found || plan->is_incremental()) found = *std::move(plan);
+  }
+  if (found && (found->cluster != options.cluster || found->part_count != destination.repositories.size() ||
+                (!options.base.empty() && found->is_incremental() && found->base_name != options.base) ||
+                (options.copies != 0 && options.copies != found->extra_copies + 1U))) {
+    return error(Code::already_exists,
+                 "{} holds an unfinished backup of another cluster, base, number of servers or of copies, so "
+                 "it is left alone",
+                 destination.repositories.front()->describe(destination.path));
+  }
+  return found;
+}
+
+// An incremental backup goes by versions, and in another history the same version is another page.
+bool can_be_base(const log::TimelinePoint& backup, const LogEnd& end) {
+  return backup.position <= std::min(end.lineage.end_of(backup.timeline), end.synced);
+}
+
+Result<std::string> choose_base(const Destination& destination, const BackupOptions& options,
+                                const LogEnd& end) {
+  if (!options.is_incremental || !options.base.empty()) return options.base;
+  ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
+                   list_backups(destination, storage::parent_of_path(destination.path), FileCheck::none));
+  const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const CatalogEntry& backup) {
+    return backup.is_complete && !backup.has_expiry_mark && !backup.is_link &&
+           backup.plan.cluster == options.cluster && can_be_base(backup.point, end);
+  });
+  return newest == backups.rend() ? std::string() : newest->name;
+}
+
+Result<BackupPlan> make_plan(io::Environment& environment, const Destination& destination,
+                             const BackupOptions& options, const LogEnd& end) {
+  const size_t copies =
+      options.copies != 0 ? options.copies : std::min<size_t>(destination.repositories.size(), 2);
+  BackupPlan plan{.id = BackupId{environment.random() | 1U},
+                  .cluster = options.cluster,
+                  .layout = options.layout,
+                  .part_count = static_cast<uint16_t>(destination.repositories.size()),
+                  .extra_copies = static_cast<uint16_t>(copies - 1),
+                  .began_at = end.durable};
+  ASSIGN_OR_RETURN(plan.base_name, choose_base(destination, options, end));
+  if (plan.base_name.empty()) return plan;
+
+  const std::string base_directory = path_in(storage::parent_of_path(destination.path), plan.base_name);
+  ASSIGN_OR_RETURN(const std::vector<BackupLabel> base, read_labels(destination, base_directory));
+  const BackupLabel& label = base.front();
+  if (label.plan.cluster != plan.cluster || !can_be_base(label.point(), end)) {
+    return error(Code::invalid_argument,
+                 "{} is a backup of another cluster or history; the first after a restore must be full",
+                 plan.base_name);
+  }
+  for (const BackupLabel& part : base) {
+    ASSIGN_OR_RETURN(const bool is_link, destination.repositories[part.plan.part]->is_link(base_directory));
+    if (!is_link) continue;
+    return error(Code::invalid_argument, "{} is only a link, which may be moved; name the base itself",
+                 plan.base_name);
+  }
+  if (options.copies == 0) plan.extra_copies = label.plan.extra_copies;
+  plan.base = label.plan.id;
+  plan.began_at = std::max(plan.began_at, label.position);
+  return plan;
+}
+
+// Adds the present keepers to those that we know. Example: etcd had only just been wiped and named two, and
+// both are replaced while the backup runs.
+Result<LogEnd> find_end_and_keepers(io::Environment& environment, BackupOptions& options) {
+  ASSIGN_OR_RETURN(LogEnd end, find_end_of_log(environment, options.cluster, options.keepers));
+  for (const io::Address& member : end.members) {
+    if (std::ranges::count(options.keepers, member) == 0) options.keepers.push_back(member);
+  }
+  return end;
+}
+
+class BackupCoordinator {
+ public:
+  BackupCoordinator(io::Environment& environment, BackupOptions options, const Destination& destination,
+                    BackupPlan plan, const ShowProgress& show)
+      : environment_(environment),
+        options_(std::move(options)),
+        destination_(destination),
+        plan_(std::move(plan)),
+        show_(show),
+        command_(environment.random() | 1U),
+        states_(destination.repositories.size()),
+        void_labels_(states_.size()) {}
+
+  Result<BackupSummary> run() {
+    for (io::Instant next_complaint;;) {
+      Result<BackupSummary> summary = try_to_finish();
+      if (summary.ok() || !may_pass(summary.status())) return summary;
+      const io::Duration standstill = io::now() - moved_at_;
+      if (standstill > options_.patience) {
+        return error(Code::unavailable,
+                     "{}. What has been copied is kept: run the same command again to go on",
+                     summary.status().message());
+      }
+      if (standstill > obstacle_shown_after && io::now() >= next_complaint) {
+        show_(fmt::format("waiting: {}", summary.status().message()));
+        next_complaint = io::after(obstacle_shown_after);
+      }
+      RETURN_IF_ERROR(io::sleep_for(order_interval));
+    }
+  }
+
+ private:
+  // Fails as unavailable for as long as it is too early.
+  Result<BackupSummary> try_to_finish() {
+    // The order of a command that was killed may still be on its way, with a plan of its own. The first part
+    // decides between them, before any other hears of ours.
+    if (!is_plan_accepted_) RETURN_IF_ERROR(advance_parts(1));
+    is_plan_accepted_ = true;
+    const Status advanced = advance_parts(states_.size());
+    note_progress();
+    RETURN_IF_ERROR(advanced);
+    if (std::ranges::any_of(states_, &PartState::is_sealed)) return settle_labels();
+    for (const PartState& state : states_) {
+      if (state.copy != 0) continue;
+      return error(Code::unavailable, "{}",
+                   state.obstacle.empty() ? "the pages are being copied" : state.obstacle);
+    }
+    ASSIGN_OR_RETURN(const Lsn position, choose_end());
+    return seal_parts(position);
+  }
+
+  // Every part gets its order even if another is out of reach, or they would take themselves for abandoned.
+  Status advance_parts(size_t count) {
+    std::vector<Status> failures(count);
+    RETURN_IF_ERROR(for_each_in_parallel(environment_, count, count, [&](size_t part) {
+      Result<PartState> state = destination_.repositories[part]->advance_part(
+          destination_.path, {command_, plan_.for_part(part), options_.keepers,
+                              std::exchange(void_labels_[part], {}), options_.shares_disk_with_log});
+      failures[part] = state.status();
+      if (state.ok()) states_[part] = *std::move(state);
+      return may_pass(failures[part]) ? Status() : failures[part];
+    }));
+    const auto failure = std::ranges::find_if_not(failures, &Status::ok);
+    return failure == failures.end() ? Status() : *failure;
+  }
+
+  void note_progress() {
+    PartState sum;
+    for (const PartState& state : states_) {
+      sum.extents += state.extents;
+      sum.copied_extents += state.copied_extents;
+      sum.copied_bytes += state.copied_bytes;
+    }
+    if (sum.extents != sum_.extents || sum.copied_extents < sum_.copied_extents) {
+      meter_.emplace(show_, "copying pages", sum.extents, sum.copied_extents);
+      bytes_before_meter_ = sum.copied_bytes;
+    }
+    if (meter_ && sum.copied_extents != sum_.copied_extents) {
+      moved_at_ = io::now();
+      meter_->set(sum.copied_extents, sum.copied_bytes - std::min(sum.copied_bytes, bytes_before_meter_));
+    }
+    sum_ = sum;
+  }
+
+  // BL2. The end must lie beyond all that any store had applied when it was asked, and the newest page does
+  // not tell how far that was: a page that is missing from a piece may have been freed later still. So the
+  // keepers are asked, after the last piece has been copied. That also keeps BK1.
+  Result<Lsn> choose_end() {
+    std::vector<uint64_t> copies;
+    for (const PartState& state : states_) copies.push_back(state.copy);
+    if (std::exchange(surveyed_copies_, copies) != copies) least_end_ = max_lsn;
+    const Lsn recorded = std::ranges::max(states_, {}, &PartState::recorded).recorded;
+    if (recorded < least_end_) {
+      // Any later answer will do as well. It is lower if a new writer has cut off what never became durable.
+      ASSIGN_OR_RETURN(const LogEnd end, find_end_and_keepers(environment_, options_));
+      least_end_ = std::min(least_end_, end.synced);
+    }
+    if (recorded >= least_end_) return recorded;
+    return error(Code::unavailable, "the log is not known to be durable up to position {}", least_end_);
+  }
+
+  Result<BackupSummary> seal_parts(Lsn position) {
+    ASSIGN_OR_RETURN(const LogEnd end, find_end_and_keepers(environment_, options_));
+    sealed_at_ = end.latest_time;
+    RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
+      return destination_.repositories[part]->seal_part(
+          destination_.path, {command_, states_[part].copy, position, sealed_at_, end.cluster_time,
+                              end.members, options_.cluster_directory});
+    }));
+    return summarize();
+  }
+
+  // Some parts have labels, from an attempt to end whose outcome nobody has heard. All parts have just taken
+  // our orders, so no other command can be adding to them.
+  Result<BackupSummary> settle_labels() {
+    const io::WallTime label = states_.front().label;
+    if (std::ranges::all_of(states_, [&](const PartState& state) { return state.label == label; })) {
+      return label == sealed_at_ ? summarize() : refuse_complete(destination_);
+    }
+    std::ranges::transform(states_, void_labels_.begin(), &PartState::label);
+    return error(Code::unavailable, "not all parts have reached the end");
+  }
+
+  // Its bases were whole when it began, but that may be days ago.
+  Status check_nothing_is_missing() const {
+    for (const auto& repository : destination_.repositories) {
+      const Result<BackupPart> part = BackupPart::open(*repository, destination_.path);
+      const Status whole = part.ok() ? part->check_has_all_pieces() : Status();
+      if (whole.is(Code::corrupt)) return error(Code::corrupt, "{}, so take another backup", whole.message());
+    }
+    return {};
+  }
+
+  Result<BackupSummary> summarize() const {
+    RETURN_IF_ERROR(check_nothing_is_missing());
+    ASSIGN_OR_RETURN(const std::vector<BackupLabel> labels, read_labels(destination_, destination_.path));
+    BackupSummary summary{labels.front().position, labels.front().taken_at};
+    for (const BackupLabel& label : labels) {
+      summary.size_bytes += label.size_bytes;
+      if (label.plan.is_incremental()) summary.base = label.plan.base_name;
+    }
+    return summary;
+  }
+
+  io::Environment& environment_;
+  BackupOptions options_;
+  const Destination& destination_;
+  const BackupPlan plan_;
+  const ShowProgress& show_;
+  const uint64_t command_;
+
+  std::vector<PartState> states_;
+  std::vector<io::WallTime> void_labels_;  // For the next order to each part.
+  io::WallTime sealed_at_;
+  bool is_plan_accepted_ = false;
+  std::vector<uint64_t> surveyed_copies_;
+  Lsn least_end_ = max_lsn;
+
+  PartState sum_;
+  io::Instant moved_at_ = io::now();
+  std::optional<ProgressMeter> meter_;
+  uint64_t bytes_before_meter_ = 0;
+};
+
+Result<BackupSummary> begin_or_resume(io::Environment& environment, BackupOptions options,
+                                      const Destination& destination, const ShowProgress& show) {
+  ASSIGN_OR_RETURN(std::optional<BackupPlan> plan, find_unfinished(destination, options));
+  // Just after etcd has lost its data, we may know of no keeper. A part would then wait for one for ever.
+  ASSIGN_OR_RETURN(const LogEnd end, find_end_and_keepers(environment, options));
+  if (plan) {
+    show("going on with the unfinished backup");
+  } else {
+    ASSIGN_OR_RETURN(plan, make_plan(environment, destination, options, end));
+  }
+  return BackupCoordinator(environment, std::move(options), destination, plan.value(), show).run();
+}
+
+}  // namespace
+
+Result<BackupSummary> take_backup(io::Environment& environment, const BackupOptions& options,
+                                  const ShowProgress& show) {
+  ASSIGN_OR_RETURN(const Destination destination,
+                   open_destination(environment, options.location, patience_with_server));
+  if (options.copies > destination.repositories.size()) {
+    return error(Code::invalid_argument, "{} copies need as many backup servers", options.copies);
+  }
+  Result<BackupSummary> summary = begin_or_resume(environment, options, destination, show);
+  // The first part may have taken another plan since we looked. If it is of this cluster, we go on with that.
+  if (summary.status().is(Code::already_exists))
+    summary = begin_or_resume(environment, options, destination, show);
+  if (!summary.status().is(Code::disk_full)) return summary;
+  return error(Code::disk_full, "{}. Make room, and run the same command again to go on",
+               summary.status().message());
+}
+
+}  // namespace spillway::backup

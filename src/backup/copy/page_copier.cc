@@ -1,0 +1,222 @@
+#include "backup/copy/page_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "backup/copy/piece_download.h"
+#include "backup/repository/archive_files.h"
+#include "base/checksum.h"
+#include "io/random.h"
+#include "io/tasks/run_task.h"
+#include "storage/common/location.h"
+
+namespace spillway::backup {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A stream stands still while its piece is synced, so it takes several to keep a store busy.
+constexpr size_t streams_per_store = 3;
+constexpr size_t most_streams = 18;
+// Each survey finds the stores that have come back or been given shards, and dates the next pieces later.
+constexpr io::Duration longest_pass = 60s;
+constexpr io::Duration rest_before_first_pass = 5ms;
+constexpr io::Duration rest_after_obstacle = 200ms;
+// Long against the seconds that a frozen store costs a stream.
+constexpr io::Duration failed_store_avoided_for = 20s;
+
+}  // namespace
+
+Result<std::unique_ptr<PageCopier>> PageCopier::open(io::Environment& environment,
+                                                     const std::string& directory, const BackupPlan& plan,
+                                                     BackupPart base, const std::vector<std::string>& files) {
+  std::unique_ptr<PageCopier> copier(new PageCopier(environment, directory, plan, std::move(base)));
+  for (const std::string& file : files) {
+    if (const std::optional<PieceName> piece = PieceName::parse(file))
+      RETURN_IF_ERROR(copier->keep_only_newest(*piece));
+  }
+  return copier;
+}
+
+Status PageCopier::keep_only_newest(const PieceName& piece) {
+  const auto [entry, is_first] = pieces_.try_emplace(piece.extent, piece.as_of);
+  if (is_first) return {};
+  CHECK(entry->second < piece.as_of);  // Names are listed in order, and the redo's start only rises.
+  const PieceName older{piece.extent, std::exchange(entry->second, piece.as_of)};
+  return environment_.disk().remove(path_in(directory_, older.to_string()));
+}
+
+Status PageCopier::copy_all(RedoRecorder& recorder, storage::Pacer* pacer) {
+  while (!recorder.has_heard_a_keeper()) RETURN_IF_ERROR(io::sleep_for(rest_before_first_pass));
+  const Lsn redo_start = recorder.start();
+  // The work is listed only once. An extent that comes later has all its pages in the redo.
+  for (bool is_listed = false; !is_listed || !to_copy_.empty();) {
+    Result<Pass> pass = begin_pass(recorder);
+    Status status = pass.status();
+    if (status.ok() && !is_listed) status = list_work(pass->survey, redo_start);
+    if (!status.ok() && !status.is(Code::unavailable)) return status;
+    if (!status.ok()) {
+      progress_.obstacle = status.message();
+      RETURN_IF_ERROR(io::sleep_for(rest_after_obstacle));
+      continue;
+    }
+    is_listed = true;
+    pass->pacer = pacer;
+
+    Status failure;
+    io::TaskGroup streams(environment_);
+    for (size_t stream = 0; stream < std::min(streams_per_store * pass->survey.stores.size(), most_streams);
+         ++stream) {
+      // This worker is left to the recorder, which must keep up with the log.
+      const size_t worker =
+          io::worker_index() + 1 + stream % std::max<size_t>(environment_.worker_count() - 1, 1);
+      streams.spawn([&, worker] {
+        if (Status ran = run_stream(*pass, recorder, worker); !ran.ok() && failure.ok()) {
+          failure = std::move(ran);
+          streams.cancel();
+        }
+      });
+    }
+    streams.join();
+    RETURN_IF_ERROR(failure);
+    to_copy_.insert(to_copy_.end(), pass->failed.begin(), pass->failed.end());
+    if (!pass->failed.empty()) RETURN_IF_ERROR(io::sleep_for(rest_after_obstacle));
+  }
+  progress_.obstacle.clear();
+  return {};
+}
+
+storage::Peers::Vet PageCopier::vet_with(RedoRecorder& recorder) {
+  return [this, &recorder, home = io::worker_index()](const log::TimelinePoint& store) {
+    return io::run_task(environment_, home, [&] { return recorder.accept_pages_of(store); });
+  };
+}
+
+Result<PageCopier::Pass> PageCopier::begin_pass(RedoRecorder& recorder) {
+  // A store refuses a position that it has not reached. If all of them lagged, and each try asked for the
+  // newest, none would ever succeed. So after an obstacle the same position is asked for again.
+  if (progress_.obstacle.empty() || position_ < recorder.start()) position_ = recorder.recorded();
+  Pass pass{.position = position_, .keepers = recorder.keepers()};
+  Result<StoreSurvey> survey =
+      survey_stores(environment_, plan_.cluster, pass.keepers, pass.position, io::now(), vet_with(recorder));
+  if (!survey.ok())
+    return error(Code::unavailable, "asking where the pages are: {}", survey.status().message());
+  pass.survey = *std::move(survey);
+  pass.ends_at = io::after(longest_pass);
+  return pass;
+}
+
+Status PageCopier::list_work(const StoreSurvey& survey, Lsn redo_start) {
+  storage::ShardSet unlisted = plan_.shards();
+  std::set<storage::ExtentId> extents;
+  Status silence;
+  for (const StoreSurvey::Store& store : survey.stores) {
+    if (!store.failure.ok()) silence = store.failure;
+    for (const storage::ExtentId extent : store.list.extents) {
+      if ((unlisted & store.list.shards).contains(storage::shard_of(extent))) extents.insert(extent);
+    }
+    unlisted = unlisted - store.list.shards;
+  }
+  if (!unlisted.empty()) {
+    return error(Code::unavailable, "no storage node that answers has {} of the shards{}{}", unlisted.size(),
+                 silence.ok() ? "" : ": ", silence.message());
+  }
+
+  const auto is_current = [&](storage::ExtentId extent) {
+    return pieces_.contains(extent) && pieces_[extent] >= redo_start;
+  };
+  for (const PieceName& piece : pieces()) {
+    if (extents.contains(piece.extent) || is_current(piece.extent)) continue;
+    pieces_.erase(piece.extent);  // All its pages were freed while nobody recorded the log.
+    RETURN_IF_ERROR(environment_.disk().remove(path_in(directory_, piece.to_string())));
+  }
+  to_copy_.clear();
+  std::ranges::remove_copy_if(extents, std::back_inserter(to_copy_), is_current);
+  progress_.extents = extents.size();
+  progress_.copied_extents = extents.size() - to_copy_.size();
+  return {};
+}
+
+Status PageCopier::run_stream(Pass& pass, RedoRecorder& recorder, size_t worker) {
+  storage::Peers links(environment_, plan_.cluster, vet_with(recorder));
+  while (!to_copy_.empty() && io::now() < pass.ends_at) {
+    if (io::is_cancelled()) return error(Code::cancelled, "the backup was stopped");
+    const storage::ExtentId extent = to_copy_.front();
+    to_copy_.pop_front();
+    const Status status = copy_extent(pass, extent, links, worker);
+    if (!status.ok() && !status.is(Code::unavailable)) return status;
+    if (!status.ok()) pass.failed.push_back(extent);
+    if (!status.ok() || pass.failed.empty()) progress_.obstacle = status.message();
+  }
+  return {};
+}
+
+std::vector<io::Address> PageCopier::holders_in_order(const Pass& pass, storage::ExtentId extent) {
+  std::vector<io::Address> holders;
+  for (const StoreSurvey::Store& store : pass.survey.stores) {
+    if (store.list.shards.contains(storage::shard_of(extent))) holders.push_back(store.address);
+  }
+  // A keeper's disk also carries commits. Other parts choose among the same stores, so equals go by lot.
+  const auto lot = [&](const io::Address& holder) {
+    return io::Random(raw(extent) ^ crc32c(holder.to_string())).next();
+  };
+  std::ranges::sort(holders, {}, [&](const io::Address& holder) {
+    const Source& source = sources_[holder];
+    return std::tuple(io::now() < source.avoided_until, source.streams,
+                      std::ranges::count(pass.keepers, holder), lot(holder));
+  });
+  return holders;
+}
+
+Result<bool> PageCopier::can_read(const PieceChain& pieces, size_t worker) const {
+  const Status read = io::run_task(environment_, worker, [&] {
+    return pieces.read_images(environment_.disk(), storage::parent_of_path(directory_)).status();
+  });
+  if (read.ok()) return true;
+  if (!is_unreadable(read)) return read;
+  spdlog::warn("{} gets all pages of extent {}: {}", directory_, pieces.links.front().name.extent,
+               read.message());
+  return false;
+}
+
+Status PageCopier::copy_extent(const Pass& pass, storage::ExtentId extent, storage::Peers& links,
+                               size_t worker) {
+  PieceDownload download{directory_, plan_, {extent, pass.position}, pass.pacer};
+  if (pieces_.contains(extent)) download.earlier = PieceName{extent, pieces_[extent]};
+  if (const PieceChain in_bases = base_.pieces_of(extent); !in_bases.links.empty()) {
+    ASSIGN_OR_RETURN(const bool is_intact, can_read(in_bases, worker));  // PC3.
+    if (is_intact) {
+      download.base_as_of = in_bases.links.front().name.as_of;
+    } else {
+      download.earlier.reset();  // It leaves to the base what had not changed.
+    }
+  }
+
+  Status status = error(Code::unavailable, "no storage node that answers has extent {}", extent);
+  for (const io::Address& holder : holders_in_order(pass, extent)) {
+    Source& source = sources_[holder];
+    ++source.streams;
+    const Result<uint64_t> bytes =
+        io::run_task(environment_, worker, [&] { return download.run(environment_.disk(), links, holder); });
+    --source.streams;
+    if (bytes.ok()) {
+      ++progress_.copied_extents;
+      progress_.copied_bytes += *bytes;
+      return keep_only_newest(download.name);
+    }
+    status = bytes.status();
+    if (!status.is(Code::unavailable) || io::is_cancelled()) break;
+    source.avoided_until = io::after(failed_store_avoided_for);
+  }
+  return status;
+}
+
+std::vector<PieceName> PageCopier::pieces() const {
+  std::vector<PieceName> names;
+  for (const auto& [extent, as_of] : pieces_) names.push_back({extent, as_of});
+  return names;
+}
+
+}  // namespace spillway::backup

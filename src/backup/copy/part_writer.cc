@@ -1,0 +1,178 @@
+#include "backup/copy/part_writer.h"
+
+#include <algorithm>
+
+#include "backup/format/fields.h"
+#include "storage/common/location.h"
+
+namespace spillway::backup {
+namespace {
+
+constexpr io::Duration longest_wait_for_end = std::chrono::seconds(3);
+constexpr io::Duration rest_before_end = std::chrono::milliseconds(5);
+// In bytes a second. The first is what three stores send. A busy log may make a backup last under three times
+// as long.
+constexpr double most_on_shared_disk = 480 * MiB;
+constexpr double least_on_shared_disk = 180 * MiB;
+
+}  // namespace
+
+Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment, Repository& own_disk,
+                                                     const std::string& directory, const PartOrder& order) {
+  if (!order.plan.is_valid()) return error(Code::invalid_argument, "the plan of the backup is malformed");
+  std::unique_ptr<PartWriter> writer(new PartWriter(environment, directory, order.plan));
+  RETURN_IF_ERROR(writer->prepare_directory());
+  // Only now: an expiry that marks the base later will see our plan, and spare it (BE2).
+  ASSIGN_OR_RETURN(const BackupLabel base, writer->read_base());
+  BackupPart bases;
+  if (order.plan.is_incremental()) {
+    ASSIGN_OR_RETURN(
+        bases, BackupPart::open(own_disk, path_in(storage::parent_of_path(directory), order.plan.base_name)));
+  }
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, environment.disk().list(directory));
+  ASSIGN_OR_RETURN(writer->recorder_, RedoRecorder::open(environment, directory, order.plan, order.keepers,
+                                                         files, base.point()));
+  ASSIGN_OR_RETURN(writer->copier_,
+                   PageCopier::open(environment, directory, order.plan, std::move(bases), files));
+  if (order.shares_disk_with_log) writer->pace_.emplace(most_on_shared_disk, least_on_shared_disk);
+  writer->task_.spawn([&writer = *writer] { writer.run(); });
+  return writer;
+}
+
+Status PartWriter::prepare_directory() {
+  io::Disk& disk = environment_.disk();
+  RETURN_IF_ERROR(disk.create_directories(directory_));
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+  if (std::ranges::count(files, plan_file_name) == 0) {
+    const auto is_harmless = [](const std::string& file) {
+      return file == "plan.new" || file == "lost+found";
+    };
+    if (!std::ranges::all_of(files, is_harmless)) {
+      return error(Code::already_exists, "{} is not empty, so it is left alone", directory_);
+    }
+    return save_backup_file(disk, directory_, plan_file_name, encode_fields(plan_));
+  }
+
+  ASSIGN_OR_RETURN(const std::string plan_file, disk.read_file(path_in(directory_, plan_file_name)));
+  const Result<BackupPlan> found = BackupPlan::decode(plan_file);
+  if (!found.ok() || *found != plan_ || std::ranges::count(files, expiry_mark_name) != 0) {
+    return error(Code::already_exists, "{} holds another backup, so it is left alone", directory_);
+  }
+  // A label here was written for an end that not all parts reached. It must be gone for good before any
+  // file that it names is.
+  for (const std::string& file : files) {
+    if (is_draft(file) || file == label_file_name) RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
+  }
+  return disk.sync_directory(directory_);
+}
+
+Result<BackupLabel> PartWriter::read_base() const {
+  if (!plan_.is_incremental()) return BackupLabel();
+  const std::string directory = path_in(storage::parent_of_path(directory_), plan_.base_name);
+  const Result<std::string> file = environment_.disk().read_file(path_in(directory, label_file_name));
+  Result<BackupLabel> base = file.ok() ? BackupLabel::decode(*file) : file.status();
+  RETURN_IF_ERROR(base.status().with_context("reading the base"));
+  if (base->plan.id != plan_.base ||
+      environment_.disk().read_file(path_in(directory, expiry_mark_name)).ok()) {
+    return error(Code::not_found, "the base in {} has expired or been replaced", directory);
+  }
+  return base;
+}
+
+void PartWriter::run() {
+  while (!io::is_cancelled() && failure_.ok()) {
+    const Lsn start = recorder_->start();
+    io::TaskGroup copying(environment_);
+    copying.spawn([&] {
+      const Status copied = copier_->copy_all(*recorder_, pace_ ? &pace_->pacer() : nullptr);
+      if (io::is_cancelled()) return;
+      if (!copied.ok()) return fail(copied);
+      copy_ = environment_.random() | 1U;
+      copied_for_ = start;
+    });
+    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start) {
+      fail(recorder_->record_more());
+      if (pace_) pace_->note_end_of_log(recorder_->recorded());
+    }
+  }
+}
+
+void PartWriter::fail(Status reason) {
+  if (failure_.ok()) failure_ = std::move(reason);
+}
+
+Result<PartState> PartWriter::state() const {
+  RETURN_IF_ERROR(failure_);
+  const PageCopier::Progress& progress = copier_->progress();
+  // Example: a part is taken up again after its log was freed. Were it to count as ready, its seal would
+  // fail, and the parts that had ended would record nothing meanwhile, and be in that same state next time.
+  const bool is_ready = has_all_pages() && !recorder_->may_start_again();
+  return PartState{.copy = is_ready ? copy_ : 0,
+                   .recorded = recorder_->recorded(),
+                   .extents = progress.extents,
+                   .copied_extents = progress.copied_extents,
+                   .copied_bytes = progress.copied_bytes,
+                   .obstacle = progress.obstacle};
+}
+
+Status PartWriter::seal(const PartEnd& end) {
+  // The time that a slow disk takes does not count. To give up would mean opening the part again, on that
+  // disk.
+  for (io::Duration waited{};
+       failure_.ok() && recorder_->recorded() < end.position && waited < longest_wait_for_end;) {
+    RETURN_IF_ERROR(io::sleep_for(rest_before_end));
+    if (!recorder_->is_saving()) waited += rest_before_end;
+  }
+  task_.cancel_and_join();
+  RETURN_IF_ERROR(failure_);
+  RETURN_IF_ERROR(recorder_->save());
+  if (!has_all_pages() || copy_ != end.copy || recorder_->recorded() < end.position) {
+    return error(Code::unavailable, "the part in {} cannot end at position {}", directory_, end.position);
+  }
+  RETURN_IF_ERROR(read_base().status());
+  ASSIGN_OR_RETURN(log::Lineage lineage, recorder_->confirm_lineage());
+
+  BackupLabel label{plan_,
+                    end.position,
+                    end.taken_at,
+                    0,
+                    copier_->pieces(),
+                    recorder_->segments(),
+                    std::move(lineage),
+                    end.cluster_time,
+                    end.keepers,
+                    end.cluster_directory};
+  ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
+  // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
+  RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
+  RETURN_IF_ERROR(check_has_not_expired());
+  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label)));
+  return check_has_not_expired();  // An expiry that marks it later will see the label (BE4).
+}
+
+// An expiry removes the mark last, and so after the plan.
+Status PartWriter::check_has_not_expired() const {
+  io::Disk& disk = environment_.disk();
+  const Status mark = disk.read_file(path_in(directory_, expiry_mark_name)).status();
+  if (!mark.ok() && !mark.is(Code::not_found)) return mark;
+  const Status plan = disk.read_file(path_in(directory_, plan_file_name)).status();
+  if (!mark.ok() && !plan.is(Code::not_found)) return plan;
+  return error(Code::not_found, "{} has expired, since a later backup had overtaken it", directory_);
+}
+
+// Removes the drafts of the downloads that failed, and returns the size of what is left.
+Result<uint64_t> PartWriter::tidy_and_measure() const {
+  io::Disk& disk = environment_.disk();
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+  uint64_t bytes = 0;
+  for (const std::string& name : files) {
+    if (is_draft(name)) RETURN_IF_ERROR(disk.remove(path_in(directory_, name)));
+    if (!PieceName::parse(name) && !SegmentName::parse(name)) continue;
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory_, name), {}));
+    ASSIGN_OR_RETURN(const uint64_t size, file->size());
+    bytes += size;
+  }
+  return bytes;
+}
+
+}  // namespace spillway::backup

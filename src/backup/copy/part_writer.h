@@ -1,0 +1,52 @@
+// PartWriter takes one part of a backup: it records the log while it copies the pages. All that it has done
+// is in the names of its files, so after any crash another goes on from there. It belongs to the worker
+// that opened it.
+#pragma once
+
+#include "backup/copy/page_copier.h"
+#include "backup/copy/redo_recorder.h"
+#include "backup/repository/repository.h"
+#include "storage/files/log_aware_pacer.h"
+
+namespace spillway::backup {
+
+class PartWriter {
+ public:
+  // The directory is missing or empty, or holds what an earlier writer made of the same part.
+  static Result<std::unique_ptr<PartWriter>> open(io::Environment& environment, Repository& own_disk,
+                                                  const std::string& directory, const PartOrder& order);
+
+  // It fails for good once a file could not be written.
+  Result<PartState> state() const;
+  // Whether or not this succeeds, the writer is of no further use.
+  Status seal(const PartEnd& end);
+
+ private:
+  PartWriter(io::Environment& environment, std::string directory, BackupPlan plan)
+      : environment_(environment),
+        directory_(std::move(directory)),
+        plan_(std::move(plan)),
+        task_(environment) {}
+
+  Status prepare_directory();
+  Result<BackupLabel> read_base() const;
+  Status check_has_not_expired() const;
+  void run();
+  void fail(Status reason);
+  bool has_all_pages() const { return copy_ != 0 && copied_for_ == recorder_->start(); }
+  Result<uint64_t> tidy_and_measure() const;
+
+  io::Environment& environment_;
+  const std::string directory_;
+  const BackupPlan plan_;
+  std::unique_ptr<RedoRecorder> recorder_;
+  std::unique_ptr<PageCopier> copier_;
+  std::optional<storage::LogAwarePacer> pace_;
+  uint64_t copy_ = 0;  // See PartState.
+  Lsn copied_for_{};   // The start of the redo on which that copy rests.
+  Status failure_;
+
+  io::TaskGroup task_;
+};
+
+}  // namespace spillway::backup

@@ -1,0 +1,75 @@
+// Removes the backups in one directory that a policy no longer wants, and the log that only they needed.
+// Only tasks may call it.
+//   BE1. What is kept can be restored as before: the bases of a kept backup are kept, and so is the archive
+//        from the end of the oldest.
+//   BE2. A backup is marked before it is removed, and spared if another has begun to rest on it meanwhile.
+//        A new backup writes its plan first and then looks for the mark, so one of the two sees the other.
+//   BE3. After a crash at any point, each backup is whole or plainly incomplete, and the next run goes on.
+//   BE4. An unfinished backup counts as kept until it is overtaken: one that is kept began after it last
+//        followed the log. Should it be taken up again just then, it looks for the mark after writing its
+//        label. So either it fails, or it is seen to be complete.
+//   BE5. Only a backup that is in this directory, and of which every page has just been built and found fit
+//        for use, takes the place of another.
+//   BE6. Days have passed only if both our wall clock and the cluster's running time, as of the newest kept
+//        backup, say so. So no jump of any clock removes more.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "backup/common/progress_meter.h"
+#include "backup/restore.h"
+#include "io/environment.h"
+
+namespace spillway::backup {
+
+// It holds for each cluster by itself. A backup stays if either rule wants it.
+struct ExpiryPolicy {
+  size_t keep_newest = 1;
+  // Enough is kept to restore to any time in so many days, which includes the last backup before them (BE6).
+  // It is off because only the operator knows how far back that must reach; the room that it takes was not
+  // measured. Turn it on if you owe restores for a number of days (journal/backups.md).
+  std::chrono::days keep_days{};
+};
+
+enum class BackupFate : uint8_t {
+  kept,
+  kept_as_base,
+  unfinished,
+  lacking_a_label,
+  broken,
+  quarantined,
+  linked,
+  expired
+};
+
+// Of the backups that have been read, by name.
+using SoundnessByName = std::map<std::string, Soundness>;
+
+// One for each of `backups`, which are oldest first. It does no I/O, and presumes that unread ones are sound.
+std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
+                                     io::WallTime now, const SoundnessByName& findings = {});
+
+struct ExpiryOptions {
+  std::string backups;  // The directory that holds them. See Location.
+  // If empty, it is left alone. Otherwise the log before the oldest kept backup goes, which gains its room;
+  // that was not measured. It is off because backups in other directories may need that log. Turn it on if
+  // all of them are in `backups` (journal/backups.md).
+  std::string archive;
+  ExpiryPolicy policy;
+  // Gains a look at what would go, which is nothing to measure. It is off because it removes nothing. Turn it
+  // on to try a new policy. Expiry is in journal/backups.md; this has no entry of its own.
+  bool is_dry_run = false;
+};
+
+struct ExpiryReport {
+  std::vector<CatalogEntry> backups;
+  std::vector<BackupFate> fates;
+  size_t expired_archive_files = 0;
+};
+
+Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options,
+                                    const ShowProgress& show);
+
+}  // namespace spillway::backup

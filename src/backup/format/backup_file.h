@@ -1,0 +1,61 @@
+// The frame that every file of a backup has: a magic word and the format's version, the body,
+// zeros up to a whole block, and then the body's size and a checksum of all the rest.
+//   BF1. A file gets its name only when all of it is durable. So after a crash, each file that is listed
+//        is whole. The name itself is durable once the directory has been synced.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/disk.h"
+
+namespace spillway::backup {
+
+inline constexpr size_t backup_file_header_bytes = 12;
+
+// It writes past the kernel's cache. Otherwise gigabytes would gather there, and reach the disk in a burst
+// behind which a commit's sync has to wait.
+class BackupFileWriter {
+ public:
+  static Result<BackupFileWriter> create(io::Disk& disk, std::string path);
+
+  Status append(Bytes bytes);
+  // Returns the size of the file.
+  Result<uint64_t> finish();
+
+ private:
+  BackupFileWriter(io::Disk& disk, std::string path, std::unique_ptr<io::File> draft);
+  Status write_buffer();
+
+  io::Disk* disk_;
+  std::string path_;
+  std::unique_ptr<io::File> draft_;
+  io::AlignedBuffer buffer_;
+  size_t buffered_ = 0;
+  uint64_t written_ = 0;
+  uint32_t checksum_ = 0;
+};
+
+// Writes a small file, and syncs its directory.
+Status save_backup_file(io::Disk& disk, const std::string& directory, std::string_view name, Bytes body);
+
+// Fails as corrupt if the file is damaged, and as invalid_argument if it is of another format version.
+Result<Bytes> body_of_backup_file(Bytes file);
+uint32_t version_of_backup_file(Bytes file);
+
+// Whether the file ends as its frame says, which takes one small read. Fails as corrupt if it does not.
+Status check_end_of_backup_file(io::File& file);
+
+// Whether it is what a writer leaves behind when it is interrupted.
+bool is_draft(std::string_view name);
+
+// Pieces are named by a word and two numbers, as in pages-000000000000002a-00000000075bcd15.
+std::string numbered_name(std::string_view word, uint64_t first, uint64_t second);
+std::optional<std::pair<uint64_t, uint64_t>> numbers_in_name(std::string_view word, std::string_view name);
+
+// Whether it stays within the directory to which it is added.
+bool is_plain_name(std::string_view name);
+std::string path_in(std::string_view directory, std::string_view name);
+
+}  // namespace spillway::backup

@@ -1,0 +1,57 @@
+#include "storage/common/location.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "storage/placement/shards.h"
+
+namespace spillway::storage {
+namespace {
+
+constexpr std::string_view location_scheme = "spillway://";
+
+std::string normalized(std::string_view path) {
+  const std::string normal = (std::filesystem::path(path) / "").lexically_normal().parent_path();
+  return normal.empty() ? "." : normal;
+}
+
+}  // namespace
+
+bool Location::names_servers(std::string_view text) { return text.starts_with(location_scheme); }
+
+Result<Location> Location::parse(std::string_view text) {
+  if (text.empty()) return error(Code::invalid_argument, "expected a path, but it is empty");
+  if (!names_servers(text)) {
+    // A backup is known to those beside it by its name, so "." must become one.
+    const std::string path = normalized(text);
+    std::error_code failure;
+    const bool lacks_name = last_name_of_path(path) == "." || last_name_of_path(path) == "..";
+    return Location{.path = lacks_name ? std::filesystem::weakly_canonical(path, failure).string() : path};
+  }
+
+  const std::string_view rest = text.substr(location_scheme.size());
+  const size_t slash = std::min(rest.find('/'), rest.size());
+  Location location{.path = normalized(fmt::format("/.{}", rest.substr(slash)))};
+  const std::vector<std::string> items = absl::StrSplit(std::string(rest.substr(0, slash)), ',');
+  for (const std::string& item : items) {
+    const Result<io::Address> server = io::Address::parse(item);
+    if (!server.ok() || server->port == 0 || std::ranges::count(location.servers, *server) != 0 ||
+        items.size() > shard_count) {
+      return error(Code::invalid_argument, "{}: expected {}HOST:PORT,.../PATH, with each server named once",
+                   text, location_scheme);
+    }
+    location.servers.push_back(*server);
+  }
+  return location;
+}
+
+std::string parent_of_path(const std::string& path) {
+  const std::string parent = std::filesystem::path(path).parent_path();
+  return parent.empty() ? "." : parent;
+}
+
+std::string last_name_of_path(const std::string& path) { return std::filesystem::path(path).filename(); }
+
+}  // namespace spillway::storage

@@ -1,0 +1,67 @@
+// ArchivingFeed stands in front of a keeper's feed, and passes the stores' progress through a LogArchive, if
+// the node has an archive. That may change while the node runs.
+//   AF1. From the moment that it is given an archive, no log is let go until it is there. A new archive
+//        begins with the oldest log that the keeper has, so it overlaps the one before.
+// It is made and destroyed in a task of the keeper's worker.
+#pragma once
+
+#include "base/latch.h"
+#include "io/tasks/signal.h"
+#include "storage/common/backup_hooks.h"
+
+namespace spillway::storage {
+
+class ArchivingFeed final : public log::RedoFeed {
+ public:
+  ArchivingFeed(io::Environment& environment, StoreOptions options, log::RedoFeed& feed,
+                const BackupHooks& hooks)
+      : environment_(environment),
+        options_(std::move(options)),
+        feed_(feed),
+        hooks_(hooks),
+        task_(environment) {}
+
+  // Both are for the keeper's worker. `archive` is a Location, or empty. One that cannot be opened is tried
+  // again and again, also after start() has failed.
+  Status start(const std::string& archive);
+  void change(const std::string& archive, uint64_t log_limit_bytes);
+
+  Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
+    return feed_.read(from, groups, deadline);
+  }
+  Lsn oldest() const override { return feed_.oldest(); }
+  Lsn durable() const override { return feed_.durable(); }
+  Lsn held() const override { return feed_.held(); }
+  std::string read_held(Lsn from, Lsn until) override { return feed_.read_held(from, until); }
+  void report(const log::StoreProgress& progress) override;
+  bool admitted() const override { return feed_.admitted(); }
+  log::Lineage lineage() const override { return feed_.lineage(); }
+  bool is_led() const override { return feed_.is_led(); }
+  Status check_files() override { return feed_.check_files(); }
+  std::vector<io::Address> peers() const override { return feed_.peers(); }
+
+  // Any thread may call these. See LogArchive.
+  std::string trouble() const;
+  std::optional<Lsn> archived() const;  // None without an archive.
+
+ private:
+  Status reopen();
+  void pass_on_progress();
+
+  io::Environment& environment_;
+  StoreOptions options_;
+  log::RedoFeed& feed_;
+  const BackupHooks& hooks_;
+  bool must_reopen_ = false;
+  io::Signal changed_;
+
+  mutable Latch latch_;
+  std::string archive_;
+  std::string trouble_;  // While there is no archiver.
+  log::StoreProgress progress_;
+  std::unique_ptr<LogArchive> archiver_;
+
+  io::TaskGroup task_;
+};
+
+}  // namespace spillway::storage
