@@ -59,8 +59,24 @@ That left a loss: the flag left in place, a copy from before its first use, and 
 So the node then asks for an act: it makes a file, and trusts its disk when it sees that file go. A command would do as well, but needs etcd to find the node, or an address and a new service.
 Making the start wait was rejected, because a node that its peers could admit would stay away.
 
-One loss remains, "old record of the keepers". There every party that answers has gone back to one past state, etcd included, and that state once had to serve: a power cut with one emptied
-disk. Refusing it would make that common case wait for an operator (H1), so the fault that is excluded instead is an etcd that is restored from a snapshot.
+## An etcd that was restored
+
+One loss remained for a long time, "old record of the keepers": with etcd restored from a snapshot, its old record confirmed former keepers. We had held that this looks exactly
+like a power cut with one emptied disk, which must heal by itself (H1). That was wrong. A restore keeps etcd's keys and revisions, but begins its Raft log anew.
+
+| Sign of a restore | Verdict |
+|---|---|
+| etcd's cluster id | It is a hash of the members' addresses and token, so a restore in place keeps it |
+| A lease on the record | Snapshots keep leases, and a power cut outlasts them |
+| The Raft term | It is 2 both after a restore and in an etcd that has never restarted |
+| The Raft index, less the revisions since the record | Chosen. Each revision takes an index, so this never falls in one etcd, and writes after a restore do not raise it |
+
+The record holds the index from just before it was written. Elections and refused writes raise the figure again by one each, so the first reader that sees it too low withdraws the record.
+The expected failure called `Election` with the very arguments for which its neighbour demands an election, so no fix could have passed it. Its successor restores a real etcd.
+
+An old copy of etcd's own directory, beside old copies of every keeper in reach, is still taken for what it is: a copy of the cluster that was put back.
+
+## Switchovers
 
 At a switchover the old primary makes the claim in its successor's name, and renews it for 1.5 s. So all other nodes stand back for 3 s, which is also the most that a successor which hangs can cost.
 

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import shutil
+import subprocess
 import types
 
 import pytest
@@ -95,8 +96,12 @@ def test_two_honest_keepers_elect_a_primary_beside_one_that_claims_to_be_alone(m
     assert sum(name.startswith("spillway_storage_node_voting") for name in machines.metrics(DATABASE)) == 3
 
 
-@pytest.mark.parametrize("present_ones", ["answer", "are-silent"])
-def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones):
+def etcdctl(*words):
+    return subprocess.run(["etcdctl", *words], check=True, capture_output=True, text=True).stdout
+
+
+@pytest.mark.parametrize("present_ones, etcd", [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored")])
+def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, etcd):
     create_cluster(machines)
     await_memory(machines, DATABASE, KEEPERS)
     machines.wait_until_healthy_with(4)
@@ -107,6 +112,8 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones):
     for number in 4, 5:
         start_successor(machines, number)
     shutil.copy(machines.disk(DATABASE) / "roster.json", tmp_path)
+    eventually(lambda: etcd_of(machines).get("membership"))
+    etcdctl("--endpoints", machines.address(ETCD), "snapshot", "save", tmp_path / "snapshot")
     machines.kill(3)
     for leaving, joining in (3, 4), (2, 5):
         insist(machines, "replace-storage", f"storage-127.0.2.{leaving}", "--with", f"storage-127.0.2.{joining}")
@@ -121,13 +128,32 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones):
     capfd.readouterr()
     if present_ones == "are-silent":
         machines.kill(4, 5)
+    if etcd == "restored":
+        shutil.rmtree(machines.directory / "etcd")
+        etcdctl("snapshot", "restore", tmp_path / "snapshot", "--data-dir", machines.directory / "etcd")
+        machines.start_etcd()
     machines.start_database_node(DATABASE)
     for number in KEEPERS:
         machines.start("storage", number)
     if present_ones == "are-silent":
         assert "took over the log" not in wait_for_words(capfd, "took over the log", "so these may be former keepers")
+        if etcd == "restored":
+            eventually(lambda: etcdctl("--endpoints", machines.address(ETCD), "get", etcd_of(machines).prefix + "membership").endswith("withdrawn\n"))
         for number in 4, 5:
             machines.start("storage", number)
+    assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
+
+
+def test_an_etcd_that_only_restarted_confirms_the_keepers_after_a_power_cut(machines):
+    create_cluster(machines)
+    machines.sql("INSERT INTO entry VALUES (1, '')")
+    eventually(lambda: len((etcd_of(machines).get("membership") or {}).get("ids", ())) == 3)
+    machines.kill(DATABASE, ETCD, *KEEPERS)
+    shutil.rmtree(machines.disk(2))
+    machines.start_etcd()
+    for number in KEEPERS:
+        machines.start("storage", number)
+    machines.start_database_node(DATABASE)
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 

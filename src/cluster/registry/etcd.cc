@@ -20,12 +20,16 @@ std::string decode(const std::string& text) {
 }
 
 // The gateway leaves out what is empty, and writes 64-bit numbers as strings.
+int64_t number_in(const Json& object, const char* field) {
+  return std::atoll(object.value(field, "").c_str());
+}
+
 std::vector<Etcd::Entry> entries_of(const Json& answer) {
   std::vector<Etcd::Entry> entries;
   for (const Json& entry : answer.value("kvs", Json::array())) {
     entries.push_back({.key = decode(entry.at("key")),
                        .value = decode(entry.value("value", "")),
-                       .revision = Revision{std::atoll(entry.value("mod_revision", "").c_str())}});
+                       .revision = Revision{number_in(entry, "mod_revision")}});
   }
   return entries;
 }
@@ -43,6 +47,21 @@ std::string_view hint_for(std::string_view failure) {
 Result<std::optional<Etcd::Entry>> Etcd::get(const std::string& key) {
   ASSIGN_OR_RETURN(const std::vector<Entry> entries, read_range({{"key", encode(key)}}));
   return entries.empty() ? std::nullopt : std::optional(entries.front());
+}
+
+Result<Etcd::Dated> Etcd::get_dated(const std::string& key) {
+  const size_t failures = failures_;
+  ASSIGN_OR_RETURN(const std::string answer, call("kv/range", {{"key", encode(key)}}));
+  if (failures_ != failures) return error(Code::unavailable, "etcd: another member would answer next");
+  ASSIGN_OR_RETURN(const int64_t index, raft_index());
+  return read_json(answer, "answer from etcd", [&](const Json& json) {
+    const std::vector<Entry> entries = entries_of(json);
+    if (entries.empty()) return Dated();
+    // Each later revision has taken an index of its own. Unsigned, since etcd may say anything.
+    const uint64_t later = static_cast<uint64_t>(number_in(json.at("header"), "revision")) -
+                           static_cast<uint64_t>(raw(entries.front().revision));
+    return Dated{entries.front(), static_cast<int64_t>(static_cast<uint64_t>(index) - later)};
+  });
 }
 
 Result<std::vector<Etcd::Entry>> Etcd::list(const std::string& prefix) {
@@ -68,6 +87,11 @@ Result<bool> Etcd::put_if_unchanged(const std::string& key, const std::string& v
 Result<bool> Etcd::is_full() {
   ASSIGN_OR_RETURN(const std::string answer, call("maintenance/status", Json::object()));
   return answer.find("alarm:NOSPACE") != std::string::npos;
+}
+
+Result<int64_t> Etcd::raft_index() {
+  ASSIGN_OR_RETURN(const std::string answer, call("maintenance/status", Json::object()));
+  return read_json(answer, "answer from etcd", [](const Json& json) { return number_in(json, "raftIndex"); });
 }
 
 Result<std::vector<Etcd::Entry>> Etcd::read_range(const Json& range) {

@@ -6,8 +6,10 @@
 //   head                    the signed head of users and orders (cluster/witnesses/witness.h)
 // All of it comes back by itself if etcd loses it.
 // Whoever controls etcd can hide a record or a claim, or put back an old one, but cannot make one up (R12):
-//   REG1. A node's record counts only if a node of that kind has signed it, or a database node that remembers
-//   it. REG2. A claim counts only if a database node has signed it.
+//   REG1. A node's record counts only if a node of that kind has signed it, or a database node that
+//         remembers it.
+//   REG2. A claim counts only if a database node has signed it.
+//   REG3. A membership that came out of a snapshot of etcd may be an old one. Its first reader withdraws it.
 // The tasks of one worker may call it.
 #pragma once
 

@@ -1,6 +1,5 @@
 #include "log/protocol/election.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace spillway::log {
@@ -282,11 +281,6 @@ TEST_F(ElectionAmongFormerKeepers, ElectsNobodyUnlessTheRecordConfirmsThem) {
   EXPECT_FALSE(elects({&a_, &b_, &c_}, Membership()));
   EXPECT_FALSE(elects({&a_, &b_, &c_}, present_));
   EXPECT_TRUE(elects({&a_, &b_, &c_}, first));
-}
-
-TEST_F(ElectionAmongFormerKeepers, AnOldRecordThatIsPutBackConfirmsNothing) {
-  const bool is_elected = elects({&a_, &b_, &c_}, first);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_elected) << "known bug: old record of the keepers", "known bug");
 }
 
 TEST_F(ElectionAmongFormerKeepers, WhatTheRecordSaidBeforeTheyWereHeardDoesNotCount) {
