@@ -9,6 +9,7 @@
 #include "sql/parser/library.h"
 #include "sql/parser/nesting.h"
 #include "sql/parser/transformer/transformer.h"
+#include "sql/parser/value_rows.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
@@ -208,6 +209,22 @@ ParseTree::ParseTree(std::string_view text, Origin origin) {
     fail(sqlstate::program_limit_exceeded, "statement is longer than {} bytes", max_statement_bytes);
   }
   check_utf8(text);
+  if (text.size() <= short_text_bytes || !try_value_rows(text, origin)) run_grammar(text, origin);
+}
+
+bool ParseTree::try_value_rows(std::string_view text, Origin origin) try {
+  const std::optional<ValueRows> rows = ValueRows::in(text);
+  if (!rows) return false;
+  run_grammar(rows->text_with_first_row(), origin);
+  return rows->add_later_rows(statements_.front(), arena_);
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::syntax_error) throw;
+  return false;  // An earlier mistake may lie in the rows that were left out.
+}
+
+void ParseTree::run_grammar(std::string_view text, Origin origin) {
+  statements_.clear();
+  arena_.reset();
   const size_t nesting = nesting_bound(text, nesting_for_thread);
   if (nesting >= nesting_for_thread) fail_too_deep();
 

@@ -26,6 +26,9 @@ class ParseTree {
   std::span<const ast::Stmt> statements() const { return statements_; }
 
  private:
+  bool try_value_rows(std::string_view text, Origin origin);
+  void run_grammar(std::string_view text, Origin origin);
+
   Arena arena_;
   std::vector<ast::Stmt> statements_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -31,11 +32,34 @@ std::vector<Assignment> NewRows::plan(ast::Exprs values, Clause& clause) {
   for (const ast::Expr& item : values) {
     if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
       for (const RowMember& member : *members) bound.push_back(member.value);
+    } else if (const Expression* constant =
+                   item.is<ast::Literal>() && !last_constants_.empty() && bound.size() < columns_.size()
+                       ? try_constant(item, columns_[bound.size()], clause)
+                       : nullptr) {
+      bound.push_back(constant);
     } else {
       bound.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
     }
   }
+  last_constants_.resize(table_.columns.size());
   return plan(bound);
+}
+
+// A literal takes four nodes on its way to the column's type, and a long list has a hundred thousand. The
+// plan keeps one at most. Null if it is no constant, or has an error to raise in its turn.
+const Expression* NewRows::try_constant(const ast::Expr& literal, size_t position, Clause& clause) try {
+  const Column& column = table_.columns[position];
+  scratch_.reset();
+  Binder binder(scratch_, planner_.parameters(), &planner_);
+  const Expression& value =
+      *fold_constants(*binder.assign(binder.bind(literal, clause), column.type, column.name), scratch_);
+  if (value.kind != ExpressionKind::constant) return nullptr;
+  const Expression*& last = last_constants_[position];
+  if (last == nullptr || !equivalent(*last, value))
+    last = make_constant(value.type, value.constant, planner_.arena());
+  return last;
+} catch (const SqlError&) {
+  return nullptr;
 }
 
 std::vector<Assignment> NewRows::plan(Expressions values) {

@@ -23,6 +23,7 @@ class NewRows {
   void require_privilege() const;
 
  private:
+  const Expression* try_constant(const ast::Expr& literal, size_t position, Clause& clause);
   bool takes_given_value(const Column& column) const;
   const Expression* default_of(size_t position);
 
@@ -34,6 +35,8 @@ class NewRows {
   std::vector<size_t> columns_;
   size_t given_columns_ = 0;  // The first so many of those have a value, or DEFAULT.
   std::vector<const Expression*> defaults_;
+  std::vector<const Expression*> last_constants_;  // For each column. Empty until the second row.
+  Arena scratch_;
 };
 
 }  // namespace spillway::sql
