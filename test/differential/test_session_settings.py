@@ -6,6 +6,8 @@ import pytest
 
 from harness.marks import known_bug
 
+from .twins import Statement
+
 
 def test_set_config_changes_the_time_zone_for_the_rest_of_its_statement(twins):
     twins.check("SET TIME ZONE 'UTC'")
@@ -45,3 +47,17 @@ def indexes_after_a_failed_pipeline(dsn):
 @known_bug("head of a pipeline")
 def test_what_cannot_run_in_a_transaction_outlasts_a_later_error_of_its_pipeline(spillway_dsn, postgres_dsn):
     assert indexes_after_a_failed_pipeline(spillway_dsn) == indexes_after_a_failed_pipeline(postgres_dsn)
+
+
+def test_a_value_that_postgresql_takes_for_a_setting_means_the_same_or_is_refused_by_name(twins):
+    settings = twins.postgres.execute("""SELECT name, coalesce(enumvals, CASE vartype WHEN 'bool' THEN '{on,off}'
+        ELSE ARRAY[min_val, '1000'] END) FROM pg_settings WHERE context IN ('user', 'superuser') AND vartype <> 'string'""").fetchall()
+    twins.postgres.rollback()
+    taken = set()
+    for name, values in settings:
+        for value in values:
+            ours, theirs = twins.run(Statement(f"BEGIN; SET LOCAL {name} = '{value}'; SHOW {name}"))
+            twins.check("ROLLBACK")
+            assert ours == theirs or (ours.sqlstate == "0A000" and name.lower() in ours.message.lower()), (name, value, ours, theirs)
+            taken |= set() if ours.sqlstate else {(name, value)}
+    assert {("min_parallel_table_scan_size", "0"), ("parallel_setup_cost", "0"), ("enable_memoize", "off")} <= taken

@@ -75,21 +75,20 @@ constexpr std::array<Unit, 7> time_units{
 constexpr std::array<Unit, 6> memory_units{
     {{"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"", 1}, {"B", 1.0 / 1024}}};
 
-std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
+std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Unit> units, double step = 1) {
   text = trimmed(text);
   double count = 0;
   const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);
   const auto unit = std::ranges::find(units, trimmed({end, text.end()}), &Unit::suffix);
   if (failure != std::errc() || unit == units.end()) return std::nullopt;
-  const double quantity = std::rint(count * unit->size);
+  const double quantity = step * std::rint(unit->suffix.empty() ? count : count * unit->size / step);
   if (quantity >= 0 && quantity <= std::numeric_limits<int32_t>::max()) return quantity;
   return std::nullopt;
 }
 
-std::string quantity(const Parameter& parameter, std::string_view value, std::span<const Unit> units,
-                     int64_t least) {
-  const auto parsed = parse_quantity(value, units);
-  if (!parsed || *parsed < least) invalid(parameter, value);
+std::string quantity(const Parameter& parameter, std::string_view value, std::span<const Unit> units) {
+  const auto parsed = parse_quantity(value, units, parameter.unit_kb);
+  if (!parsed || static_cast<double>(*parsed) < parameter.least) invalid(parameter, value);
   if (*parsed == 0) return "0";
   const auto size = [](const Unit& unit) { return static_cast<int64_t>(unit.size); };
   const auto unit = std::ranges::find_if(units, [&](const Unit& unit) { return *parsed % size(unit) == 0; });
@@ -97,11 +96,11 @@ std::string quantity(const Parameter& parameter, std::string_view value, std::sp
 }
 
 std::string duration(const Parameter& parameter, std::string_view value) {
-  return quantity(parameter, value, time_units, 0);
+  return quantity(parameter, value, time_units);
 }
 
 std::string memory(const Parameter& parameter, std::string_view value) {
-  return quantity(parameter, value, memory_units, 64);
+  return quantity(parameter, value, memory_units);
 }
 
 constexpr std::string_view never = "-1";
@@ -115,8 +114,10 @@ std::string isolation(const Parameter& parameter, std::string_view value) {
 }
 
 std::string message_level(const Parameter& parameter, std::string_view value) {
-  return one_of(parameter, value,
-                {"debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error"});
+  if (lower_case(value) == "debug") return "debug2";
+  return one_of(
+      parameter, value,
+      {"debug5", "debug4", "debug3", "debug2", "debug1", "log", "info", "notice", "warning", "error"});
 }
 
 std::string any_text(const Parameter& /*parameter*/, std::string_view value) { return std::string(value); }
@@ -126,7 +127,9 @@ std::string number(const Parameter& parameter, std::string_view value) {
   const std::string_view digits = trimmed(value);
   Number parsed = 0;
   const auto [end, failure] = std::from_chars(digits.begin(), digits.end(), parsed);
-  if (failure != std::errc() || end != digits.end() || !(parsed >= -1)) invalid(parameter, value);
+  if (failure != std::errc() || end != digits.end() ||
+      !(parsed >= parameter.least && parsed <= parameter.most))
+    invalid(parameter, value);
   return fmt::format("{}", parsed);
 }
 
@@ -203,8 +206,25 @@ std::string time_zone(const Parameter& parameter, std::string_view value) {
 constexpr std::array<std::string_view, 4> date_notations = {"ISO", "SQL", "Postgres", "German"};
 constexpr std::array<std::string_view, 3> field_orders = {"MDY", "DMY", "YMD"};
 
-// Those that tune PostgreSQL's planner or its memory change no answer, so they are accepted and have no
-// effect.
+constexpr Parameter flag(std::string_view name, std::string_view usual) { return {name, usual, boolean}; }
+
+constexpr Parameter count(std::string_view name, std::string_view usual, double least,
+                          double most = INT32_MAX) {
+  return {.name = name, .default_value = usual, .canonical = number<int32_t>, .least = least, .most = most};
+}
+
+constexpr Parameter factor(std::string_view name, std::string_view usual, double least = 0,
+                           double most = std::numeric_limits<double>::max()) {
+  return {.name = name, .default_value = usual, .canonical = number<double>, .least = least, .most = most};
+}
+
+constexpr Parameter amount(std::string_view name, std::string_view usual, double least_kb,
+                           int32_t unit_kb = 1) {
+  return {.name = name, .default_value = usual, .canonical = memory, .least = least_kb, .unit_kb = unit_kb};
+}
+
+// Those that tune PostgreSQL's planner, vacuum or memory change no answer, so they are accepted and have no
+// effect. They have PostgreSQL's ranges and units.
 constexpr Parameter parameters[] = {
     {.name = "application_name", .default_value = "", .canonical = label, .reported = true},
     {.name = "array_nulls", .default_value = "on", .canonical = fixed_boolean},
@@ -214,11 +234,14 @@ constexpr Parameter parameters[] = {
     {.name = "check_function_bodies", .default_value = "on", .canonical = boolean},
     {.name = "client_encoding", .default_value = "UTF8", .canonical = encoding, .reported = true},
     {.name = "client_min_messages", .default_value = "notice", .canonical = message_level},
-    {.name = "cursor_tuple_fraction", .default_value = "0.1", .canonical = number<double>},
+    factor("cpu_index_tuple_cost", "0.005"),
+    factor("cpu_operator_cost", "0.0025"),
+    factor("cpu_tuple_cost", "0.01"),
+    factor("cursor_tuple_fraction", "0.1", 0, 1),
     {.name = "data_checksums", .default_value = "on"},
     {.name = "data_directory_mode", .default_value = "0700"},
     {.name = "DateStyle", .default_value = "ISO, MDY", .canonical = date_style, .reported = true},
-    {.name = "default_statistics_target", .default_value = "100", .canonical = number<int32_t>},
+    count("default_statistics_target", "100", 1, 10000),
     {.name = "default_table_access_method", .default_value = "heap", .canonical = fixed_word},
     {.name = "default_tablespace", .default_value = "", .canonical = fixed_word},
     {.name = "default_toast_compression", .default_value = "pglz", .canonical = fixed_word},
@@ -228,21 +251,41 @@ constexpr Parameter parameters[] = {
     // Turn it on for those that only report. Nothing was measured, and it has no journal entry.
     {.name = "default_transaction_read_only", .default_value = "off", .canonical = boolean, .reported = true},
     {.name = "default_with_oids", .default_value = "off", .canonical = fixed_boolean},
-    {.name = "effective_cache_size", .default_value = "4GB", .canonical = memory},
-    {.name = "enable_bitmapscan", .default_value = "on", .canonical = boolean},
-    {.name = "enable_hashagg", .default_value = "on", .canonical = boolean},
-    {.name = "enable_hashjoin", .default_value = "on", .canonical = boolean},
-    {.name = "enable_indexonlyscan", .default_value = "on", .canonical = boolean},
-    {.name = "enable_indexscan", .default_value = "on", .canonical = boolean},
-    {.name = "enable_material", .default_value = "on", .canonical = boolean},
-    {.name = "enable_mergejoin", .default_value = "on", .canonical = boolean},
-    {.name = "enable_nestloop", .default_value = "on", .canonical = boolean},
-    {.name = "enable_seqscan", .default_value = "on", .canonical = boolean},
-    {.name = "enable_sort", .default_value = "on", .canonical = boolean},
+    amount("effective_cache_size", "4GB", 8, 8),
+    count("effective_io_concurrency", "1", 0, 1000),
+    flag("enable_async_append", "on"),
+    flag("enable_bitmapscan", "on"),
+    flag("enable_gathermerge", "on"),
+    flag("enable_hashagg", "on"),
+    flag("enable_hashjoin", "on"),
+    flag("enable_incremental_sort", "on"),
+    flag("enable_indexonlyscan", "on"),
+    flag("enable_indexscan", "on"),
+    flag("enable_material", "on"),
+    flag("enable_memoize", "on"),
+    flag("enable_mergejoin", "on"),
+    flag("enable_nestloop", "on"),
+    flag("enable_parallel_append", "on"),
+    flag("enable_parallel_hash", "on"),
+    flag("enable_partition_pruning", "on"),
+    flag("enable_partitionwise_aggregate", "off"),
+    flag("enable_partitionwise_join", "off"),
+    flag("enable_seqscan", "on"),
+    flag("enable_sort", "on"),
+    flag("enable_tidscan", "on"),
     {.name = "escape_string_warning", .default_value = "off", .canonical = boolean},
     {.name = "extra_float_digits", .default_value = "1", .canonical = float_digits},
-    {.name = "from_collapse_limit", .default_value = "8", .canonical = number<int32_t>},
+    count("from_collapse_limit", "8", 1),
     {.name = "fsync", .default_value = "on"},
+    flag("geqo", "on"),
+    count("geqo_effort", "5", 1, 10),
+    count("geqo_generations", "0", 0),
+    count("geqo_pool_size", "0", 0),
+    factor("geqo_seed", "0", 0, 1),
+    factor("geqo_selection_bias", "2", 1.5, 2),
+    count("geqo_threshold", "12", 2),
+    amount("gin_pending_list_limit", "4MB", 64),
+    factor("hash_mem_multiplier", "2", 1, 1000),
     // The four timeouts gain that a forgotten or runaway session gives up its locks, snapshot and memory;
     // that was not measured. They are off, as in PostgreSQL, since only the application knows how long is too
     // long. Turn them on for everybody or for a user once you know (docs/guide/on-call.md,
@@ -253,9 +296,13 @@ constexpr Parameter parameters[] = {
     {.name = "integer_datetimes", .default_value = "on", .reported = true},
     {.name = "IntervalStyle", .default_value = "postgres", .canonical = interval_style, .reported = true},
     {.name = "is_superuser", .default_value = "off", .reported = true},
-    // No switch: it cannot be turned on, and nor can those for deferrable transactions.
-    {.name = "jit", .default_value = "off", .canonical = fixed_boolean},
-    {.name = "join_collapse_limit", .default_value = "8", .canonical = number<int32_t>},
+    flag("jit", "off"),  // No switch: like its kin it has no effect.
+    factor("jit_above_cost", "100000", -1),
+    flag("jit_expressions", "on"),
+    factor("jit_inline_above_cost", "500000", -1),
+    factor("jit_optimize_above_cost", "500000", -1),
+    flag("jit_tuple_deforming", "on"),
+    count("join_collapse_limit", "8", 1),
     {.name = "lc_collate", .default_value = "C"},
     {.name = "lc_ctype", .default_value = "C"},
     {.name = "lc_messages", .default_value = "C", .canonical = plain_locale},
@@ -269,23 +316,36 @@ constexpr Parameter parameters[] = {
      .default_value = "1s",
      .canonical = duration_or_never,
      .is_privileged = true},
-    {.name = "maintenance_work_mem", .default_value = "64MB", .canonical = memory},
+    amount("logical_decoding_work_mem", "64MB", 64),
+    count("maintenance_io_concurrency", "10", 0, 1000),
+    amount("maintenance_work_mem", "64MB", 1024),
     {.name = "max_function_args", .default_value = "100"},
     {.name = "max_identifier_length", .default_value = "63"},
     {.name = "max_index_keys", .default_value = "32"},
-    {.name = "max_parallel_workers_per_gather", .default_value = "1024", .canonical = number<int32_t>},
+    count("max_parallel_maintenance_workers", "2", 0, 1024),
+    count("max_parallel_workers", "8", 0, 1024),
+    count("max_parallel_workers_per_gather", "1024", 0, 1024),
     {.name = "max_prepared_transactions", .default_value = "0"},
     {.name = "max_replication_slots", .default_value = "100"},
-    {.name = "max_slot_wal_keep_size", .default_value = "128GB", .canonical = memory, .is_privileged = true},
-    {.name = "min_parallel_table_scan_size", .default_value = "8MB", .canonical = memory},
+    {.name = "max_slot_wal_keep_size",
+     .default_value = "128GB",
+     .canonical = memory,
+     .is_privileged = true,
+     .least = 64},
+    amount("min_parallel_index_scan_size", "512kB", 0, 8),
+    amount("min_parallel_table_scan_size", "8MB", 0, 8),
+    flag("parallel_leader_participation", "on"),
+    factor("parallel_setup_cost", "1000"),
+    factor("parallel_tuple_cost", "0.1"),
     {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
     {.name = "plan_cache_mode", .default_value = "auto", .canonical = plan_cache_mode},
     {.name = "quote_all_identifiers", .default_value = "off", .canonical = fixed_boolean},
-    {.name = "random_page_cost", .default_value = "4", .canonical = number<double>},
+    factor("random_page_cost", "4"),
+    factor("recursive_worktable_factor", "10", 0.001, 1e+06),
     {.name = "role", .default_value = "none", .canonical = name_of_role},
     {.name = "row_security", .default_value = "on", .canonical = boolean},
     {.name = "search_path", .default_value = R"("$user", public)", .canonical = list_of_names},
-    {.name = "seq_page_cost", .default_value = "1", .canonical = number<double>},
+    factor("seq_page_cost", "1"),
     {.name = "server_encoding", .default_value = "UTF8", .reported = true},
     {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
     {.name = "server_version_num", .default_value = "150000"},
@@ -299,7 +359,7 @@ constexpr Parameter parameters[] = {
     {.name = "statement_timeout", .default_value = "0", .canonical = duration},
     {.name = "synchronize_seqscans", .default_value = "on", .canonical = boolean},
     {.name = "synchronous_commit", .default_value = "on", .canonical = durability},
-    {.name = "temp_buffers", .default_value = "8MB", .canonical = memory},
+    amount("temp_buffers", "8MB", 800, 8),
     {.name = "temp_tablespaces", .default_value = "", .canonical = fixed_word},
     {.name = "TimeZone", .default_value = "UTC", .canonical = time_zone, .reported = true},
     {.name = "track_activity_query_size", .default_value = "1kB"},
@@ -308,8 +368,18 @@ constexpr Parameter parameters[] = {
     {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
     {.name = "transaction_timeout", .default_value = "0", .canonical = fixed_word},
     {.name = "transform_null_equals", .default_value = "off", .canonical = fixed_boolean},
+    count("vacuum_cost_limit", "200", 1, 10000),
+    count("vacuum_cost_page_dirty", "20", 0, 10000),
+    count("vacuum_cost_page_hit", "1", 0, 10000),
+    count("vacuum_cost_page_miss", "2", 0, 10000),
+    count("vacuum_failsafe_age", "1600000000", 0, 2100000000),
+    count("vacuum_freeze_min_age", "50000000", 0, 1000000000),
+    count("vacuum_freeze_table_age", "150000000", 0, 2000000000),
+    count("vacuum_multixact_failsafe_age", "1600000000", 0, 2100000000),
+    count("vacuum_multixact_freeze_min_age", "5000000", 0, 1000000000),
+    count("vacuum_multixact_freeze_table_age", "150000000", 0, 2000000000),
     {.name = "wal_level", .default_value = "logical"},
-    {.name = "work_mem", .default_value = "64MB", .canonical = memory},
+    amount("work_mem", "64MB", 64),
     {.name = "xmloption", .default_value = "content", .canonical = fixed_word},
 };
 
@@ -346,6 +416,9 @@ ParameterDescription describe(const Parameter& parameter) {
   if (canonical == duration || canonical == duration_or_never)
     return {"integer", "ms",
             [](std::string_view value) { return std::to_string(duration_setting(value).count()); }};
+  if (canonical == memory && parameter.unit_kb == 8)
+    return {"integer", "8kB",
+            [](std::string_view value) { return std::to_string(memory_setting(value) / 8192); }};
   if (canonical == memory)
     return {"integer", "kB",
             [](std::string_view value) { return std::to_string(memory_setting(value) / 1024); }};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,11 +19,17 @@ struct Parameter {
   std::string (*canonical)(const Parameter& parameter, std::string_view value) = nullptr;
   bool reported = false;       // The client is told of every change.
   bool is_privileged = false;  // Only a superuser may change it.
+  // Of a number. A size is in kB, and one that is written without a unit is in steps of `unit_kb`.
+  double least = 0;
+  double most = INT32_MAX;
+  int32_t unit_kb = 1;
 };
 
 std::span<const Parameter> all_parameters();
 // Ignores case. Null if there is none.
 const Parameter* find_parameter(std::string_view name);
+// Whether PostgreSQL 15 lets a session set one of this name that we lack.
+bool is_absent_parameter(std::string_view name);
 
 // A name with a dot, such as app.tenant, is the application's own, and takes any text.
 bool is_custom_name(std::string_view name);

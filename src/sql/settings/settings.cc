@@ -65,6 +65,7 @@ const Parameter* Settings::find(std::string_view name) const {
 
 const Parameter& Settings::parameter_named(std::string_view name) const {
   if (const Parameter* parameter = find(name)) return *parameter;
+  if (is_absent_parameter(name)) unsupported(fmt::format(R"(the parameter "{}")", name));
   fail(sqlstate::undefined_object, R"(unrecognized configuration parameter "{}")", name);
 }
 
