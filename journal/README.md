@@ -96,6 +96,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does a payment get into the log?](short-commits.md) | At once and straight from its hints; batching commits made hot rows queue |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
+| [Why did sysbench-tpcc queue behind its warehouses?](early-answers.md) | Replies waited for the leaf; now only for the columns that they use |
+| [Why did a load over eight connections run out of memory?](long-inserts.md) | Parse trees; the rows of a long INSERT now skip the grammar |
 | [What must a reply wait for?](what-a-reply-depends-on.md) | Each says whether it depends on the log, and readers use the last durable schema |
 | [And a payment behind a throttled log?](payments-behind-a-throttled-log.md) | It is refused after 2 s in a queue for a lock |
 | [What may a statement do with a row that it waited for?](rows-after-a-wait.md) | It gets 40001 if another row has the key, or a subquery would go against PostgreSQL |

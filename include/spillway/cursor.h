@@ -71,7 +71,8 @@ class View {
   Result<Snapshot> export_snapshot() const;
 
   // False if the key is absent. Otherwise its value replaces the content of `value`.
-  Result<bool> get(TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0) const;
+  Result<bool> get(TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0,
+                   const ValueProjection* used = nullptr) const;
 
   // The cursor keeps its own copy of the bounds, and may outlive this view.
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {},

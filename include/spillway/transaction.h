@@ -157,8 +157,14 @@ class Transaction {
   // For a statement that has read and written one row, and whose only answer is that it succeeded.
   // If the version that it read is not durable yet, `would_succeed` is given the durable one. If
   // that gives the same answer, the answer depends on nothing that a crash could take back, and
-  // confirm() does not wait for the row until the next statement, read or write.
-  void excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes value)>& would_succeed);
+  // confirm() does not wait for the row until the next read or write. `outcome` is where `would_succeed`
+  // leaves the value that it would have written, if it does.
+  void excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes value)>& would_succeed,
+                        const std::string* outcome = nullptr);
+  // Until the next begin_statement(), for a statement that is confirmed before its transaction commits. If a
+  // row that it reads by key lies beside a change that is not durable yet, the durable version is read too.
+  // confirm() then waits only if the two differ.
+  void answer_early();
 
   // A savepoint can be rolled back to many times. That undoes later writes, releases later locks
   // and discards later savepoints. release() discards this one too, and undoes nothing.

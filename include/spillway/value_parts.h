@@ -34,4 +34,14 @@ class ValueLayout {
   ~ValueLayout() = default;
 };
 
+// What a reader makes of a value, for Transaction::answer_early().
+class ValueProjection {
+ public:
+  // Whether it could not tell the two apart.
+  virtual bool is_same_for(Bytes one, Bytes other) const = 0;
+
+ protected:
+  ~ValueProjection() = default;
+};
+
 }  // namespace spillway

@@ -16,6 +16,11 @@ namespace {
 // Beyond so many failures, a statement that cannot make up for them need not go on.
 constexpr size_t most_hopeless_checks = 1024;
 
+struct MereExistence final : ValueProjection {
+  bool is_same_for(Bytes /*one*/, Bytes /*other*/) const override { return true; }
+};
+constexpr MereExistence mere_existence;
+
 }  // namespace
 
 ReferentialRule ForeignKeyChecks::Item::rule() const {
@@ -193,7 +198,7 @@ bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key)
   const auto find = [&] { return or_fail(latest().get(reference.parent_index.tree, parent_key, found_)); };
   if (reference.parent_index.is_primary()) {
     shares_.acquire(reference.parent, parent_key, RowLockMode::key_share);
-    return find();
+    return or_fail(latest().get(reference.parent_index.tree, parent_key, found_, 0, &mere_existence));
   }
   for (std::string held; find(); held = found_) {
     if (found_ == held) return true;

@@ -314,9 +314,23 @@ RowReader::RowReader(const Table& table, const std::vector<bool>& wanted)
   std::vector<bool> is_read(table.columns.size());
   for (const KeyStep step : key_steps_) is_read[step.column] = step.part != KeyRecovery::impossible;
   for (StoredField& field : fields_) {
+    field.is_wanted = is_wanted(field);
     if (field.column == RowField::no_column || is_read[field.column]) continue;
     field.is_first_of_column = is_read[field.column] = true;
   }
+}
+
+bool RowReader::is_same_for(Bytes one, Bytes other) const try {
+  return std::ranges::all_of(fields_, [&](const StoredField& field) {
+    const auto take = [&](Bytes& rest) {
+      const Bytes before = rest;
+      if (!rest.empty()) take_field(rest, field);
+      return before.substr(0, before.size() - rest.size());
+    };
+    return take(one) == take(other) || !field.is_wanted;
+  });
+} catch (const SqlError&) {
+  return false;  // The engine takes no exception, and read() will report the damage.
 }
 
 void RowReader::read(Bytes key, Bytes value, Value* row) const {

@@ -35,6 +35,7 @@ struct StoredField {
   std::optional<Storage> element = {};  // Of an array that is read.
   bool is_first_of_column = false;  // For a reader: neither the key nor an earlier field gives the column.
   bool is_timestamp = false;
+  bool is_wanted = false;          // By a reader.
   uint8_t part = max_value_parts;  // Its number, if it is one.
 };
 
@@ -54,7 +55,7 @@ class RowFormat final : public ValueLayout {
 };
 
 // Reads some columns of a table's rows, and stops after the last of them.
-class RowReader {
+class RowReader final : public ValueProjection {
  public:
   // `wanted` has an entry for each column. Others may be read as well.
   RowReader(const Table& table, const std::vector<bool>& wanted);
@@ -62,6 +63,8 @@ class RowReader {
 
   // The values point into `key`, `value` and the table.
   void read(Bytes key, Bytes value, Value* row) const;
+  // Whether the wanted columns are stored alike.
+  bool is_same_for(Bytes one, Bytes other) const override;
 
  private:
   struct KeyStep {

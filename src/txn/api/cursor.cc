@@ -45,10 +45,11 @@ Result<Snapshot> View::export_snapshot() const {
   return reader.context().gate().pass(reader.export_snapshot(*view_));
 }
 
-Result<bool> View::get(TreeId tree, Bytes key, std::string& value, PartSet unwanted) const {
+Result<bool> View::get(TreeId tree, Bytes key, std::string& value, PartSet unwanted,
+                       const ValueProjection* used) const {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
-  return reader.context().gate().pass(reader.get(*view_, tree, key, value, unwanted));
+  return reader.context().gate().pass(reader.get(*view_, tree, key, value, unwanted, used));
 }
 
 Result<Cursor> View::scan(TreeId tree, const KeyRange& range, Direction direction) const {

@@ -89,14 +89,20 @@ void Transaction::disown_unconfirmed() {
   session_->context().gate().disown_unconfirmed();
 }
 
-void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes)>& would_succeed) {
+void Transaction::excuse_statement(TreeId tree, Bytes key, const std::function<bool(Bytes)>& would_succeed,
+                                   const std::string* outcome) {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Gate& gate = session_->context().gate();
-  if (!gate.is_held_by_statement()) return;
+  // The durable version knows nothing of the transaction's own first change.
+  if (!gate.is_held_by_statement() || gate.find_deferred(tree, key) != nullptr) return;
   std::string value;
   const Result<bool> found = session_->reader().get_durable(tree, key, value);
-  if (found.ok() && *found && would_succeed(value)) gate.excuse_statement();
+  if (found.ok() && *found && would_succeed(value))
+    gate.defer_statement(
+        {tree, std::string(key), outcome == nullptr ? std::nullopt : std::optional(*outcome)});
 }
+
+void Transaction::answer_early() { session_->context().gate().answer_early(); }
 
 Result<Savepoint> Transaction::savepoint() {
   const auto refusal = MemoryRefusal::forbidden();

@@ -34,12 +34,33 @@ void Gate::end_transaction() {
   const Lsn durable = engine_.tail().durable();
   if (const Lsn seen = dependency_or(durable); seen > durable) dependency_ = seen;
   trees_.clear();
+  deferred_rows_.clear();
+}
+
+void Gate::excuse_read(Lsn lsn, Lsn durable) {
+  if (dependency_ > durable || (excused_ != no_lsn && excused_by_ != durable)) return depend_only_on(lsn);
+  excused_ = std::max(excused_, lsn);
+  excused_by_ = durable;
+}
+
+void Gate::defer_statement(DeferredRow row) {
+  constexpr size_t most_rows = 16;
+  if (deferred_ <= engine_.tail().durable()) deferred_rows_.clear();
+  if (deferred_rows_.size() == most_rows) return;
+  deferred_rows_.push_back(std::move(row));
+  deferred_ = std::max(deferred_, std::exchange(dependency_, before_statement_));
+}
+
+const Gate::DeferredRow* Gate::find_deferred(TreeId tree, Bytes key) const {
+  const auto found = std::ranges::find_if(
+      deferred_rows_, [&](const DeferredRow& row) { return row.tree == tree && row.key == key; });
+  return found == deferred_rows_.end() || deferred_ <= engine_.tail().durable() ? nullptr : &*found;
 }
 
 void Gate::disown_unconfirmed() {
   if (slot_ != nullptr) slot_->take_revocation();
-  if (has_unconfirmed_commit()) return;                 // G2.
-  dependency_ = before_statement_ = excused_ = no_lsn;  // All that was confirmed is durable.
+  if (has_unconfirmed_commit()) return;                             // G2.
+  dependency_ = before_statement_ = deferred_ = excused_ = no_lsn;  // All that was confirmed is durable.
 }
 
 io::Deadline Gate::take_deadline(io::Instant now) {

@@ -3,19 +3,24 @@
 //   G1. After confirm(), all that was seen is durable (R5), and the lease was valid at some moment
 //       after it was read (R6).
 //   G2. A commit that has its place in the log is never reported as refused.
-//   G3. What an excused statement saw does not count as seen until the session does anything else.
+//   G3. The version that an excused write has replaced counts as seen by the next read that might meet its
+//       row. Unless the statement answers early, that is any read.
 //   G4. While storage is away, the time that a statement has waited already, as for a lock, counts toward
 //       its patience.
 //   G5. A commit that makes, drops or redefines a tree, or gives it another base or an overlay, can be seen
 //       without reading a page that it wrote. So it counts as seen by every transaction that uses the tree,
 //       whether it came before or after that use.
+//   G6. An excused read does not count as seen, as long as all of its statement's answer is that of one
+//       durable position (journal/early-answers.md).
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <optional>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
@@ -28,10 +33,25 @@ class Gate {
   Gate(Engine& engine, Confirmation confirmation)
       : engine_(engine), is_automatic_(confirmation == Confirmation::automatic) {}
 
-  // Takes a position or a record's LSN.
-  void depend_on(Lsn lsn) { dependency_ = std::max({dependency_, excused_, lsn}); }
+  // A row that the transaction has written over a version which was not durable (G3).
+  struct DeferredRow {
+    TreeId tree;
+    std::string key;
+    std::optional<std::string> from_durable;  // What it would have made of the durable version.
+  };
+
+  // These take a position or a record's LSN. The last is for a read that has met no DeferredRow.
+  void depend_on(Lsn lsn) { depend_only_on(std::max(lsn, deferred_)); }
+  void depend_on_rows_of(TreeId tree, Lsn lsn) {
+    const bool may_meet_one =
+        !answers_early_ || std::ranges::count(deferred_rows_, tree, &DeferredRow::tree) > 0;
+    may_meet_one ? depend_on(lsn) : depend_only_on(lsn);
+  }
+  void depend_only_on(Lsn lsn) {
+    dependency_ = std::max({dependency_, lsn, lsn > excused_by_ ? excused_ : no_lsn});
+  }
   void depend_without_excuse_on(Lsn position) {
-    depend_on(position);
+    depend_only_on(position);
     before_statement_ = std::max(before_statement_, position);
   }
   // Before the transaction first looks at the tree, which must last until end_transaction() (G5).
@@ -45,14 +65,23 @@ class Gate {
 
   void begin_statement() {
     if (!unanswered_since_) unanswered_since_ = io::recent_time();
-    dependency_ = std::max(dependency_, excused_);  // G3.
     before_statement_ = dependency_;
+    excused_ = no_lsn;
+    answers_early_ = false;
   }
+  void answer_early() { answers_early_ = true; }
+  // False too if the statement has to wait anyway.
+  bool answers_early() const { return answers_early_ && dependency_ <= engine_.tail().durable(); }
+  // G6, for a read that would have given the same at `durable`.
+  void excuse_read(Lsn lsn, Lsn durable);
   // Whether confirm() would wait longer because of the current statement.
   bool is_held_by_statement() const {
     return dependency_ > before_statement_ && dependency_ > engine_.tail().durable();
   }
-  void excuse_statement() { excused_ = std::exchange(dependency_, before_statement_); }
+  void defer_statement(DeferredRow row);
+  Lsn deferred() const { return deferred_; }
+  // Null too if it no longer matters.
+  const DeferredRow* find_deferred(TreeId tree, Bytes key) const;
 
   void note_commit(Lsn position, io::Instant begun_at) {
     depend_on(position);
@@ -93,13 +122,17 @@ class Gate {
   SnapshotSlot* slot_ = nullptr;
   Lsn dependency_ = no_lsn;
   Lsn before_statement_ = no_lsn;
+  Lsn deferred_ = no_lsn;
   Lsn excused_ = no_lsn;
+  Lsn excused_by_ = no_lsn;
   absl::InlinedVector<const Tree*, 4> trees_;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   std::optional<io::Instant> unanswered_since_;
   bool is_impatient_ = false;
   bool has_passed_early_ = false;
   bool has_commit_in_doubt_ = false;
+  bool answers_early_ = false;
+  std::vector<DeferredRow> deferred_rows_;
 };
 
 }  // namespace spillway::txn

@@ -200,30 +200,15 @@ void Reader::note_reads_of_copies_after(Step step) {
   }
 }
 
-Result<bool> Reader::get_durable(TreeId tree_id, Bytes key, std::string& value) {
-  ASSIGN_OR_RETURN(const Tree* const tree, context_.use_tree(tree_id, TreeMode::read));
-  Engine& engine = context_.engine();
-  const Lsn durable = slot_->pin(engine.tail());
-  const absl::Cleanup unpin = [this] { update_pin(); };
-  ASSIGN_OR_RETURN(const Layout layout, engine.catalog().layout_at(*tree, durable, context_.deadline()));
-  if (layout.base == no_root || key.size() > max_key_bytes) return false;
-  Stack stack(engine.forest(), nullptr, latest_step);
-  stack.add_committed(layout, durable);
-  const Bytes stored_key = make_row_key(key, stored_key_);
-  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline()));
-  if (found.exists) RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline()));
-  return found.exists;
-}
-
 Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::string& value,
-                         PartSet unwanted) {
+                         PartSet unwanted, const ValueProjection* used) {
   ASSIGN_OR_RETURN(const Tree* const tree, enter(view, tree_id));
   if (key.size() > max_key_bytes) return false;
   ASSIGN_OR_RETURN(const Stack stack, stack_of(view, *tree));
   const Bytes stored_key = make_row_key(key, stored_key_);
   const PageId leaf = context_.take_leaf_hint(context_.locks().name_of(tree_id, key));
   ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, &past_rows()));
-  context_.gate().depend_on(found.depends_on);
+  depend_on_row(*tree, stored_key, found, value, used);
   if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
   }

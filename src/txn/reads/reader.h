@@ -87,7 +87,16 @@ class Reader {
   Result<ReadView*> open_view(Freshness freshness);
   void release(ReadView* view);
 
-  Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0);
+  Result<bool> get(const ReadView& view, TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0,
+                   const ValueProjection* used = nullptr);
+  // Tells the Gate of a read by key. It has used all of the value, unless `used` says otherwise.
+  void depend_on_row(const Tree& tree, Bytes stored_key, const Found& found, Bytes stored_value,
+                     const ValueProjection* used = nullptr) {
+    if (!context_.gate().answers_early()) [[likely]] {
+      return context_.gate().depend_on(found.depends_on);
+    }
+    depend_on_row_if_it_differs(tree, stored_key, found, stored_value, used);
+  }
   Result<bool> was_written_since(const ReadView& view, TreeId tree, Bytes key);
   Result<bool> was_erased_since(const ReadView& view, TreeId tree, Bytes key);
   // The caller has locked the key, and a view or a HistoryPin covers the position.
@@ -134,6 +143,11 @@ class Reader {
 
   Caches& caches();
   void update_pin();
+  // durable_reads.cc, as is get_durable().
+  Result<bool> find_committed(const Tree& tree, Bytes stored_key, Lsn position, std::string& stored_value,
+                              bool unpacks);
+  void depend_on_row_if_it_differs(const Tree& tree, Bytes stored_key, const Found& found, Bytes stored_value,
+                                   const ValueProjection* used);
   bool fetch_keys_led_to(std::span<const TreeKey> keys);
   bool fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival);
   bool await_leaves(std::span<btree::KeyFetch> keys);

@@ -29,7 +29,7 @@ Status Scan::advance() {
   const uint64_t spill_count = stack.draft() == nullptr ? 0 : context.writes().spill_count();
   if (std::exchange(spill_count_, spill_count) != spill_count) rows_.forget_stack();
   const Result<StackScan::Batch> batch = rows_.next(stack, reader.past_rows(), context.deadline());
-  context.gate().depend_on(rows_.depends_on());
+  context.gate().depend_on_rows_of(tree_, rows_.depends_on());
   RETURN_IF_ERROR(batch.status());
   if (ReadSet* reads = batch->passed && view_->records_reads() ? reader.read_set_for(*tree, stack) : nullptr)
     reads->add(stack.base(), *batch->passed);

@@ -223,7 +223,7 @@ Result<bool> Writer::get_locked(TreeId tree, Bytes key, std::string& value, Want
   RETURN_IF_ERROR(wanted == Wanted::same_row ? read_and_lock_same_row(stack, value)
                                              : read_and_lock(stack, value, wanted, wait));
   RETURN_IF_ERROR(refuse_changed_row());
-  context_.gate().depend_on(row_.found.depends_on);
+  reader_.depend_on_row(*row_.tree, row_.stored_key, row_.found, value);
   if (!row_.found.exists) return false;
   RETURN_IF_ERROR(stack.unpack(key_of_row(row_.stored_key), value, context_.deadline(), nullptr, unwanted));
   RETURN_IF_ERROR(context_.gate().pass_early());
@@ -246,7 +246,7 @@ Result<InsertOutcome> Writer::insert(TreeId tree, Bytes key, Bytes value, std::s
     return outcome;
   };
   RETURN_IF_ERROR(read_and_lock(stack, scratch_, Wanted::absent_row, LockWait::wait));
-  context_.gate().depend_on(row_.found.depends_on);
+  reader_.depend_on_row(*row_.tree, row_.stored_key, row_.found, scratch_);
   if (row_.found.exists && row_.changed_since_snapshot &&
       !context_.reads().covers(stack.base(), row_.stored_key)) {
     if (context_.options().isolation == Isolation::serializable) context_.reads().note_read_past_snapshot();

@@ -18,6 +18,11 @@
 namespace spillway::sql {
 namespace {
 
+// Null if the statement may use whole rows.
+const ValueProjection* columns_shown(const Scan& scan, const Execution& execution) {
+  return execution.plan().writes_as.empty() && !execution.plan().calls_functions ? &scan.reader : nullptr;
+}
+
 // The entries of the scanned tree that the search selects.
 class Entries {
  public:
@@ -133,7 +138,9 @@ class Entries {
     if (by_key_) {
       key_ = ranges_.prefix(position);
       const bool found = key_.size() <= max_key_bytes &&
-                         or_fail(execution_.view().get(tree_, key_, found_, unwanted_parts()));
+                         or_fail(execution_.view().get(
+                             tree_, key_, found_, unwanted_parts(),
+                             scan_.index->is_primary() ? columns_shown(scan_, execution_) : nullptr));
       value_ = found_;
       return found;
     }
@@ -224,7 +231,8 @@ class IndexedRows {
       return true;
     }
     if (or_fail(execution_.view().get(scan_.slots.table->tree, keys_[taken_++].row, value_,
-                                      parts_left_out(execution_, scan_.unwanted_parts))))
+                                      parts_left_out(execution_, scan_.unwanted_parts),
+                                      columns_shown(scan_, execution_))))
       return true;
     fail_stray_entry(*scan_.slots.table, *scan_.index);
   }

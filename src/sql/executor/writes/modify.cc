@@ -93,7 +93,8 @@ uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& l
   if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
       execution.session().block.is_explicit() && !execution.session().block.is_in_function()) {
     const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
-    execution.transaction().excuse_statement(writer.table().tree, key, std::cref(succeeds));
+    execution.transaction().excuse_statement(writer.table().tree, key, std::cref(succeeds),
+                                             &execution.buffers().value);
   }
   return 1;
 }
@@ -105,6 +106,7 @@ bool Modification::would_succeed(const TableWriter& writer, const RowLock& lock,
   try {
     parts_.change->make_new_row(execution, evaluation, writer.table());
     writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
+    writer.row_format().encode_value(execution.frame() + parts_.change->new_row, execution.buffers().value);
     return true;
   } catch (const SqlError&) {
     return false;

@@ -111,7 +111,8 @@ TEST(ReadCommitted, AnUpdateIsNotLostSilentlyWhenItsRowGetsAnotherPrimaryKey) {
   });
 }
 
-// The log is stalled, and holds a commit that raised account 1 from 10 to 100 and made account 3.
+// The log is stalled, and holds a commit that raised account 1 from 10 to 100, made account 3 and deleted
+// account 4.
 void with_undurable_credit(const std::function<void(TestSession&, log::InProcessStorage&)>& story) {
   with_engine([&](TestEngine& engine) {
     TestSession creditor(engine);
@@ -119,11 +120,13 @@ void with_undurable_credit(const std::function<void(TestSession&, log::InProcess
     sql.must(
         "CREATE TABLE account (id int PRIMARY KEY, balance int CHECK (balance BETWEEN 0 AND 100), "
         "name text UNIQUE);"
-        "INSERT INTO account VALUES (1, 10)");
+        "CREATE TABLE entry (id int PRIMARY KEY, account int REFERENCES account);"
+        "INSERT INTO account VALUES (1, 10, 'ann'), (2, 20, 'bob'), (4, 40, 'di')");
     sql.must("BEGIN");
     engine.database().storage().pause();
     creditor.start_blocked(
-        "UPDATE account SET balance = 100 WHERE id = 1; INSERT INTO account VALUES (3, 50)");
+        "UPDATE account SET balance = 100 WHERE id = 1; INSERT INTO account VALUES (3, 50);"
+        "DELETE FROM account WHERE id = 4");
     story(sql, engine.database().storage());
     creditor.finish();
   });
@@ -138,6 +141,44 @@ TEST(EarlyAnswer, AnUpdateThatTheDurableRowWouldAllowTooIsAnsweredAtOnceButWhatF
   for (const auto& [next, answer] : cases) {
     with_undurable_credit([&](TestSession& sql, log::InProcessStorage& storage) {
       EXPECT_EQ(sql("UPDATE account SET balance = balance - 7 WHERE id = 1"), "UPDATE 1");
+      sql.start_blocked(next);
+      storage.resume();
+      EXPECT_EQ(sql.finish(), answer);
+    });
+  }
+}
+
+TEST(EarlyAnswer, ATransactionGoesOnUntilItWouldShowWhatIsNotDurable) {
+  const std::pair<std::string_view, std::string_view> cases[] = {
+      {"SELECT balance FROM account WHERE id = 1", "93"},
+      {"SELECT balance FROM account WHERE name = 'ann'", "93"},
+      {"SELECT account FROM account WHERE id = 1", "(1,93,ann)"},
+      {"SELECT name FROM account WHERE id = 1 AND balance > 50", "ann"},
+      {"SELECT name FROM account WHERE id IN (1, 2) ORDER BY balance", "bob;ann"},
+      {"SELECT balance FROM account WHERE id = 1 FOR UPDATE", "93"},
+      {"SELECT max(balance) FROM account", "93"},
+      {"SELECT id FROM account WHERE id = 3", "3"},
+      {"SELECT count(*) FROM account WHERE id = 4", "0"},
+      {"UPDATE account SET balance = balance - 7 WHERE id = 1", "UPDATE 1"},
+      {"UPDATE account SET balance = balance + 50 WHERE id = 1", "23514"},
+      {"INSERT INTO account VALUES (3)", "23505"},
+      {"INSERT INTO account VALUES (4)", "INSERT 0 1"},
+      {"INSERT INTO account VALUES (6, 0, 'di')", "INSERT 0 1"},
+      {"INSERT INTO entry VALUES (2, 3)", "INSERT 0 1"},
+      {"INSERT INTO entry VALUES (2, 4)", "23503"},
+      {"COMMIT", "COMMIT"},
+  };
+  for (const auto& [next, answer] : cases) {
+    SCOPED_TRACE(next);
+    with_undurable_credit([&](TestSession& sql, log::InProcessStorage& storage) {
+      sql.must("SET enable_seqscan = off");
+      EXPECT_EQ(sql("UPDATE account SET balance = balance - 7 WHERE id = 1"), "UPDATE 1");
+      EXPECT_EQ(sql("SELECT name FROM account WHERE id = 1"), "ann");
+      EXPECT_EQ(sql("SELECT balance FROM account WHERE id = 2 FOR UPDATE"), "20");
+      EXPECT_EQ(sql("UPDATE account SET balance = balance + 7 WHERE id = 2 RETURNING balance"), "27");
+      EXPECT_EQ(sql("INSERT INTO account VALUES (5, 0, 'ed')"), "INSERT 0 1");
+      EXPECT_EQ(sql("INSERT INTO entry VALUES (1, 1)"), "INSERT 0 1");
+      EXPECT_EQ(sql("SELECT count(*) FROM entry"), "1");
       sql.start_blocked(next);
       storage.resume();
       EXPECT_EQ(sql.finish(), answer);

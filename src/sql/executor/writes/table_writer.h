@@ -36,6 +36,7 @@ class TableWriter {
 
   const Table& table() const { return table_; }
   Expressions checks() const { return checks_; }
+  const RowFormat& row_format() const { return format_; }
   const TableReferences& references() const { return references_; }
   // While the statement is planned.
   void set_references(TableReferences references) { references_ = std::move(references); }
