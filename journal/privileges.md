@@ -30,6 +30,10 @@ Its manual says that `CREATE USER` gives a reader of everything, and a script fo
 `CREATE USER till; GRANT INSERT ...` read the whole ledger in silence. Taking the second would break every existing script. No old script has a grant of a
 privilege, so the implied membership ends with the first one.
 
+`pg_write_all_data` may alter any table, which was harmless until there were triggers: it could then have the administrator's next INSERT run its code. Taking ALTER away
+would break old migrations. So attaching code needs the rights that PostgreSQL asks for, and since an administrator may still call such a user's function unawares, it runs
+with its owner's rights.
+
 ## Wrong passwords
 
 Delaying only wrong answers is useless, since a guesser takes silence for a no. Delaying a whole address lets one client with an old password slow all behind a pooler.

@@ -186,6 +186,38 @@ def test_changes_and_refusals_are_logged_without_their_constants(cluster, dsn):
     assert "hush" not in log
 
 
+def test_each_change_is_logged_with_its_outcome(cluster, connection):
+    connection.execute("BEGIN; CREATE TABLE o_kept (); SAVEPOINT s; CREATE TABLE o_undone (); ROLLBACK TO s; COMMIT")
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute("CREATE TABLE o_dragged (); DROP TABLE o_absent")
+    with cluster.connect() as leaver:
+        leaver.execute("BEGIN; CREATE TABLE o_left ()")
+        leaver.close()
+    path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
+    eventually(lambda: re.findall(r"audit: (?!change)([^,]*),.* TABLE o_(\w+)", path.read_text()) == [
+        ("rolled back", "undone"), ("committed", "kept"), ("rolled back", "dragged"), ("failed 42P01", "absent"), ("rolled back", "left")])
+
+
+def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_others(dsn):
+    ledger = make_ledger(dsn, "planted", """CREATE USER planter PASSWORD 'x' IN ROLE pg_write_all_data;
+        CREATE SCHEMA own AUTHORIZATION planter;
+        CREATE FUNCTION echo(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+        CREATE TABLE t (id int PRIMARY KEY, who text DEFAULT echo(''))""")
+    with log_in(ledger, "planter", "x") as planter:
+        planter.execute("""CREATE FUNCTION own.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
+            CREATE DOMAIN own.name AS text DEFAULT own.who(); CREATE TABLE own.bait (who own.name);
+            CREATE TABLE plain (); ALTER TABLE t ADD n int DEFAULT 1 CHECK (n > 0)""")
+        for statement in [
+            "ALTER TABLE t ALTER who SET DEFAULT own.who()", "ALTER TABLE t ALTER who SET DEFAULT echo('x')",
+            "ALTER TABLE t ADD CHECK (own.who() > '') NOT VALID", "ALTER TABLE t ALTER who TYPE own.name",
+            "CREATE TABLE u (who own.name)", "CREATE VIEW v AS SELECT own.who()", "ALTER TABLE own.bait SET SCHEMA public",
+            "ALTER FUNCTION own.who SET SCHEMA public", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT own.who()'",
+        ]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                planter.execute(statement)
+    assert "planter" in psql(ledger, "INSERT INTO own.bait DEFAULT VALUES RETURNING who")
+
+
 def guess_from(address, dsn):
     """Gives a wrong password for the administrator, and returns the SQLSTATE."""
     server = parts(dsn)

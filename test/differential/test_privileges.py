@@ -11,6 +11,7 @@ OURS = "('ann', 'bob', 'cyd', 'Dee \"D\"', 'boss')"
 SETUP = """CREATE SCHEMA s AUTHORIZATION ann; GRANT USAGE ON SCHEMA s TO PUBLIC; GRANT CREATE ON SCHEMA s TO bob
 SET search_path = s; SET ROLE ann
 CREATE TABLE t (id int PRIMARY KEY, x int, y int); CREATE TABLE u (id int PRIMARY KEY, x serial, y int)
+CREATE DOMAIN cents AS int CHECK (VALUE > 0); CREATE TABLE k (id cents PRIMARY KEY, up int REFERENCES k CHECK (up > 0), tags text[])
 CREATE SEQUENCE q; CREATE TYPE mood AS ENUM ('calm'); CREATE VIEW v AS SELECT id, x, y + 1 AS y FROM t
 CREATE FUNCTION as_owner() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT current_user || count(x)::text FROM s.t'
 CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; SET ROLE bob
@@ -149,6 +150,25 @@ def test_generated_rights(office, seed, part):
             check_but_for_order(office, generator.use())
         for query in STATE if step % 20 == 0 else STATE[:2]:
             office.check(query)
+
+
+@pytest.mark.parametrize("grant", ["USAGE ON SCHEMA s", "SELECT ON k, v", "UPDATE (up) ON k", "DELETE ON k, v", "USAGE ON DOMAIN cents",
+                                   "EXECUTE ON FUNCTION twice", "ann"])
+def test_the_information_schema_shows_only_what_the_user_has_a_right_to(office, grant):
+    assert not office.check(f"""SET ROLE ann; CREATE FUNCTION twice(n int) RETURNS int LANGUAGE sql AS 'SELECT 2 * n';
+        CREATE TRIGGER guard BEFORE INSERT ON k FOR EACH ROW WHEN (NEW.up > 1) EXECUTE FUNCTION pass(); RESET ROLE;
+        REVOKE ALL ON FUNCTION twice FROM PUBLIC; REVOKE ALL ON DOMAIN cents FROM PUBLIC;
+        GRANT {grant} TO cyd; SET SESSION AUTHORIZATION cyd""").sqlstate
+    for view, prefix, more in [
+        ("check_constraints", "constraint", "upper(check_clause)"), ("constraint_column_usage", "table", "column_name"),
+        ("constraint_table_usage", "table", "constraint_name"), ("domain_constraints", "domain", "domain_name"),
+        ("domains", "domain", "domain_name"), ("element_types", "object", "object_name"), ("key_column_usage", "table", "column_name"),
+        ("referential_constraints", "constraint", "constraint_name"), ("parameters", "specific", "parameter_name"),
+        ("routines", "routine", "routine_definition"), ("table_constraints", "table", "constraint_type"),
+        ("triggers", "trigger", "action_condition"), ("view_column_usage", "view", "column_name"),
+        ("view_table_usage", "view", "table_name"), ("views", "table", "table_name || (view_definition IS NULL)"),
+    ]:
+        assert not office.check(f"SELECT ({more})::text AS x FROM information_schema.{view} WHERE {prefix}_schema = 's'").sqlstate
 
 
 def test_a_role_is_dropped_once_nothing_is_left_to_it(office):

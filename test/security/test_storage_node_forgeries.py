@@ -47,6 +47,11 @@ def logs_in(cluster, user):
     return failure is None
 
 
+def roles_of(cluster):
+    """Also those that cannot log in, which pg_user leaves out."""
+    return [name for (name,) in cluster.sql("SELECT rolname FROM pg_roles WHERE rolname <> 'spillway' AND rolname !~ '^pg_'")]
+
+
 def empty(cluster, name):
     [directory] = [path for path in cluster.directory.glob(f"**/{name}") if path.is_dir()]
     shutil.rmtree(directory)
@@ -77,10 +82,23 @@ def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile)
     for _ in range(2):
         assert not logs_in(cluster, FORGED)
         assert logs_in(cluster, "till")
-        assert cluster.sql("SELECT usename FROM pg_user WHERE usename <> 'spillway'") == [("till",)]
+        assert roles_of(cluster) == ["till"]
         cluster.run("switchover")
     cluster.sql(f"CREATE USER {FORGED} PASSWORD 'a'")
     assert logs_in(cluster, FORGED)
+
+
+def test_nor_a_role_that_cannot_log_in_and_has_a_member(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    cluster.sql(f"CREATE ROLE {CREATED} NOLOGIN SUPERUSER; CREATE USER till PASSWORD 'a';"
+                f"CREATE ROLE clerk LOGIN PASSWORD 'a' IN ROLE {CREATED}")
+    await_sealing(cluster)
+    stop_and_swap(cluster, CREATED, FORGED)
+    cluster.up()
+    eventually(lambda: FORGED in cluster.run("status", check=False).stdout)
+    assert roles_of(cluster) == ["till"]
+    assert not logs_in(cluster, "clerk")
+    assert "does not exist" in failure_of(lambda: cluster.sql(f"SET ROLE {FORGED}"))
 
 
 def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_once(start_cluster):
@@ -179,7 +197,7 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     cluster.up()
     for _ in range(2):
         assert users_who_log_in(cluster) == ["till"]
-        assert cluster.sql("SELECT usename FROM pg_user WHERE usename <> 'spillway'") == [("till",)]
+        assert roles_of(cluster) == ["till"]
         cluster.run("switchover")
     cluster.sql("CREATE USER dropped PASSWORD 'a'")
     assert logs_in(cluster, "dropped")

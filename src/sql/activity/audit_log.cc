@@ -16,27 +16,59 @@ namespace {
 std::string escaped(std::string_view name) { return absl::Utf8SafeCHexEscape(std::string(name)); }
 
 // Without a fingerprint, it shows that of the statement which the client has sent.
-void write_audit_line(const Activity& activity, std::string_view role, std::string_view event,
-                      std::string_view fingerprint) {
+std::string describe_act(const Activity& activity, std::string_view role, std::string_view fingerprint) {
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
   const ActivityReport session = activity.report();
   std::string statement(fingerprint.empty() ? Fingerprint::of(session.query).text : fingerprint);
   // A quoted name may hold a line break, and what follows would pass for a line of ours.
   std::ranges::replace_if(statement, absl::ascii_iscntrl, '?');
-  spdlog::info(R"(audit: {}, user "{}", role "{}", database "{}", address {}, session {}: {})", event,
-               escaped(session.user.name), escaped(role), escaped(session.database),
-               session.client ? fmt::format("{}", *session.client) : "none", session.backend_id, statement);
+  return fmt::format(R"(user "{}", role "{}", database "{}", address {}, session {}: {})",
+                     escaped(session.user.name), escaped(role), escaped(session.database),
+                     session.client ? fmt::format("{}", *session.client) : "none", session.backend_id,
+                     statement);
+}
+
+void write_audit_line(std::string_view event, std::string_view description) {
+  const auto refusal = MemoryRefusal::forbidden();
+  spdlog::info("audit: {}, {}", event, description);
 }
 
 }  // namespace
 
-void log_change(const Activity& session, std::string_view role, std::string_view fingerprint) {
-  write_audit_line(session, role, "change", fingerprint);
+AuditedChanges::~AuditedChanges() {
+  for (const Change& change : unconfirmed_) write_audit_line("in doubt", change.description);
+  keep_first(0);
+}
+
+void AuditedChanges::begin(const Activity& session, std::string_view role, std::string_view fingerprint) {
+  write_audit_line("change", open_.emplace_back(describe_act(session, role, fingerprint)).description);
+}
+
+void AuditedChanges::note_failure(size_t place, SqlState state) {
+  if (place < open_.size()) open_[place].outcome = fmt::format("failed {}", state.code);
+}
+
+void AuditedChanges::keep_first(size_t count) {
+  for (size_t place = count; place < open_.size(); ++place)
+    write_audit_line(open_[place].outcome, open_[place].description);
+  open_.resize(std::min(count, open_.size()));
+}
+
+void AuditedChanges::end_transaction(const Status& committed) {
+  if (!committed.ok() && !committed.is(Code::outcome_unknown)) return keep_first(0);
+  for (Change& change : std::exchange(open_, {}))
+    committed.ok() ? unconfirmed_.push_back(std::move(change))
+                   : write_audit_line("in doubt", change.description);
+}
+
+void AuditedChanges::confirm() {
+  for (const Change& change : std::exchange(unconfirmed_, {}))
+    write_audit_line("committed", change.description);
 }
 
 void log_refusal(const Activity& session, std::string_view role, SqlState state) {
-  write_audit_line(session, role, fmt::format("refusal {}", state.code), {});
+  write_audit_line(fmt::format("refusal {}", state.code), describe_act(session, role, {}));
 }
 
 void log_refused_login(const io::Address& client, std::string_view user, SqlState state,

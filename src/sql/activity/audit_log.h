@@ -1,17 +1,46 @@
 // The lines of the node's log that say who has changed a definition or a right, and who was refused.
 //   AU1. No line holds the value of a parameter or of a constant: statements appear as their Fingerprints.
 //   AU2. Their number is not limited, or a user could hide one statement behind a burst of others.
-//   AU3. A change is logged before it is made. So the log also has those that failed or were rolled back.
+//   AU3. A change is logged before it is made, so no crash can hide it. Unless the process dies, it is logged
+//   once
+//        more with its outcome. It counts as committed only once that is durable.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/activity/activity.h"
 
 namespace spillway::sql {
 
-// `role` is current_user.
-void log_change(const Activity& session, std::string_view role, std::string_view fingerprint);
+// The changes of one session whose outcome has yet to be logged.
+class AuditedChanges {
+ public:
+  AuditedChanges() = default;
+  AuditedChanges(const AuditedChanges&) = delete;
+  AuditedChanges& operator=(const AuditedChanges&) = delete;
+  ~AuditedChanges();
+
+  // `role` is current_user.
+  void begin(const Activity& session, std::string_view role, std::string_view fingerprint);
+  // The number of those of the open transaction, which is also the place of the next.
+  size_t size() const { return open_.size(); }
+  void note_failure(size_t place, SqlState state);
+  void keep_first(size_t count);
+  void end_transaction(const Status& committed);
+  void confirm();
+
+ private:
+  struct Change {
+    std::string description;
+    std::string outcome = "rolled back";
+  };
+
+  std::vector<Change> open_;
+  std::vector<Change> unconfirmed_;
+};
+
 void log_refusal(const Activity& session, std::string_view role, SqlState state);
 // The name is empty if there is no such user.
 void log_refused_login(const io::Address& client, std::string_view user, SqlState state,

@@ -70,6 +70,7 @@ void SessionRights::adopt() {
                  ? shared_authority_of(name)
                  : std::make_shared<SharedAuthority>(SharedAuthority{{std::string(name)}});  // SR3.
   id_ = adopted_->id;
+  trusted_functions_.clear();
   held_.clear();
   adopted_version_ = version();
 }
@@ -229,6 +230,7 @@ std::string SessionRights::owner_of_new(const Object& object) {
 }
 
 void SessionRights::on_created(const Object& object) {
+  require_right_to_attach_code(nullptr, object);
   if (!is_temporary(object.id)) return set_first_owner(object, owner_of_new(object));
   // Only now can no rollback bring a dropped one back.
   if (catalog_.changes().empty())
@@ -238,6 +240,7 @@ void SessionRights::on_created(const Object& object) {
 }
 
 void SessionRights::on_changed(const Object& old, const Object& now) {
+  require_right_to_attach_code(&old, now);
   const auto* before = old.as<Table>();
   const auto* table = now.as<Table>();
   if (before == nullptr || table == nullptr || is_temporary(now.id) ||

@@ -4,6 +4,10 @@
 //   SR2. While no right changes, checking a plan compares a few words and takes no lock.
 //   SR3. The settings only name the role. Whether the user may be that role is decided here, each time that
 //        rights change. If it may not, the session may do nothing until it takes another role.
+//   SR4. pg_write_all_data lets its members change others' tables, but never have code run with others'
+//   rights.
+//        They attach a function only where they could without that role. And one of theirs that a superuser
+//        reaches in any way runs with its owner's rights.
 #pragma once
 
 #include <map>
@@ -19,6 +23,8 @@
 #include "sql/settings/settings.h"
 
 namespace spillway::sql {
+
+struct StoredFunction;
 
 class SessionRights final : private ObjectObserver {
  public:
@@ -75,6 +81,8 @@ class SessionRights final : private ObjectObserver {
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
+  // Whether it does so in this session, by SECURITY DEFINER or by SR4.
+  bool runs_as_owner(const StoredFunction& function);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // After a setting has changed, which may have been SET ROLE.
   void require_role_of_settings(std::string_view changed_setting);
@@ -95,6 +103,9 @@ class SessionRights final : private ObjectObserver {
   void on_changed(const Object& old, const Object& now) override;
   void on_dropped(const Object& object) override;
 
+  // attached_code.cc, for SR4. `old` is null for a new object.
+  void require_right_to_attach_code(const Object* old, const Object& now);
+
   void follow_user();
   void adopt();
   std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
@@ -113,6 +124,7 @@ class SessionRights final : private ObjectObserver {
   AuthorityId id_ = AuthorityId::none;  // That, while the transaction has changed rights itself.
   std::shared_ptr<const SharedAuthority> adopted_;
   std::vector<std::pair<ObjectId, Privileges>> held_;  // By that authority, lately.
+  std::vector<ObjectId> trusted_functions_;            // Likewise.
   CatalogView& catalog_;
   Transaction& transaction_;
   ObjectId database_{};

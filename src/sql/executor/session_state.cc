@@ -137,6 +137,7 @@ void SessionState::begin_statement(Message message) {
     fail(Status(Code::cancelled, "the statement was cancelled"));
   }
   if (begins_transaction) block.begin(statement_start_);
+  if (block.is_explicit() && client.awaits_answer()) transaction.answer_early();
 }
 
 void SessionState::begin_chained_transaction() {

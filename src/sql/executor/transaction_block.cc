@@ -61,6 +61,7 @@ void TransactionBlock::commit() {
   cursors_.close_unheld();
   const Status committed = sealed_changes_.size() == 0 ? catalog_.commit() : commit_sealed();
   if (captured_) captured_->end(committed.ok());
+  if (sharing_) sharing_->audited.end_transaction(committed);
   if (committed.ok()) {
     settings_.commit();
     cursors_.keep_held();
@@ -96,6 +97,7 @@ void TransactionBlock::end_sharing() {
   sharing_->checks.roll_back_to({});
   sharing_->triggers.roll_back_to({});
   sharing_->shares.end();
+  sharing_->audited.keep_first(0);
 }
 
 Status TransactionBlock::commit_sealed() {
@@ -158,12 +160,13 @@ Status TransactionBlock::roll_back_subtransaction() {
 }
 
 void TransactionBlock::add_mark(std::string_view name) {
-  marks_.push_back(
-      {std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), settings_.mark(),
-       cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
-       sealed_changes_.size(), options_.read_only, sharing_ ? sharing_->shares.size() : 0,
-       sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
-       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(), captured_ ? captured_->bytes() : 0});
+  marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
+                    settings_.mark(), cursors_.mark(), portals_.mark(), advisory_locks_.mark(),
+                    revoked_users_.size(), sealed_changes_.size(), options_.read_only,
+                    sharing_ ? sharing_->shares.size() : 0,
+                    sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
+                    sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(),
+                    captured_ ? captured_->bytes() : 0, sharing_ ? sharing_->audited.size() : 0});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -223,7 +226,8 @@ void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view 
   has_queried_ = true;
 }
 
-Status TransactionBlock::remember_sealed() {
+Status TransactionBlock::note_confirmed() {
+  if (sharing_) sharing_->audited.confirm();
   if (!awaits_witnesses_) [[likely]] {
     return {};
   }
@@ -276,6 +280,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
     sharing_->checks.roll_back_to(mark.foreign_keys);
     sharing_->triggers.roll_back_to(mark.triggers);
     sharing_->shares.keep_first(mark.row_shares);
+    sharing_->audited.keep_first(mark.audited_changes);
   }
   if (captured_) captured_->keep_first(mark.captured_bytes);
   advisory_locks_.release_since(mark.advisory_locks);

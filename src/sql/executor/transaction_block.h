@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/advisory_holds.h"
 #include "sql/executor/captured_changes.h"
@@ -92,6 +93,7 @@ class TransactionBlock {
   RowShares& row_shares() { return sharing().shares; }
   ForeignKeyChecks& foreign_keys() { return sharing().checks; }
   TriggerQueue& triggers() { return sharing().triggers; }
+  AuditedChanges& audited_changes() { return sharing().audited; }
   CapturedChanges& captured_changes(SessionState& session) {
     if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
     return *captured_;
@@ -145,7 +147,7 @@ class TransactionBlock {
   void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
   SealedChanges& sealed_changes() { return sealed_changes_; }
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
-  Status remember_sealed();
+  Status note_confirmed();
   // Before a user asks for the lock of its own account. It lasts as long as that lock can.
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
@@ -170,9 +172,10 @@ class TransactionBlock {
     ForeignKeyChecks::Mark foreign_keys = {};
     TriggerQueue::Mark triggers = {};
     uint64_t captured_bytes = 0;
+    size_t audited_changes = 0;
   };
 
-  // A session that uses no foreign key, trigger, FOR SHARE or temporary table goes without.
+  // A session that uses no foreign key, trigger, FOR SHARE or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.share_table_, block.transaction_),
@@ -182,6 +185,7 @@ class TransactionBlock {
     ForeignKeyChecks checks;
     TriggerQueue triggers{checks.modes()};
     std::function<void()> last_step;
+    AuditedChanges audited;
   };
 
   Sharing& sharing() {

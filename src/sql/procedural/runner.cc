@@ -71,7 +71,8 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (function.id != ObjectId{} && !function.returns_trigger)
     session_.rights.require(function, Privileges::execute);
   std::optional<Settings::ActingAs> definer;
-  if (function.is_security_definer) definer.emplace(session_.settings, session_.rights.owner_of(function));
+  if (session_.rights.runs_as_owner(function))
+    definer.emplace(session_.settings, session_.rights.owner_of(function));
   SettingScope settings(function, session_);
   Frame frame(plans_of(function, invocation.firing == nullptr ? nullptr : &invocation.firing->table),
               invocation, session_);

@@ -331,7 +331,7 @@ Failure Session::confirm(Dependency of_replies) {
   state_->activity.show_wait(WaitEvent::log);
   state_->activity.note_pause();
   Status confirmed = state_->transaction.confirm_interruptibly();
-  if (confirmed.ok()) confirmed = state_->block.remember_sealed();
+  if (confirmed.ok()) confirmed = state_->block.note_confirmed();
   state_->activity.show_wait(WaitEvent::none);
   if (confirmed.is(Code::cancelled) && state_->activity.is_terminated()) {
     return std::make_unique<SqlError>(termination_error());

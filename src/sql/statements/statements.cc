@@ -230,9 +230,16 @@ class AuditedCommand final : public Command {
   explicit AuditedCommand(CommandPointer change) : Command(change->columns()), change_(std::move(change)) {}
 
   Completion run(Execution& execution, RowSink& rows) const override {
-    log_change(execution.session().activity, execution.settings().current_user(),
-               execution.plan().fingerprint.text);
-    return change_->run(execution, rows);
+    AuditedChanges& changes = execution.session().block.audited_changes();
+    const size_t place = changes.size();
+    changes.begin(execution.session().activity, execution.settings().current_user(),
+                  execution.plan().fingerprint.text);
+    try {
+      return change_->run(execution, rows);
+    } catch (const SqlError& error) {
+      changes.note_failure(place, error.state);
+      throw;
+    }
   }
 
  private:

@@ -4,6 +4,10 @@ namespace spillway::sql::system {
 namespace {
 
 constexpr DeclaredView all_information_schema_views[] = {
+    {"_pg_writable_tables", R"(
+      SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND (pg_has_role(relowner, 'USAGE') OR
+        has_table_privilege(oid, 'DELETE, TRUNCATE, TRIGGER') OR
+        has_any_column_privilege(oid, 'INSERT, UPDATE, REFERENCES')))"},
     {"character_sets", R"(
       SELECT NULL::name AS character_set_catalog, NULL::name AS character_set_schema, 'UTF8'::name AS
         character_set_name, 'UCS'::name AS character_repertoire, 'UTF8'::name AS form_of_use,
@@ -12,11 +16,14 @@ constexpr DeclaredView all_information_schema_views[] = {
     {"check_constraints", R"(
       SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS
         constraint_name, (substr(pg_get_constraintdef(k.oid), 7))::varchar AS check_clause
-      FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c'
+      FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
+      LEFT JOIN pg_class c ON c.oid = conrelid LEFT JOIN pg_type t ON t.oid = contypid
+      WHERE contype = 'c' AND pg_has_role(coalesce(relowner, typowner), 'USAGE')
       UNION ALL SELECT current_database(), nspname, concat_ws('_', n.oid, c.oid, attnum,
         'not_null')::name, (attname || ' IS NOT NULL')::varchar
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE attnotnull AND relkind IN ('r', 'p'))"},
+        WHERE attnotnull AND relkind IN ('r', 'p')
+        AND pg_has_role(relowner, 'USAGE'))"},
     {"collations", R"(
       SELECT current_database() AS collation_catalog, 'pg_catalog'::name AS collation_schema, collname AS
         collation_name, 'NO PAD'::varchar AS pad_attribute
@@ -65,19 +72,22 @@ constexpr DeclaredView all_information_schema_views[] = {
       FROM pg_constraint k JOIN pg_namespace kn ON kn.oid = connamespace JOIN pg_class c ON c.oid = CASE
         contype WHEN 'f' THEN confrelid ELSE conrelid END JOIN pg_namespace n ON n.oid = relnamespace
       JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (CASE contype WHEN 'f' THEN confkey ELSE
-        conkey END))"},
+        conkey END)
+      WHERE pg_has_role(relowner, 'USAGE'))"},
     {"constraint_table_usage", R"(
       SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name,
         current_database() AS constraint_catalog, kn.nspname AS constraint_schema, conname AS
         constraint_name
       FROM pg_constraint k JOIN pg_namespace kn ON kn.oid = connamespace JOIN pg_class c ON c.oid = CASE
         contype WHEN 'f' THEN confrelid ELSE conrelid END JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE contype <> 'c')"},
+        WHERE contype IN ('p', 'u', 'f')
+        AND pg_has_role(relowner, 'USAGE'))"},
     {"domain_constraints", R"(
       SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS
         constraint_name, current_database() AS domain_catalog, nspname AS domain_schema, typname AS
         domain_name, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred
-      FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_namespace n ON n.oid = typnamespace)"},
+      FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_namespace n ON n.oid = typnamespace
+      WHERE pg_has_role(t.typowner, 'USAGE') OR has_type_privilege(t.oid, 'USAGE'))"},
     {"domains", R"(
       SELECT current_database() AS domain_catalog, n.nspname AS domain_schema, t.typname AS domain_name,
         CASE WHEN b.typcategory = 'A' THEN 'ARRAY' WHEN bn.nspname = 'pg_catalog' THEN format_type(b.oid,
@@ -94,7 +104,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int4 AS
         maximum_cardinality, '1'::name AS dtd_identifier
       FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace JOIN pg_type b ON b.oid =
-        t.typbasetype JOIN pg_namespace bn ON bn.oid = b.typnamespace)"},
+        t.typbasetype JOIN pg_namespace bn ON bn.oid = b.typnamespace
+      WHERE pg_has_role(t.typowner, 'USAGE') OR has_type_privilege(t.oid, 'USAGE'))"},
     {"element_types", R"(
       SELECT current_database() AS object_catalog, n.nspname AS object_schema, relname AS object_name,
         'TABLE'::varchar AS object_type, attnum AS collection_type_identifier, CASE WHEN b.typcategory = 'A'
@@ -110,7 +121,9 @@ constexpr DeclaredView all_information_schema_views[] = {
         maximum_cardinality, ('a' || attnum)::name AS dtd_identifier
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
         JOIN pg_type t ON t.oid = atttypid JOIN pg_type b ON b.oid = t.typelem JOIN pg_namespace bn ON
-        bn.oid = b.typnamespace WHERE relkind IN ('r', 'v', 'p') AND t.typcategory = 'A')"},
+        bn.oid = b.typnamespace WHERE relkind IN ('r', 'v', 'p') AND t.typcategory = 'A'
+        AND (pg_has_role(relowner, 'USAGE') OR
+        has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES')))"},
     {"enabled_roles", R"(
       SELECT rolname AS role_name
       FROM pg_roles WHERE pg_has_role(rolname, 'USAGE'))"},
@@ -126,7 +139,9 @@ constexpr DeclaredView all_information_schema_views[] = {
         relnamespace
       JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) LEFT JOIN pg_index ON
         indexrelid = conindid
-      WHERE contype IN ('p', 'u', 'f'))"},
+      WHERE contype IN ('p', 'u', 'f')
+        AND (pg_has_role(relowner, 'USAGE') OR
+        has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES')))"},
     {"referential_constraints", R"(
       SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS
         constraint_name, CASE WHEN u.oid IS NOT NULL THEN current_database() END AS
@@ -138,7 +153,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         THEN 'RESTRICT' ELSE 'NO ACTION' END::varchar AS delete_rule
       FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
       LEFT JOIN pg_constraint u ON u.conindid = k.conindid AND u.contype IN ('p', 'u')
-      LEFT JOIN pg_namespace un ON un.oid = u.connamespace WHERE k.contype = 'f')"},
+      LEFT JOIN pg_namespace un ON un.oid = u.connamespace WHERE k.contype = 'f'
+        AND k.conrelid IN (SELECT oid FROM information_schema._pg_writable_tables))"},
     {"parameters", R"(
       SELECT current_database() AS specific_catalog, nspname AS specific_schema, concat(proname, '_',
         p.oid)::name AS specific_name, place::int4 AS ordinal_position, CASE proargmodes[place]::text
@@ -155,7 +171,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         scope_schema, NULL::name AS scope_name, NULL::int4 AS maximum_cardinality, NULL::name AS
         dtd_identifier, NULL::varchar AS parameter_default
       FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
-        unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY a(type, place))"},
+        unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY a(type, place)
+      WHERE pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE'))"},
     {"routines", R"(
       SELECT current_database() AS specific_catalog, nspname AS specific_schema, concat(proname, '_',
         p.oid)::name AS specific_name, current_database() AS routine_catalog, nspname AS routine_schema,
@@ -172,7 +189,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int4 AS
         maximum_cardinality, NULL::name AS dtd_identifier,
         CASE prolang WHEN 14 THEN 'SQL' ELSE 'EXTERNAL' END::varchar AS routine_body,
-        prosrc::varchar AS routine_definition, NULL::varchar AS external_name,
+        CASE WHEN pg_has_role(proowner, 'USAGE') THEN prosrc END::varchar AS routine_definition,
+        NULL::varchar AS external_name,
         (SELECT upper(lanname) FROM pg_language l WHERE l.oid = prolang)::varchar AS
         external_language, 'GENERAL'::varchar AS parameter_style, CASE WHEN provolatile = 'i' THEN 'YES'
         ELSE 'NO' END::varchar AS is_deterministic, NULL::varchar AS sql_data_access, CASE WHEN proisstrict
@@ -195,7 +213,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         result_cast_type_udt_name, NULL::name AS result_cast_scope_catalog, NULL::name AS
         result_cast_scope_schema, NULL::name AS result_cast_scope_name, NULL::int4 AS
         result_cast_maximum_cardinality, NULL::name AS result_cast_dtd_identifier
-      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace)"},
+      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE'))"},
     {"schemata", R"(
       SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS
         schema_owner, NULL::name AS default_character_set_catalog, NULL::name AS
@@ -221,10 +240,12 @@ constexpr DeclaredView all_information_schema_views[] = {
         nulls_distinct
       FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid =
         relnamespace
+      WHERE contype <> 't' AND c.oid IN (SELECT oid FROM information_schema._pg_writable_tables)
       UNION ALL SELECT current_database(), nspname, concat_ws('_', n.oid, c.oid, attnum,
         'not_null')::name, current_database(), nspname, relname, 'CHECK', 'NO', 'NO', 'YES', NULL
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE attnotnull AND relkind IN ('r', 'p'))"},
+        WHERE attnotnull AND relkind IN ('r', 'p')
+        AND c.oid IN (SELECT oid FROM information_schema._pg_writable_tables))"},
     {"tables", R"(
       SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, CASE
         WHEN relkind = 'v' THEN 'VIEW' WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE'
@@ -244,7 +265,8 @@ constexpr DeclaredView all_information_schema_views[] = {
       JOIN pg_class v ON v.oid = ev_class JOIN pg_namespace vn ON vn.oid = v.relnamespace
       JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v', 'p') JOIN pg_namespace n ON n.oid =
         c.relnamespace
-      JOIN pg_attribute ON attrelid = c.oid AND attnum = refobjsubid)"},
+      JOIN pg_attribute ON attrelid = c.oid AND attnum = refobjsubid
+      WHERE pg_has_role(c.relowner, 'USAGE'))"},
     {"view_table_usage", R"(
       SELECT current_database() AS view_catalog, vn.nspname AS view_schema, v.relname AS view_name,
         current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name
@@ -252,13 +274,17 @@ constexpr DeclaredView all_information_schema_views[] = {
       JOIN pg_class v ON v.oid = ev_class JOIN pg_namespace vn ON vn.oid = v.relnamespace
       JOIN pg_class c ON c.oid = refobjid AND c.relkind IN ('r', 'v', 'p') JOIN pg_namespace n ON n.oid =
         c.relnamespace
-      GROUP BY 2, 3, 5, 6)"},
+      WHERE pg_has_role(c.relowner, 'USAGE') GROUP BY 2, 3, 5, 6)"},
     {"views", R"(
-      SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
-        definition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar AS
+      SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+        CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(c.oid) END::varchar AS view_definition,
+        'NONE'::varchar AS check_option, 'NO'::varchar AS
         is_updatable, 'NO'::varchar AS is_insertable_into, 'NO'::varchar AS is_trigger_updatable,
         'NO'::varchar AS is_trigger_deletable, 'NO'::varchar AS is_trigger_insertable_into
-      FROM pg_views)"},
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind = 'v' AND (pg_has_role(relowner, 'USAGE') OR
+        has_table_privilege(c.oid, 'DELETE, TRUNCATE, TRIGGER') OR
+        has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE, REFERENCES')))"},
 };
 
 }  // namespace

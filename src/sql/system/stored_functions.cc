@@ -224,6 +224,12 @@ void fill_triggers(RowWriter& writer) {
 void fill_standard_triggers(RowWriter& writer) {
   const std::string database = writer.execution().session().database_name();
   for (const Table* table : writer.tables()) {
+    const Authority& reader = writer.execution().session().rights.authority();
+    const bool is_owner = reader.has(writer.acl_of(*table).owner);
+    if (!is_owner && reader.privileges(writer.acl_of(*table), Securable::relation, Authority::any_column) -
+                             Privileges::select ==
+                         Privileges::none)
+      continue;
     const DefinitionWriter definitions(writer.execution(), *table, Brackets::all);
     const std::string_view space = name_of_namespace(writer.schema(), table->parent);
     for (const TriggerEvent event : {TriggerEvent::insert, TriggerEvent::erase, TriggerEvent::update}) {
@@ -241,7 +247,7 @@ void fill_standard_triggers(RowWriter& writer) {
                     {"action_statement", "EXECUTE FUNCTION " + definitions.action_of(trigger)},
                     {"action_orientation", trigger.is_for_rows() ? "ROW" : "STATEMENT"},
                     {"action_timing", trigger.is_before() ? "BEFORE" : "AFTER"}});
-        if (!trigger.condition.empty())
+        if (is_owner && !trigger.condition.empty())
           writer.amend({{"action_condition", definitions.condition_of(trigger)}});
       }
     }
