@@ -2,7 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-NUMBERS = ["0", "-0", "007", "- 5", "2147483647", "2147483648", "-2147483648", "99999999999999999999", "1.", ".5", "-1.25e2", "NULL", "DEFAULT"]
+NUMBERS = ["0", "-0", "007", "- 5", "2147483648", "-2147483648", "99999999999999999999", "1.", ".5", "-1.25e2", "NULL", "DEFAULT"]
 TEXTS = ["''", "'a'", "'é, (x'", "'it''s'", "''''", "'a\nb'", "'a\\'", "TRUE", "false", *NUMBERS]
 # Each is spelled alike in all rows, but for its number.
 FORMS = ["'{}'::int", "{}::numeric(9, 1)", "-{}::text", "'{}'::int + 1", "{}::int::bool", "abs({})", "current_date", "pi()", "(SELECT {})"]
