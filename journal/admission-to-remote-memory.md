@@ -51,6 +51,5 @@ does not walk at all if every node is full.
 
 ## What remains
 
-- A miss still brings 16 KiB from storage, and new pages are always sent to their homes.
-- The directory still takes 1 GiB for each TiB, hot or cold, and a cold primary or a new standby still learns all of it. Releasing cold ranges needs two
-  things first. Pins are taken without the latch, so no range can be zeroed without a grace period. And the allocator mixes trees, so few ranges are wholly cold.
+A miss still brings 16 KiB from storage, and new pages are always sent to their homes.
+The directory has [an entry of its own](bounded-directory.md).

@@ -18,7 +18,7 @@ constexpr io::Duration patience = 60s;
 
 struct Settings {
   cli::TargetOptions target;
-  uint64_t first_page = 4096;
+  uint64_t first_page = 32 * 1024;  // Tables may fill the first region.
   uint64_t pages = 100'000'000;
   int rewrite_seconds = 0;
   uint64_t rewrites_per_second = 150'000;
@@ -79,7 +79,7 @@ Status run(const Settings& settings, cli::Target& target) {
 int main(int argc, char** argv) {
   using namespace spillway;
   bench::Settings settings;
-  CLI::App app("Overwrites pages of a NEW, EMPTY cluster with empty ones.");
+  CLI::App app("OVERWRITES all but the first 512 MiB of a cluster with empty pages.");
   app.option_defaults()->always_capture_default();
   app.add_option("--dir", settings.target.directory, "Of a cluster made by `spillway up`");
   cli::add_access_flags(app, settings.target.access);

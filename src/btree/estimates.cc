@@ -36,8 +36,8 @@ struct RangeEstimator {
     const bool tries_slice = level == 0 && holds_all;
     ASSIGN_OR_RETURN(
         pool::SharedPage node,
-        navigator.latch(id, tries_slice ? pool::Need::span(keys) : pool::Need::whole(), deadline));
-    if (!is_node(*node, root, level.value_or(node->level()))) return SpanSize();
+        navigator.latch_if_written(id, tries_slice ? pool::Need::span(keys) : pool::Need::whole(), deadline));
+    if (!node || !is_node(*node, root, level.value_or(node->level()))) return SpanSize();
     if (tries_slice && !node->fences().contains_keys_before(keys.upper)) {
       node.release();
       return size_below(id, level, false);
@@ -83,8 +83,9 @@ Result<std::vector<PageId>> pick_leaves(pool::BufferPool& pool, RootId root, pag
   for (; level > 0; --level) {
     std::vector<PageId> children;
     for (const PageId id : picked) {
-      ASSIGN_OR_RETURN(const pool::SharedPage node, navigator.latch(id, pool::Need::whole(), deadline));
-      if (!is_node(*node, root, level)) continue;
+      ASSIGN_OR_RETURN(const pool::SharedPage node,
+                       navigator.latch_if_written(id, pool::Need::whole(), deadline));
+      if (!node || !is_node(*node, root, level)) continue;
       const auto [first, count] = Overlap(*node, keys);
       for (size_t i = 0; i < count; ++i) children.push_back(child_at(*node, first + i));
     }

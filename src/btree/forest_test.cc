@@ -148,6 +148,22 @@ TEST(Forest, ErasingEverythingShrinksTheTreeAndThePagesAreUsedAgain) {
   });
 }
 
+TEST(Forest, LargeTreesThatGrowSideBySideShareNoBlockOfTheDirectory) {
+  with_forest(64, [](TestForest& forest) {
+    constexpr uint64_t block_pages = pool::DirectoryOptions().block_pages;
+    const std::string large(4000, 'v');
+    const RootId other = must(forest->create_tree(io::no_deadline));
+    for (uint64_t i = 0; forest->allocated_pages() < 6 * block_pages; i += 4) {
+      for (const RootId root : {first_root, other}) ASSERT_OK(forest.apply(root, rows(i, 4, large)));
+    }
+    const auto tree_of = [&](uint64_t id) {
+      return must(forest.pool().pin(PageId{id}, pool::Need::whole(), io::no_deadline)).shared()->root();
+    };
+    for (uint64_t id = 3 * block_pages; id < 5 * block_pages; ++id)
+      ASSERT_EQ(tree_of(id), tree_of(round_down(id, block_pages))) << id;
+  });
+}
+
 // After a restart both wait for the map, and the split is then given the page that the merge has freed.
 TEST(Forest, ASplitWhoseLeafIsMergedAwayMeanwhileTriesAgain) {
   for (io::Duration head_start = 0ms; head_start < 20ms; head_start += 2ms) {

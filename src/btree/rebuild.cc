@@ -36,7 +36,7 @@ Result<Entries> write_level(Workshop& workshop, page::Shape shape, const Entries
   for (auto next = entries.begin(); next != entries.end(); shape.fences.lower = shape.fences.upper) {
     next = end_of_node(next, entries.end());
     shape.fences.upper = next == entries.end() ? Bytes() : next->first;
-    ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));
+    ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(shape.root, deadline));
     const PageId id = claim.id();
     PageGroup group = workshop.new_group(deadline);
     RETURN_IF_ERROR(prepare_to_add(id, {}, group));

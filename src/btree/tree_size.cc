@@ -34,8 +34,9 @@ Result<std::optional<uint64_t>> try_to_count_pages(pool::BufferPool& pool, RootI
       if (i % nodes_read_ahead == 0) {
         pool.prefetch(std::span(sample).subspan(i, std::min(nodes_read_ahead, sample.size() - i)));
       }
-      ASSIGN_OR_RETURN(const pool::SharedPage node, navigator.latch(sample[i], pool::Need::scan(), deadline));
-      if (!is_node(*node, root, level)) continue;  // It was merged away meanwhile.
+      ASSIGN_OR_RETURN(const pool::SharedPage node,
+                       navigator.latch_if_written(sample[i], pool::Need::scan(), deadline));
+      if (!node || !is_node(*node, root, level)) continue;  // It was merged away meanwhile.
       ++parent_count;
       child_count += node->size();
       for (size_t child = 0; level > 1 && child < node->size(); ++child)

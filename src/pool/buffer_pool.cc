@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "pool/eviction/directory_trimmer.h"
 #include "pool/eviction/probation_sizer.h"
 #include "pool/local/pool_state.h"
 #include "pool/misses/blind_writes.h"
@@ -35,15 +36,19 @@ struct BufferPool::Parts {
         const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
         is_inherited(options.inherited != nullptr),
-        state(options.inherited ? options.inherited : std::make_shared<PoolState>(frames_in(cache_bytes))),
+        state(options.inherited
+                  ? options.inherited
+                  : std::make_shared<PoolState>(frames_in(cache_bytes), options.directory.block_pages)),
         probation_sizer(environment, frames, counters),
         read_ahead_budget(frames.count() / 16),
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
-        versions(directory, storage, tail.start()),
+        versions(directory, storage, tail.start(), counters),
+        listings(directory, versions, remote, counters),
         forwarder(environment, directory, tail, remote, counters),
+        leeways(directory, options.role == PoolRole::primary),
         evictor(directory, frames, digests, leeways, tail, forwarder, remote, counters),
-        shared{directory, frames, evictor, versions, remote, tail, storage, counters},
+        shared{directory, frames, evictor, versions, listings, remote, tail, storage, counters},
         blind_writes(directory, leeways, digests, tail),
         screen(directory, digests, tail, options.holds_trees),
         standbys_fetches(options.role == PoolRole::primary ? nullptr : std::make_unique<OpenFetches>()),
@@ -55,7 +60,8 @@ struct BufferPool::Parts {
         loader(environment, parts_for_misses(), screen),
         receiver(environment, parts_for_misses(), screen, loader),
         remote(environment, options.cluster, options.epoch, options.lineage, receiver, state->seating),
-        refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}) {
+        trimmer(environment, options.directory, *state, forwarder, remote, counters),
+        refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}, trimmer) {
     if (state->end != PageId{0}) versions.note_in_use(PageId{raw(state->end) - 1});
     forwarder.start();
   }
@@ -63,6 +69,7 @@ struct BufferPool::Parts {
   // The loader and the remote tier call each other, so both must be still before either goes.
   ~Parts() {
     refill.stop();
+    trimmer.stop();
     forwarder.stop();
     receiver.stop();
     loader.stop();
@@ -78,15 +85,11 @@ struct BufferPool::Parts {
 
   // Only misses know of the primary's nodes, so nothing is ever parked, forwarded or refilled there.
   Loader::Parts parts_for_misses() {
-    return {directory,
-            frames,
-            evictor,
-            versions,
-            primarys_nodes ? *primarys_nodes : remote,
-            shared.tail,
-            shared.storage,
-            counters,
-            standbys_fetches.get()};
+    return {directory,   frames,
+            evictor,     versions,
+            listings,    primarys_nodes ? *primarys_nodes : remote,
+            shared.tail, shared.storage,
+            counters,    standbys_fetches.get()};
   }
 
   const uint64_t cache_bytes;
@@ -101,8 +104,9 @@ struct BufferPool::Parts {
   FrameBudget budget;
   FrameBudget keeping_budget;
   Versions versions;
+  Listings listings;
   Forwarder forwarder;
-  Leeways leeways;  // Not inherited: a standby changes absent pages without it.
+  Leeways leeways;
   Evictor evictor;
   const Loader::Parts shared;
   BlindWrites blind_writes;
@@ -112,6 +116,7 @@ struct BufferPool::Parts {
   Loader loader;
   Receiver receiver;
   memory::RemoteTier remote;
+  DirectoryTrimmer trimmer;
   Refill refill;
 };
 
@@ -142,6 +147,12 @@ Result<SharedPage> BufferPool::await_shared(PageId id, const Need& need, io::Dea
 
 Status BufferPool::await_whole_group(Lsn record, io::Deadline deadline) {
   return parts_->standbys_fetches ? parts_->shared.tail.wait_durable(record, deadline) : Status();
+}
+
+Result<bool> BufferPool::await_replay_of_missing(PageId id, io::Deadline deadline) {
+  if (!parts_->standbys_fetches) return false;
+  RETURN_IF_ERROR(parts_->loader.await_replay(id, {no_lsn, no_lsn}, deadline));
+  return true;
 }
 
 SharedPage BufferPool::try_shared(PageId id, const Need& need) {
@@ -184,6 +195,11 @@ std::optional<Lsn> BufferPool::version_of(PageId id) {
   if (entry.residence.is_absent() || entry.residence.is_freed()) return entry.residence.version();
   if (entry.residence.is_unknown() || page->kind() == page::Kind::blank) return std::nullopt;
   return page->lsn();
+}
+
+bool BufferPool::may_have_changed_since(PageId id, Lsn position) {
+  const Lsn version = version_of(id).value_or(no_lsn);
+  return version != no_lsn ? version >= position : parts_->directory.floor_of(id) > position;  // D4.
 }
 
 std::optional<LeafState> BufferPool::state_of(PageId leaf, const Sighting& sighting) {
@@ -292,7 +308,8 @@ void BufferPool::set_other_pool(const std::vector<memory::Member>& members) {
 std::vector<memory::MemberStatus> BufferPool::memory_nodes() const { return parts_->remote.members(); }
 
 Internals BufferPool::internals() {
-  return {parts_->refill.context(), parts_->digests, parts_->screen, parts_->loader};
+  return {parts_->refill.context(), parts_->digests, parts_->screen,
+          parts_->loader,           parts_->trimmer, parts_->refill};
 }
 
 std::shared_ptr<PoolState> BufferPool::state() const { return parts_->state; }
@@ -364,6 +381,9 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("remote_copies_unproven_total",
         "Copies that only storage could vouch for, and that were read from there", counters.unproven_copies);
   count("refilled_pages_total", "Pages taken to their home in the background", counters.refilled_pages);
+  count("versions_learned_total", "Entries of the page directory that were read from storage",
+        counters.learned_versions);
+  count("versions_forgotten_total", "Entries that it gave up as cold", counters.forgotten_versions);
   show("pages_to_refill", "Pages whose copy is lost or away from its home", parts_->refill.pages_to_go());
   show("refill_under_way", "1 from a change of the memory nodes until the refill has ended",
        parts_->refill.is_balanced() ? 0 : 1);

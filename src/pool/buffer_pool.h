@@ -55,6 +55,7 @@ struct PoolOptions {
   bool holds_trees = true;  // Only a test of the pool by itself has pages that no parent can vouch for.
   std::shared_ptr<PoolState> inherited;  // Of a pool of the same size that has been destroyed.
   PoolRole role = PoolRole::primary;
+  DirectoryOptions directory;
 };
 
 // The counters of `spillway status`.
@@ -91,6 +92,9 @@ class BufferPool {
   Result<SharedPage> await_shared(PageId id, const Need& need, io::Deadline deadline);
   // A standby applies a group page by page. This returns when all pages show the group of that record.
   Status await_whole_group(Lsn record, io::Deadline deadline);
+  // On a standby, a page is also not_found if it has been freed further on in the log, where the stores are
+  // already. This waits for the page's next record. False on a primary.
+  Result<bool> await_replay_of_missing(PageId id, io::Deadline deadline);
   // The cheap way to a resident page: no pin, and no suspension. Empty if pin() would have to wait.
   SharedPage try_shared(PageId id, const Need& need = Need::whole());
   // The same for a writer. It is also empty if the latch stays taken for some microseconds, so the caller may
@@ -106,6 +110,8 @@ class BufferPool {
 
   // The LSN of the page's last record, wherever the page is. Nothing if that has yet to be learned.
   std::optional<Lsn> version_of(PageId id);
+  // For a position that this pool has seen. It asks nobody, and so is true in doubt.
+  bool may_have_changed_since(PageId id, Lsn position);
 
   // ---- Blind writes (misses/blind_writes.h). None of these suspends.
   // Nothing if the leaf takes none, or may have been split or merged since it was sighted.

@@ -252,24 +252,25 @@ class RandomFaults : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomFaults, EveryReadSeesTheLatestChangeAndNoneWaitsLong) {
   const uint64_t seed = GetParam();
-  SimulatedPool::run({.seed = seed,
-                      .frames = 16 + seed % 3 * 16,
-                      .pages = 80,
-                      .memory_nodes = 3,
-                      .node_pages = 20 + seed % 2 * 80},
-                     [](SimulatedPool& rig) {
-                       for (int fault = 0; fault < 15; ++fault) {
-                         inflict_a_fault(rig);
-                         const auto longest_wait =
-                             rig.work_for(rig.simulation().random().between(1ms, 150ms));
-                         ASSERT_OK(longest_wait);
-                         ASSERT_LT(*longest_wait, 250ms);
-                       }
-                       EXPECT_OK(rig.pages().check_all());
-                     });
+  SimulatedPool::run(
+      {.seed = seed,
+       .frames = 16 + seed % 3 * 16,
+       .pages = 80,
+       .memory_nodes = 3,
+       .node_pages = 20 + seed % 2 * 80,
+       .directory = seed < 100 ? DirectoryOptions() : DirectoryOptions{uint64_t{1} << seed % 3, 0, 1ms}},
+      [](SimulatedPool& rig) {
+        for (int fault = 0; fault < 15; ++fault) {
+          inflict_a_fault(rig);
+          const auto longest_wait = rig.work_for(rig.simulation().random().between(1ms, 150ms));
+          ASSERT_OK(longest_wait);
+          ASSERT_LT(*longest_wait, 250ms);
+        }
+        EXPECT_OK(rig.pages().check_all());
+      });
 }
 
-INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 100));
+INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 140));
 
 TEST(Outage, ManyMoreMissesThanThereAreReadersAllHearOfItWithinSeconds) {
   constexpr size_t misses = 1000;

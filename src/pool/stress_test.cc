@@ -1,6 +1,7 @@
 // Real threads and sockets, for the races that a simulation on one thread cannot have.
 #include <spdlog/spdlog.h>
 
+#include "base/readings.h"
 #include "base/testing/status_matchers.h"
 #include "io/real/environment.h"
 #include "log/testing/in_process_storage.h"
@@ -12,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void stress(io::Environment& environment, size_t frames) {
+void stress(io::Environment& environment, size_t frames, const DirectoryOptions& directory = {}) {
   constexpr ClusterId cluster{1};
   std::vector<std::unique_ptr<memory::Node>> nodes(3);
   std::vector<memory::Member> members(nodes.size());
@@ -28,9 +29,10 @@ void stress(io::Environment& environment, size_t frames) {
                   {.cluster = cluster,
                    .epoch = Epoch{1},
                    .cache_bytes = frames * page::page_bytes,
-                   .holds_trees = false});
+                   .holds_trees = false,
+                   .directory = directory});
   pool.set_memory_nodes(members);
-  CounterPages pages(frames * 4);
+  CounterPages pages(frames * (directory.limit_pages ? 64 : 4));
   pages.attach(pool, storage.tail());
   ASSERT_OK(pages.format_all());
 
@@ -50,6 +52,7 @@ void stress(io::Environment& environment, size_t frames) {
   }
   EXPECT_OK(pages.check_all());
   EXPECT_GT(pool.statistics().evictions, 1000);
+  EXPECT_EQ(metric_of(pool, "versions_forgotten_total") > 0, directory.limit_pages.has_value());
 }
 
 class PoolStress : public testing::TestWithParam<size_t> {};
@@ -61,6 +64,12 @@ TEST_P(PoolStress, ThreadsAgreeWithTheModelWhileMemoryNodesAreReplaced) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Frames, PoolStress, testing::Values(16, 128));
+
+TEST(DirectoryStress, ThreadsAgreeWithTheModelWhileBlocksAreForgotten) {
+  spdlog::set_level(spdlog::level::err);
+  io::RealEnvironment environment({.workers = 4});
+  environment.run([&] { stress(environment, 16, {.block_pages = 2, .limit_pages = 0, .idle_time = 100us}); });
+}
 
 }  // namespace
 }  // namespace spillway::pool

@@ -64,6 +64,13 @@ Result<pool::SharedPage> Navigator::latch(PageId id, const pool::Need& need, io:
   return page;
 }
 
+Result<pool::SharedPage> Navigator::latch_if_written(PageId id, const pool::Need& need,
+                                                     io::Deadline deadline) {
+  Result<pool::SharedPage> page = latch(id, need, deadline);
+  if (page.status().is(Code::not_found)) return pool::SharedPage();
+  return page;
+}
+
 // Returns no_hint if the node has no child for the key.
 PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& destination) {
   const bool backward = destination.just_before_key;
@@ -135,6 +142,10 @@ Result<pool::SharedPage> Navigator::find(const Destination& destination, io::Dea
     // attempt, no race was lost, and no attempt will fare better. That is so if one of them was released
     // without some redo.
     if (turn == previous) {
+      if (turn.child_version == no_lsn) {
+        ASSIGN_OR_RETURN(const bool has_changed, pool_.await_replay_of_missing(turn.child, deadline));
+        if (has_changed) continue;
+      }
       misfits_.add();
       return misfit_error(turn.child, turn.parent);
     }

@@ -52,6 +52,8 @@ class Navigator {
   Glimpse peek(RootId root, Bytes key, Order order, std::string* upper = nullptr);
 
   Result<pool::SharedPage> latch(PageId id, const pool::Need& need, io::Deadline deadline);
+  // For a pointer that may be stale. Empty if the page is not_found, as a free one may be on a standby.
+  Result<pool::SharedPage> latch_if_written(PageId id, const pool::Need& need, io::Deadline deadline);
 
   // How often find() has failed because a page does not fit its parent.
   uint64_t misfits() const { return misfits_.value(); }

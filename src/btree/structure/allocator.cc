@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/memory_account.h"
 #include "btree/access/node.h"
 #include "btree/structure/region_map.h"
 #include "io/tasks/preemption.h"
@@ -15,6 +16,8 @@ namespace {
 static_assert(pages_per_region == pool::Directory::pages_per_region);
 
 constexpr Bytes totals_key = "totals";
+constexpr uint64_t pages_per_block = pool::DirectoryOptions().block_pages;
+constexpr size_t most_growing_trees = 4096;
 
 bool has_duplicates(std::span<const PageId> ids) {
   if (ids.size() < 2) return false;
@@ -46,7 +49,7 @@ void Allocator::format_totals(const Totals& totals, page::GroupBuilder& redo) {
 }
 
 Allocator::Claim::~Claim() {
-  if (allocator_ != nullptr) allocator_->make_available(id_);
+  if (allocator_ != nullptr) allocator_->give_back(tree_, id_);
 }
 
 Status Allocator::open(RootId first_root, io::Deadline deadline) {
@@ -101,18 +104,55 @@ Status Allocator::write_first_pages(RootId first_root, io::Deadline deadline) {
   return {};
 }
 
-std::optional<Allocator::Claim> Allocator::take_available() {
+std::optional<Allocator::Claim> Allocator::take_available(RootId tree) {
+  const ChargedTo nobody(nullptr);
   const std::lock_guard guard(latch_);
-  for (auto region = available_.begin(); region != available_.end(); region = available_.erase(region)) {
-    for (size_t index = region->second._Find_first(); index < pages_per_region;
-         index = region->second._Find_next(index)) {
-      region->second.reset(index);
-      const PageId id{region->first * pages_per_region + index};
-      if (!is_own_page(id) && id != page_of(first_root_))
-        return Claim(*this, id);  // Otherwise the map was forged.
+  Growth& growth = growth_of(tree);
+  const bool takes_block = growth.claims >= pages_per_block && tree != no_root;
+  while (growth.reserved.empty() && !available_.empty()) {
+    auto& [region, is_free] = *available_.begin();
+    const size_t first = is_free._Find_first();
+    if (first == pages_per_region) {
+      available_.erase(available_.begin());
+      continue;
+    }
+    for (size_t index = takes_block ? round_up(first + 1, pages_per_block) : first + 1; index-- > first;) {
+      const PageId id{region * pages_per_region + index};
+      // Only a forged map calls those pages free.
+      if (is_free[index] && !is_own_page(id) && id != page_of(first_root_)) growth.reserved.push_back(id);
+      is_free.reset(index);
     }
   }
-  return std::nullopt;
+  if (growth.reserved.empty()) return std::nullopt;
+  const PageId id = growth.reserved.back();
+  growth.reserved.pop_back();
+  ++growth.claims;
+  return Claim(*this, tree, id);
+}
+
+void Allocator::give_back(RootId tree, PageId id) {
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard guard(latch_);
+  Growth& growth = growth_of(tree);
+  growth.reserved.push_back(id);
+  if (growth.claims <= pages_per_block || tree == no_root) end_reservation(growth);
+}
+
+Allocator::Growth& Allocator::growth_of(RootId tree) {
+  if (growths_.size() == most_growing_trees && !growths_.contains(tree)) {
+    const auto neighbour = growths_.upper_bound(tree);
+    end_growth((neighbour == growths_.end() ? growths_.begin() : neighbour)->first);
+  }
+  return growths_[tree];
+}
+
+void Allocator::end_growth(RootId tree) {
+  if (const auto growth = growths_.extract(tree)) end_reservation(growth.mapped());
+}
+
+void Allocator::end_reservation(Growth& growth) {
+  for (const PageId id : growth.reserved) available_[region_of(id)].set(raw(id) % pages_per_region);
+  growth.reserved.clear();
 }
 
 void Allocator::make_available(PageId id) {
@@ -121,18 +161,19 @@ void Allocator::make_available(PageId id) {
   if (region_of(id) >= unread_regions_) available_[region_of(id)].set(raw(id) % pages_per_region);
 }
 
-Result<Allocator::Claim> Allocator::claim(io::Deadline deadline) {
-  if (std::optional<Claim> claim = take_available()) return *std::move(claim);
+Result<Allocator::Claim> Allocator::claim(RootId tree, io::Deadline deadline) {
+  if (std::optional<Claim> claim = take_available(tree)) return *std::move(claim);
   std::optional<Result<Claim>> found;
-  const Status searched = searches_.run(deadline, [&] { return found.emplace(search(deadline)).status(); });
+  const Status searched =
+      searches_.run(deadline, [&] { return found.emplace(search(tree, deadline)).status(); });
   if (!found) return searched;
   return *std::move(found);
 }
 
-Result<Allocator::Claim> Allocator::search(io::Deadline deadline) {
+Result<Allocator::Claim> Allocator::search(RootId tree, io::Deadline deadline) {
   // A commit waits for this search, so it grows the database rather than read thousands of maps.
   for (size_t maps_to_read = 16;;) {
-    if (std::optional<Claim> claim = take_available()) return *std::move(claim);
+    if (std::optional<Claim> claim = take_available(tree)) return *std::move(claim);
     if (unread_regions_ > 0 && maps_to_read > 0) {
       --maps_to_read;
       RETURN_IF_ERROR(read_map(unread_regions_ - 1, deadline));
@@ -204,6 +245,10 @@ Status Allocator::record(std::span<const PageId> ids, Use old_use, Use use, Page
     totals.used_pages -= ids.size();
     // Whoever claims one now must latch the map too, and so comes after this group in the log.
     for (const PageId id : ids) make_available(id);
+    if (old_use != Use::part) {
+      const std::lock_guard guard(latch_);
+      for (const PageId id : ids) end_growth(RootId{static_cast<uint32_t>(raw(id))});
+    }
   }
   change_region_map(map, ids, use, group.redo());
   write_totals(group[totals_page], totals, group.redo());

@@ -7,6 +7,8 @@
 //   L4. Its pages are checked whenever they are read, and record() checks what it changes. So one that a
 //       storage node has forged is an error, which changes nothing.
 //   L5. Its pages follow from the others. So it opens without the totals, and can rebuild any of its pages.
+//   L6. A tree that keeps growing takes the free ids of a whole block of the page directory at a time. So a
+//       table that goes cold shares few blocks with one that stays hot, and the directory can forget them.
 #pragma once
 
 #include <atomic>
@@ -14,6 +16,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "btree/access/page_group.h"
 #include "btree/structure/region_map.h"
@@ -30,8 +33,9 @@ class Allocator {
 
   class Claim {
    public:
-    Claim(Allocator& allocator, PageId id) : allocator_(&allocator), id_(id) {}
-    Claim(Claim&& other) noexcept : allocator_(std::exchange(other.allocator_, nullptr)), id_(other.id_) {}
+    Claim(Allocator& allocator, RootId tree, PageId id) : allocator_(&allocator), tree_(tree), id_(id) {}
+    Claim(Claim&& other) noexcept
+        : allocator_(std::exchange(other.allocator_, nullptr)), tree_(other.tree_), id_(other.id_) {}
     Claim& operator=(Claim&&) = delete;
     ~Claim();
 
@@ -40,6 +44,7 @@ class Allocator {
    private:
     friend class Allocator;
     Allocator* allocator_;
+    RootId tree_;
     PageId id_;
   };
 
@@ -61,8 +66,8 @@ class Allocator {
   // In a new database it writes its first pages, and `first_root` as an empty tree.
   Status open(RootId first_root, io::Deadline deadline);
 
-  // The lowest free id that it knows of.
-  Result<Claim> claim(io::Deadline deadline);
+  // The lowest free id that it knows of, but for L6. A new root is of no_root.
+  Result<Claim> claim(RootId tree, io::Deadline deadline);
 
   // Pins what record() and use_of() need for the region of `id`.
   static Status pin_for(PageId id, PageGroup& group);
@@ -79,11 +84,22 @@ class Allocator {
   uint64_t used_pages() const { return used_pages_.load(std::memory_order_relaxed); }
 
  private:
-  std::optional<Claim> take_available();
+  struct Growth {
+    uint64_t claims = 0;
+    std::vector<PageId> reserved;  // The lowest comes last.
+  };
+
+  std::optional<Claim> take_available(RootId tree);
+  // These three need the latch.
+  Growth& growth_of(RootId tree);
+  void end_growth(RootId tree);
+  void end_reservation(Growth& growth);
+
+  void give_back(RootId tree, PageId id);
   void make_available(PageId id);
   Status write_first_pages(RootId first_root, io::Deadline deadline);
   Result<Totals> count_totals(io::Deadline deadline);
-  Result<Claim> search(io::Deadline deadline);
+  Result<Claim> search(RootId tree, io::Deadline deadline);
   Status read_map(uint64_t region, io::Deadline deadline);
   Status add_region(io::Deadline deadline);
 
@@ -97,6 +113,7 @@ class Allocator {
   Latch latch_;
   uint64_t unread_regions_ = 0;  // The regions below this one. Changed under both.
   std::map<uint64_t, std::bitset<pages_per_region>> available_;
+  std::map<RootId, Growth> growths_;  // L6.
 };
 
 }  // namespace spillway::btree

@@ -111,7 +111,7 @@ Status withhold_pages(Workshop& workshop, RootId root, io::Deadline deadline) {
 }
 
 Result<TreeName> plant_tree(Workshop& workshop, io::Deadline deadline, page::Confidential confidential) {
-  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(deadline));
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop.allocator.claim(no_root, deadline));
   const PageId id = claim.id();
   const RootId root{static_cast<uint32_t>(raw(id))};
   PageGroup group = workshop.new_group(deadline);

@@ -37,7 +37,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   if (parent_id.status().is(Code::not_found)) return Overflow();
   RETURN_IF_ERROR(parent_id.status());
 
-  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(node.root, deadline));
   const PageId right_id = claim.id();
   if (right_id == id || right_id == *parent_id) return Overflow();  // A merge has freed it meanwhile.
   PageGroup group = workshop_.new_group(deadline);
@@ -69,7 +69,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
 
 // The root never moves. Its content goes to a new only child, which can then be split like any other.
 Status Splitter::push_root_down(const Destination& node, Chooser choose, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(deadline));
+  ASSIGN_OR_RETURN(Allocator::Claim claim, workshop_.allocator.claim(node.root, deadline));
   const PageId child_id = claim.id();
   PageGroup group = workshop_.new_group(deadline);
   RETURN_IF_ERROR(prepare_to_add(child_id, {page_of(node.root)}, group));

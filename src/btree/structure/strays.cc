@@ -35,7 +35,7 @@ class StraySearch {
     }
     for (PageId id{}; raw(id) < is_unnamed_.size(); id = id + 1) {
       RETURN_IF_ERROR(io::preemption_point());
-      if (is_unnamed_[raw(id)] && workshop_.pool.version_of(id).value_or(no_lsn) < found_.as_of)
+      if (is_unnamed_[raw(id)] && !workshop_.pool.may_have_changed_since(id, found_.as_of))
         found_.pages.push_back(id);
     }
     return std::move(found_);

@@ -56,7 +56,7 @@ PoolReport Briefer::report_on(const std::string& zone) const {
 std::string Briefer::brief(const StandbyReport& standby) {
   txn::Briefing briefing =
       txn::DatabaseParts::brief(database_, environment_, standby.wants_opening,
-                                standby.wants_heat ? std::optional(PageId{standby.heat_from}) : std::nullopt);
+                                standby.wants_heat ? std::optional(standby.heat_from) : std::nullopt);
   standbys_[standby.name] = {standby, io::now()};
   const auto is_near = [&](const io::Address& keeper) { return zones_of_keepers_[keeper] == standby.zone; };
   std::ranges::rotate(briefing.keepers, std::ranges::find_if(briefing.keepers, is_near));

@@ -85,7 +85,7 @@ Result<txn::Briefing> Standby::ask(const NodeRecord& node) {
                              .is_warm = is_warm(),
                              .wants_opening = follower_ == nullptr,
                              .wants_heat = seen_.wanted_heat.has_value(),
-                             .heat_from = raw(seen_.wanted_heat.value_or(PageId{0})),
+                             .heat_from = seen_.wanted_heat.value_or(0),
                              .memory_links = links_to(seen_.memory_nodes),
                              .pool = {.pages_to_refill = seen_.pool.pages_to_refill,
                                       .refill_seconds_left = seen_.pool.refill_seconds_left,

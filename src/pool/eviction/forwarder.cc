@@ -93,21 +93,22 @@ void Forwarder::forward_groups(Lsn from) {
 // The page cannot be parked meanwhile, for it is not older than position().
 void Forwarder::forward(const page::Record& record) {
   if (raw(record.page) >= Directory::max_pages) return;  // A note for storage, not a page of ours.
-  std::atomic<Holder>& believed = directory_[record.page].holder;
-  Holder holder = believed.load(std::memory_order_relaxed);
+  // It is looked up each time, since submit() may suspend (D1).
+  const auto believed = [&]() -> std::atomic<Holder>& { return directory_[record.page].holder; };
+  Holder holder = believed().load(std::memory_order_relaxed);
   if (page::frees_page(record.kind)) {
     // If the page has no holder, its home may still have a copy that has missed some redo.
     const Holder node =
         remote_.health_of(holder) == memory::Health::down ? remote_.home_of(record.page) : holder;
     submit(node, {memory::Action::drop, record.page, record.lsn});
-    believed.compare_exchange_strong(holder, Holder::nobody());
+    believed().compare_exchange_strong(holder, Holder::nobody());
     return;
   }
   if (directory_.withheld().contains(record.page, record.lsn)) return;
   if (page::replaces_page(record.kind)) {
     const Holder home = remote_.home_of(record.page);
     if (holder != home) remote_.submit(holder, {memory::Action::drop, record.page, record.lsn});
-    believed = holder = home;
+    believed() = holder = home;
   }
   if (holder == Holder::nobody()) return;
   const Bytes encoded(record.payload.data() - sizeof(page::RecordHeader), record.encoded_size());
@@ -116,7 +117,7 @@ void Forwarder::forward(const page::Record& record) {
     return;
   }
   // The refill may have given the page another holder meanwhile.
-  if (believed.compare_exchange_strong(holder, Holder::nobody())) counters_.lost_copies.add();
+  if (believed().compare_exchange_strong(holder, Holder::nobody())) counters_.lost_copies.add();
 }
 
 // A load can outrun a healthy node for a moment, and its pages should not be lost to that.

@@ -21,6 +21,8 @@ struct Counters {
   Counter unproven_copies;
   Counter rejected_copies;
   Counter refilled_pages;
+  Counter learned_versions;
+  Counter forgotten_versions;
   Histogram miss_waits;
   Histogram storage_read_times;
   ReuseSampler reuse;

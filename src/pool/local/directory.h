@@ -1,17 +1,25 @@
-// The page directory: 16 bytes for every page, in a flat array indexed by page id.
-//   D1. An entry never moves and is never reused, so a pointer to it needs no revalidation. That is
-//       why a page's latch and pins live here and not in its frame.
+// The page directory: an entry of 16 bytes for every page in or near the hot data. Entries come in blocks of
+// consecutive pages, and a flat table leads from a page's id to its block (journal/bounded-directory.md).
+//   D1. An entry never moves. A pointer to it needs no revalidation until its task suspends, or for as long
+//   as
+//       that has a pin on the page or a Hold. That is why a page's latch and pins live here and not in its
+//       frame.
 //   D2. While a page is not resident, its entry holds the page's exact version, or says that the
 //       version has yet to be learned from storage (R8). While it is resident, the page holds it.
 //       A page that is free has a version too, but no copy anywhere.
 //   D3. `holder` is a hint. If it is wrong, a fetch comes back empty or fails its check.
+//   D4. A block that is forgotten leaves a floor: a durable position after all versions that it had. So a
+//       store that lags cannot pass off an older version as the latest when the block is learned again.
 #pragma once
 
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -21,6 +29,7 @@
 #include "base/units.h"
 #include "memory/holder.h"
 #include "page/page.h"
+#include "pool/local/directory_options.h"
 #include "pool/local/page_latch.h"
 #include "pool/local/withheld_pages.h"
 
@@ -115,8 +124,18 @@ struct Entry {
 
 static_assert(sizeof(Entry) == 16);
 
-// Any thread may call it. It takes memory only for the stretches of ids that are in use.
+// Tasks on any worker may call it.
 class Directory {
+  // Its entries follow it, and then a byte for each (Leeways).
+  struct alignas(cache_line_bytes) Block {
+    Lsn floor;  // From when it was last forgotten.
+    size_t number;
+    std::atomic<uint32_t> holds;
+    std::atomic<bool> is_learned;
+
+    Entry* entries() { return reinterpret_cast<Entry*>(this + 1); }
+  };
+
  public:
   static constexpr uint64_t max_pages = uint64_t{1} << 32;  // 64 TiB.
   // Ids are given out in regions, one after the other, and one of the first pages of each stays in use. So
@@ -126,40 +145,122 @@ class Directory {
   // The totals, and the map of each region.
   static bool is_allocator_page(PageId id) { return id == PageId{0} || raw(id) % pages_per_region == 1; }
 
-  // Null if no page near it has been looked at yet.
+  // Keeps a page's block from being forgotten. Unlike a pin, it lets the page leave the cache.
+  class Hold {
+   public:
+    Hold(Directory& directory, PageId id) : block_(directory.block_of(id)) { ++block_.holds; }
+    Hold(const Hold&) = delete;
+    Hold& operator=(const Hold&) = delete;
+    ~Hold() { --block_.holds; }
+
+    bool is_learned() const { return block_.is_learned; }
+    void mark_learned() { block_.is_learned = true; }
+
+   private:
+    Block& block_;
+  };
+
+  explicit Directory(uint64_t block_pages = DirectoryOptions().block_pages);
+
+  // These two count as a use of the page's block, and add it if there is none.
+  Entry& operator[](PageId id) { return block_of(id).entries()[raw(id) & index_mask_]; }
+  uint8_t& leeway_code(PageId id) { return leeway_codes_of(block_of(id))[raw(id) & index_mask_]; }
+
+  // These do neither. Null if the block is not there, or is about to be forgotten.
   Entry* find(PageId id) {
-    if (raw(id) >= max_pages) return nullptr;
-    Entry* const chunk = chunks_[raw(id) / entries_per_chunk].load(std::memory_order_acquire);
-    return chunk == nullptr ? nullptr : &chunk[raw(id) % entries_per_chunk];
+    Block* const block = find_block(id);
+    return block == nullptr ? nullptr : &block->entries()[raw(id) & index_mask_];
   }
+  // Whether all versions in the page's block are known.
+  bool is_learned(PageId id) {
+    const Block* const block = find_block(id);
+    return block != nullptr && block->is_learned;
+  }
+  Lsn floor_of(PageId id) const;  // D4.
 
-  Entry& operator[](PageId id) {
-    CHECK(raw(id) < max_pages);
-    Entry* chunk = chunks_[raw(id) / entries_per_chunk].load(std::memory_order_acquire);
-    if (chunk == nullptr) [[unlikely]] {
-      chunk = add_chunk(raw(id) / entries_per_chunk);
-    }
-    return chunk[raw(id) % entries_per_chunk];
-  }
+  uint64_t block_pages() const { return index_mask_ + 1; }
+  PageId first_of_block(PageId id) const { return PageId{raw(id) & ~index_mask_}; }
+  uint64_t size_pages() const { return block_count_ * block_pages(); }
+  // For walks. Each block has a number below this for as long as it stays.
+  size_t block_numbers() const;
+  // Its first page. Nothing if the number is vacant.
+  std::optional<PageId> block_numbered(size_t number) const;
 
-  std::span<char> memory_of_region(PageId first) {
-    CHECK(raw(first) % pages_per_region == 0);
-    return {reinterpret_cast<char*>(&(*this)[first]), pages_per_region * sizeof(Entry)};
-  }
+  // One task forgets blocks, in two steps. Between them, all tasks that were running must suspend or end
+  // (D1). A block is closed if nobody has used it since the last such call, none of its pages is resident,
+  // pinned or being fetched, and all their redo lies before `forwarded`. Any use opens it again, and forget()
+  // then fails.
+  bool close_if_unused(PageId first, Lsn forwarded);
+  bool forget(PageId first, Lsn forwarded);
+
+  // Memory that the next blocks will take and that nobody has touched. Empty if there is enough that is not.
+  std::span<char> take_memory_to_populate();
+  // That of forgotten blocks is used again, and is not given back to the system.
   size_t memory_bytes() const;
 
   WithheldPages& withheld() { return withheld_; }
 
  private:
   static constexpr size_t chunk_bytes = 2 * MiB;  // One huge page.
-  static constexpr size_t entries_per_chunk = chunk_bytes / sizeof(Entry);
 
-  Entry* add_chunk(size_t index);
+  // A lookup has to test for a missing block anyway. So it learns at no cost that it is the first to use a
+  // block that is being watched.
+  enum class State : uint8_t { none, open, watched, closed };
 
-  std::vector<std::atomic<Entry*>> chunks_{max_pages / entries_per_chunk};
-  mutable std::mutex growth_mutex_;
-  std::vector<std::unique_ptr<LazyMemory>> mappings_;
-  WithheldPages withheld_;
+  // A block and its state, or else the floor, in one word. All zeros is that of a block that never was.
+  class Slot {
+   public:
+    explicit Slot(Lsn floor) : word_(raw(floor) << state_bits) {}
+    Slot(Block* block, State state) : word_(reinterpret_cast<uintptr_t>(block) | raw(state)) {}
+
+    State state() const { return static_cast<State>(word_ & state_mask); }
+    Block* block() const { return reinterpret_cast<Block*>(word_ & ~state_mask); }
+    Lsn floor() const { return Lsn{word_ >> state_bits}; }
+
+   private:
+    static constexpr int state_bits = 2;
+    static constexpr uint64_t state_mask = (1 << state_bits) - 1;
+
+    uint64_t word_;
+  };
+
+  std::atomic<Slot>& slot_of(PageId id) const { return slots_[raw(id) >> block_bits_]; }
+  Block& block_of(PageId id) {
+    CHECK(raw(id) < max_pages);
+    const Slot seen = slot_of(id).load(std::memory_order_acquire);
+    if (seen.state() != State::open) [[unlikely]] {
+      return *open_block(id);
+    }
+    return *seen.block();
+  }
+  Block* find_block(PageId id) {
+    if (raw(id) >= max_pages) return nullptr;
+    const Slot seen = slot_of(id).load(std::memory_order_acquire);
+    return seen.state() == State::open || seen.state() == State::watched ? seen.block() : nullptr;
+  }
+  uint8_t* leeway_codes_of(Block& block) const {
+    return reinterpret_cast<uint8_t*>(block.entries() + block_pages());
+  }
+
+  Block* open_block(PageId id);
+  void add_block(PageId id);
+  size_t block_bytes() const;
+  size_t blocks_per_chunk() const { return chunk_bytes / block_bytes(); }
+  bool change_state(PageId first, State from, State to);
+  std::optional<Lsn> floor_if_idle(Block& block, Lsn forwarded) const;
+
+  LazyMemory slot_memory_;
+  std::atomic<Slot>* const slots_;
+  const int block_bits_;
+  const uint64_t index_mask_;
+
+  alignas(cache_line_bytes) mutable std::mutex growth_mutex_;
+  std::vector<std::unique_ptr<LazyMemory>> chunks_;
+  std::deque<std::optional<PageId>> first_pages_;  // By the blocks' numbers.
+  std::deque<size_t> vacant_numbers_;
+  std::set<size_t> touched_slot_pages_;
+  std::atomic<uint64_t> block_count_ = 0;
+  alignas(cache_line_bytes) WithheldPages withheld_;
 };
 
 }  // namespace spillway::pool

@@ -10,7 +10,7 @@
 namespace spillway::pool {
 
 struct PoolState {
-  explicit PoolState(size_t frame_count) : frames(frame_count) {}
+  PoolState(size_t frame_count, uint64_t block_pages) : directory(block_pages), frames(frame_count) {}
 
   Directory directory;
   Frames frames;

@@ -12,8 +12,7 @@ using memory::Holder;
 
 // Under the latch, so that a drop cannot overtake a later park of the same version. True if it drops a stale
 // copy.
-bool reconcile(const memory::ListedPage& copy, Holder node, Entry& entry, memory::RemoteTier& remote) {
-  const std::lock_guard lock(entry.latch);
+bool adopt_or_drop(const memory::ListedPage& copy, Holder node, Entry& entry, memory::RemoteTier& remote) {
   Holder holder = entry.holder;
   if (holder == node) return false;
   const Lsn version = version_to_keep(entry);
@@ -33,18 +32,38 @@ bool reconcile(const memory::ListedPage& copy, Holder node, Entry& entry, memory
 
 }  // namespace
 
-size_t reconcile_listing(Bytes listing, Holder node, PageId end, Directory& directory,
-                         memory::RemoteTier& remote) {
-  size_t stale = 0;
+bool Listings::try_reconcile(const memory::ListedPage& copy, Holder node) {
+  Entry* const entry = directory_.find(copy.id);
+  if (entry == nullptr) return false;
+  const std::lock_guard lock(entry->latch);
+  if (entry->residence.is_unknown()) return false;
+  if (adopt_or_drop(copy, node, *entry, remote_)) counters_.rejected_copies.add();
+  return true;
+}
+
+void Listings::reconcile(Bytes listing, Holder node) {
   for (Decoder in(listing); in.rest().size() >= sizeof(memory::ListedPage);) {
     const auto copy = in.get<memory::ListedPage>();
-    if (copy.id < end) {
-      stale += reconcile(copy, node, directory[copy.id], remote) ? 1 : 0;
-    } else {
-      remote.submit(node, {Action::drop, copy.id, copy.version});
+    if (copy.id >= versions_.end()) {
+      remote_.submit(node, {Action::drop, copy.id, copy.version});
+    } else if (!try_reconcile(copy, node)) {
+      const std::lock_guard lock(latch_);
+      set_aside_[node].push_back(copy);
     }
   }
-  return stale;
+}
+
+Status Listings::reconcile_the_rest(Holder node, io::Environment& environment) {
+  std::unique_lock lock(latch_);
+  const auto copies = set_aside_.extract(node);
+  lock.unlock();
+  if (copies.empty()) return {};
+  std::vector<PageId> ids(copies.mapped().size());
+  std::ranges::transform(copies.mapped(), ids.begin(), &memory::ListedPage::id);
+  RETURN_IF_ERROR(versions_.learn_blocks_of(std::move(ids), environment));
+  // A copy whose block has been forgotten again stays where it is, like any other in a cold block.
+  for (const memory::ListedPage& copy : copies.mapped()) try_reconcile(copy, node);
+  return {};
 }
 
 }  // namespace spillway::pool

@@ -16,6 +16,7 @@ using memory::Holder;
 
 // Twice what keeps storage busy at 30,000 reads a second and 3 ms each.
 constexpr size_t max_storage_readers = 192;
+constexpr size_t max_background_learners = 64;
 constexpr size_t max_queued_prefetches = 1024;
 constexpr size_t usual_small_frame_bytes = 6 * cache_line_bytes;
 // Short enough for a client to hear within 5 s that storage cannot be reached.
@@ -56,21 +57,24 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       screen_(screen),
       standbys_fetches_(parts.standbys_fetches),
       demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
-      background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)) {
+      background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
+      unknown_reads_ahead_(environment, max_background_learners,
+                           std::bind_front(&Loader::learn_and_read_ahead, this)) {
   arrival_tables_.reserve(environment.worker_count());
   while (arrival_tables_.size() < environment.worker_count())
     arrival_tables_.emplace_back(counters_.miss_waits);
 }
 
 void Loader::stop() {
+  unknown_reads_ahead_.stop();
   demands_.stop();
   background_reads_.stop();
 }
 
 Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline) {
   const PageId id = pinned.id();
-  Entry& entry = directory_[id];
   while (true) {
+    Entry& entry = directory_[id];  // Anew, since a wait for a frame lets go of the pin (D1).
     std::unique_lock lock(entry.latch);
     if (satisfies(entry, need)) return {};
     if (entry.residence.is_unknown()) {
@@ -78,6 +82,7 @@ Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline)
       RETURN_IF_ERROR(versions_.learn(id, deadline));
       continue;
     }
+    recall_if_freed(id, entry);
     if (entry.residence.is_freed()) {
       lock.unlock();
       if (!load_freed(id)) RETURN_IF_ERROR(await_frame(pinned, deadline));
@@ -98,6 +103,15 @@ Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline)
   }
 }
 
+// Stores list a free page as never written. But a writer's stale hint may lead to one that we have freed and
+// then forgotten, and must find it free. On a standby it may be free only further on in the log.
+void Loader::recall_if_freed(PageId id, Entry& entry) {
+  if (!entry.residence.is_absent() || entry.residence.version() != no_lsn || standbys_fetches_ != nullptr)
+    return;
+  if (const Lsn floor = directory_.floor_of(id); floor != no_lsn)
+    entry.residence.set_freed(Lsn{raw(floor) - 1});
+}
+
 Status Loader::await_frame(PinnedPage& pinned, io::Deadline deadline) {
   const PageId id = pinned.id();
   pinned.release();  // L5.
@@ -108,7 +122,7 @@ Status Loader::await_frame(PinnedPage& pinned, io::Deadline deadline) {
 }
 
 Status Loader::create(PageId id, io::Deadline deadline) {
-  RETURN_IF_ERROR(versions_.learn(id, deadline));
+  RETURN_IF_ERROR(versions_.learn_ahead(id, deadline));
   versions_.note_in_use(id);
   Entry& entry = directory_[id];
   const auto has_whole_frame = [&entry] {
@@ -197,8 +211,12 @@ void Loader::prefetch_if_missing(PageFetch& fetch) {
   Entry& entry = directory_[fetch.id];
   const std::lock_guard lock(entry.latch);
   fetch.is_missing = !satisfies(entry, fetch.need);
-  if (!fetch.is_missing || entry.residence.is_unknown() || entry.residence.is_freed() ||
-      acceptable_versions(entry).oldest == no_lsn) {
+  if (entry.residence.is_unknown()) [[unlikely]] {
+    if (purpose_of(fetch.need) == Purpose::scan && unknown_reads_ahead_.size() < max_queued_prefetches)
+      unknown_reads_ahead_.push(fetch.id);
+    return;
+  }
+  if (!fetch.is_missing || entry.residence.is_freed() || acceptable_versions(entry).oldest == no_lsn) {
     return;
   }
   if (entry.residence.is_being_fetched()) return hasten_fetch(entry, fetch);
@@ -207,6 +225,12 @@ void Loader::prefetch_if_missing(PageFetch& fetch) {
   if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
   give_up_an_old_slice(entry, fetch.need, /*own_pins=*/0);
   begin_fetch(entry, fetch);
+}
+
+// The leaves of a cold table may each lie in another block. Its scan would otherwise learn them one by one.
+void Loader::learn_and_read_ahead(PageId id, io::Instant queued_at) {
+  PageFetch fetch{id, Need::scan()};
+  if (versions_.learn(id, deadline_of_read(queued_at)).ok()) prefetch_if_missing(fetch);
 }
 
 // L3. Widening it would cost a whole page on the wire and in the cache, for two rows that are both cold.
@@ -307,6 +331,7 @@ bool Loader::ask_storage(PageId id) {
 }
 
 void Loader::read_from_storage(PageId id, io::Instant queued_at) {
+  const Directory::Hold hold(directory_, id);
   Entry& entry = directory_[id];
   std::unique_lock lock(entry.latch);
   while (entry.residence.is_storage_asked()) {
@@ -349,7 +374,10 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
     RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
     read = storage_.read(id, versions.newest, *copy, priority, deadline);
   }
-  if (read.is(Code::conflict) && standbys_fetches_ != nullptr) return await_replay(id, versions, deadline);
+  if (read.is(Code::conflict) && standbys_fetches_ != nullptr) {
+    RETURN_IF_ERROR(await_replay(id, versions, deadline));
+    return error(Code::unavailable, "it has changed meanwhile");  // So the caller reads it again.
+  }
   RETURN_IF_ERROR(read);
   storage_answered_at_ = io::now();
   counters_.storage_read_times.record(io::now() - start);
@@ -368,8 +396,9 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   return error(Code::corrupt, "its copy at {} is not the one that the pool knows", copy->lsn());
 }
 
-// L6. It always fails, and the read is repeated if the page has changed by then.
 Status Loader::await_replay(PageId id, VersionRange versions, io::Deadline deadline) {
+  deadline = std::min(deadline, io::after(storage_patience));
+  const Directory::Hold hold(directory_, id);
   Entry& entry = directory_[id];
   const auto has_changed = [&] {
     const std::shared_lock lock(entry.latch);
@@ -378,7 +407,7 @@ Status Loader::await_replay(PageId id, VersionRange versions, io::Deadline deadl
   for (Lsn applied = tail_.durable(); !has_changed(); applied = tail_.durable()) {
     if (io::now() >= deadline || !tail_.wait_durable(applied + 1, deadline).ok()) break;
   }
-  return error(Code::unavailable, "this standby is too far behind the log");
+  return has_changed() ? Status() : error(Code::unavailable, "this standby is too far behind the log");
 }
 
 // L6. Unlike install(), it also takes inner nodes and splits. What it fails on is left blank, and refused

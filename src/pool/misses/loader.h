@@ -22,6 +22,7 @@
 #include "pool/local/guards.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/install.h"
+#include "pool/misses/listing.h"
 #include "pool/misses/open_fetches.h"
 #include "pool/misses/page_fetch.h"
 #include "pool/misses/read_queue.h"
@@ -40,6 +41,7 @@ class Loader {
     Frames& frames;
     Evictor& evictor;
     Versions& versions;
+    Listings& listings;
     memory::RemoteTier& remote;
     log::TailView& tail;
     page::PageSource& storage;
@@ -57,6 +59,8 @@ class Loader {
   void free(PageId id, Lsn lsn);
   // Under the latch of an entry whose whole page has come by other means than a fetch.
   void note_arrival(PageId id, Entry& entry);
+  // L6. It waits until the page needs other versions than these, for some seconds at most.
+  Status await_replay(PageId id, VersionRange versions, io::Deadline deadline);
 
   size_t queued_demands() const { return demands_.size(); }
 
@@ -72,9 +76,11 @@ class Loader {
   bool load_freed(PageId id);
   Status await_frame(PinnedPage& pinned, io::Deadline deadline);
   void prefetch_if_missing(PageFetch& fetch);
+  void learn_and_read_ahead(PageId id, io::Instant queued_at);
   FetchTag tag_for_this_worker(RootId sighted_in, Arrivals* arrivals);
 
   // Under the entry's exclusive latch.
+  void recall_if_freed(PageId id, Entry& entry);
   void admit_empty(PageId id, Entry& entry, Frame& frame);
   void give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins);
   void begin_fetch(Entry& entry, const PageFetch& fetch);
@@ -87,7 +93,6 @@ class Loader {
   io::Deadline deadline_of_read(io::Instant queued_at) const;
   Status read_and_install(PageId id, VersionRange versions, Purpose purpose, io::Deadline deadline);
 
-  Status await_replay(PageId id, VersionRange versions, io::Deadline deadline);
   void catch_up(const Entry& entry, page::Page& copy) const;
 
   Directory& directory_;
@@ -105,6 +110,7 @@ class Loader {
   std::atomic<io::Instant> storage_answered_at_{};
   ReadQueue demands_;
   ReadQueue background_reads_;
+  ReadQueue unknown_reads_ahead_;  // Their versions have to be learned first.
 };
 
 }  // namespace spillway::pool

@@ -47,10 +47,7 @@ void Receiver::before_answers(std::span<const uint64_t> tags) {
 
 void Receiver::on_answer(const memory::Operation& operation, Holder holder, Outcome outcome, Bytes copy) {
   if (operation.action == Action::drop) return;
-  if (operation.action == Action::list) {
-    return parts_.counters.rejected_copies.add(
-        reconcile_listing(copy, holder, parts_.versions.end(), parts_.directory, parts_.remote));
-  }
+  if (operation.action == Action::list) return parts_.listings.reconcile(copy, holder);
   if (operation.action == Action::fetch && outcome == Outcome::awaited) {
     return fetch_elsewhere(operation, holder, Decoder(copy).get<Holder>());
   }

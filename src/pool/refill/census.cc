@@ -11,7 +11,7 @@ namespace {
 using memory::Holder;
 
 constexpr uint64_t pages_per_stretch = 256;
-constexpr uint64_t stretches_per_step = 16;
+constexpr uint64_t pages_per_step = 4096;
 // For CS2. The walk spreads its stretches evenly, so its beginning is a fair sample.
 constexpr uint64_t least_strays_of_a_sample = 16 * 1024;
 constexpr uint64_t least_pages_of_a_sample = 1024 * 1024;
@@ -27,8 +27,7 @@ struct HomeTally {
   decltype(Census::strays_by_heat) strays_by_heat{};
 };
 
-std::optional<Stray> find_stray(Directory& directory, PageId id, Holder holder, Holder home) {
-  Entry& entry = directory[id];
+std::optional<Stray> find_stray(Directory& directory, PageId id, Entry& entry, Holder holder, Holder home) {
   const std::shared_lock lock(entry.latch);
   const Lsn version = version_to_keep(entry);
   if (version == no_lsn || directory.withheld().contains(id, version)) return std::nullopt;
@@ -40,11 +39,12 @@ std::optional<Stray> find_stray(Directory& directory, PageId id, Holder holder, 
 }  // namespace
 
 std::optional<Stray> find_stray(const Loader::Parts& parts, PageId id) {
-  Entry& entry = parts.directory[id];
-  const Holder holder = entry.holder.load(std::memory_order_relaxed);
+  Entry* const entry = parts.directory.find(id);
+  if (entry == nullptr) return std::nullopt;
+  const Holder holder = entry->holder.load(std::memory_order_relaxed);
   const Holder home = parts.remote.steady_home_of(id);
   if (holder == home || home == Holder::nobody()) return std::nullopt;
-  return find_stray(parts.directory, id, holder, home);
+  return find_stray(parts.directory, id, *entry, holder, home);
 }
 
 uint64_t room_on(const memory::RemoteTier& remote, Holder node) {
@@ -53,15 +53,24 @@ uint64_t room_on(const memory::RemoteTier& remote, Holder node) {
   return limit - std::min(occupancy.held_pages, limit);
 }
 
-Status walk_directory(PageId end, absl::FunctionRef<Status(PageId, PageId)> visit) {
-  const uint64_t stretches = round_up(raw(end), pages_per_stretch) / pages_per_stretch;
+uint64_t pages_in_directory(const Loader::Parts& parts) {
+  return std::min(raw(parts.versions.end()), parts.directory.size_pages());
+}
+
+Status walk_directory(const Loader::Parts& parts, absl::FunctionRef<Status(PageId, PageId)> visit) {
+  const PageId end = parts.versions.end();
+  const uint64_t length = std::min(pages_per_stretch, parts.directory.block_pages());
+  const uint64_t per_block = parts.directory.block_pages() / length;
+  const uint64_t stretches = parts.directory.block_numbers() * per_block;
   // Steps of the golden ratio spread out the most evenly, and reach every stretch if they are coprime.
   uint64_t stride = stretches * 618 / 1000;
   while (std::gcd(stride, stretches) > 1) ++stride;
   for (uint64_t i = 0; i < stretches; ++i) {
-    const PageId first{i * stride % stretches * pages_per_stretch};
-    RETURN_IF_ERROR(visit(first, std::min(first + pages_per_stretch, end)));
-    if (i % stretches_per_step == stretches_per_step - 1) RETURN_IF_ERROR(io::sleep_for(rest));
+    const uint64_t stretch = i * stride % stretches;
+    const PageId first =
+        parts.directory.block_numbered(stretch / per_block).value_or(end) + stretch % per_block * length;
+    if (first < end) RETURN_IF_ERROR(visit(first, std::min(first + length, end)));
+    if ((i + 1) * length % pages_per_step == 0) RETURN_IF_ERROR(io::sleep_for(rest));
   }
   return {};
 }
@@ -88,16 +97,17 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
   if (std::ranges::none_of(parts.remote.steady_connections(), has_room)) return Census();
 
   std::vector<HomeTally> tallies(Holder::max_nodes + 1);
-  const uint64_t all_pages = raw(parts.versions.end());
+  const uint64_t all_pages = pages_in_directory(parts);
   uint64_t seen_pages = 0;
   uint64_t seen_strays = 0;
   const auto has_sample = [&] {
     return has_inventory && seen_pages >= least_pages_of_a_sample && seen_strays >= least_strays_of_a_sample;
   };
-  const Status walked = walk_directory(PageId{all_pages}, [&](PageId first, PageId end) {
+  const Status walked = walk_directory(parts, [&](PageId first, PageId end) {
     for (PageId id = first; id < end; id = id + 1) {
-      Entry& entry = parts.directory[id];
-      const Holder holder = entry.holder.load(std::memory_order_relaxed);
+      Entry* const entry = parts.directory.find(id);
+      if (entry == nullptr) break;
+      const Holder holder = entry->holder.load(std::memory_order_relaxed);
       const Holder home = parts.remote.steady_home_of(id);
       HomeTally& tally = tallies[raw(home.slot())];
       tally.home = home;
@@ -105,7 +115,7 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
         ++tally.placed;
       } else if (holder == Holder::presumed() && !has_inventory) {
         ++tally.presumed;
-      } else if (const std::optional<Stray> stray = find_stray(parts.directory, id, holder, home)) {
+      } else if (const std::optional<Stray> stray = find_stray(parts.directory, id, *entry, holder, home)) {
         if (tally.strays++ == 0) tally.has_room = home != Holder::nobody() && room_on(parts.remote, home) > 0;
         seen_strays += tally.has_room ? 1 : 0;
         ++tally.strays_by_heat[stray->heat];
@@ -115,7 +125,7 @@ Result<Census> take_census(const Loader::Parts& parts, bool has_inventory) {
     return has_sample() ? Status(Code::cancelled, "that is enough") : Status();
   });
   if (!has_sample()) RETURN_IF_ERROR(walked);
-  const auto of_all = [&](uint64_t count) { return count == 0 ? 0 : count * all_pages / seen_pages; };
+  const auto of_all = [&](uint64_t count) { return has_sample() ? count * all_pages / seen_pages : count; };
 
   Census census;
   for (const HomeTally& tally : tallies) {

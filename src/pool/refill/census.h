@@ -1,9 +1,8 @@
 // Finding the pages that are not at their homes. Nothing lists them, since after a restart of all memory
 // nodes that would be every page. They are read off the directory instead, whenever they are needed.
 //   CS1. A walk over the directory rests every 100 us or so, and takes no memory that grows with it.
-//   CS2. A census takes no longer for cold data that the nodes have no room for. If all are full it does not
-//   walk,
-//        and if many pages have strayed it counts those in a sample.
+//   CS2. A census takes no longer for cold data. It sees only the blocks that the directory has. If all nodes
+//        are full it does not walk, and if many pages have strayed it counts those in a sample.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -29,9 +28,12 @@ std::optional<Stray> find_stray(const Loader::Parts& parts, PageId id);
 // node that is full would call it back for every page that it drops.
 uint64_t room_on(const memory::RemoteTier& remote, memory::Holder node);
 
-// Visits every page, in short stretches that are far apart. So at any moment the pages that were visited
-// last are spread over all the stores. It fails as `visit` does, or if the task is cancelled.
-Status walk_directory(PageId end, absl::FunctionRef<Status(PageId first, PageId end)> visit);
+// How many pages a walk visits, at the most.
+uint64_t pages_in_directory(const Loader::Parts& parts);
+
+// Visits every page that has an entry, in short stretches that are far apart. So at any moment the pages that
+// were visited last are spread over all the stores. It fails as `visit` does, or if the task is cancelled.
+Status walk_directory(const Loader::Parts& parts, absl::FunctionRef<Status(PageId first, PageId end)> visit);
 
 struct Census {
   uint64_t pages = 0;  // That are to be moved: the strays, as far as their homes have room.

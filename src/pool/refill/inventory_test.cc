@@ -44,7 +44,10 @@ TEST(Inventory, ANewPrimaryFindsEveryRegionWithoutWaitingForEachInTurn) {
     log::Tail tail(Lsn{64});
     SparseVersions storage(regions);
     BufferPool pool(environment, tail, storage,
-                    {.cluster = cluster, .epoch = Epoch{1}, .cache_bytes = 4 * MiB});
+                    {.cluster = cluster,
+                     .epoch = Epoch{1},
+                     .cache_bytes = 4 * MiB,
+                     .directory = {.limit_pages = Directory::max_pages}});
     pool.set_memory_nodes({{"memory", node->address(), 16 * MiB}});
 
     const io::Deadline deadline = io::after(regions * round_trip);

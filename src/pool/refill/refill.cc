@@ -26,10 +26,10 @@ constexpr io::Duration memory_of_the_rate = 1s;
 
 }  // namespace
 
-Refill::Refill(const Transfers::Context& context)
+Refill::Refill(const Transfers::Context& context, const DirectoryTrimmer& trimmer)
     : context_(context),
       parts_(context_.parts),
-      inventory_(context.environment, parts_),
+      inventory_(context.environment, parts_, trimmer),
       pages_per_second_(static_cast<double>(context.pages_per_second)),
       tasks_(context.environment) {
   if (context.pages_per_second == 0) return;
@@ -70,7 +70,8 @@ void Refill::keep_balanced() {
 
 Status Refill::do_round() {
   const uint64_t layout = parts_.remote.layout_changes();
-  if (std::exchange(layout_, layout) != layout) {
+  const uint64_t restarts = restarts_;
+  if (std::exchange(layout_, layout) + std::exchange(restarts_before_round_, restarts) != layout + restarts) {
     complete_sweeps_ = 0;
     has_tried_other_pool_ = false;
   }
@@ -83,7 +84,7 @@ Status Refill::do_round() {
   if (census.pages == 0) tidy_at_ = disturbances_before;
   if (census.pages == 0 || ++complete_sweeps_ >= complete_sweeps_that_end_a_refill) {
     pages_to_go_ = 0;
-    balanced_at_ = layout;
+    balanced_at_ = layout + restarts;
   }
   return {};
 }
@@ -102,7 +103,7 @@ Result<Census> Refill::count_pages(bool has_inventory) {
   const io::Duration elapsed = io::now() - std::exchange(counted_at_, io::now());
 
   const uint64_t notable =
-      std::max(least_notable_loss, raw(parts_.versions.end()) / pages_per_negligible_loss);
+      std::max(least_notable_loss, pages_in_directory(parts_) / pages_per_negligible_loss);
   const uint64_t pages = is_balanced() && census.pages < notable ? 0 : census.pages;
   const uint64_t before = pages_to_go_.exchange(pages);
   // Most pages do not move before the inventory is complete, which says nothing about the rate afterwards.
@@ -137,7 +138,7 @@ Status Refill::sweep(const Census& census, bool has_inventory) {
   const auto pages_in_the_time_of_a_walk =
       static_cast<uint64_t>(io::to_seconds(census_time_) * static_cast<double>(context_.pages_per_second));
   for (const uint8_t heat : plan_passes(census, pages_in_the_time_of_a_walk)) {
-    const Status walked = walk_directory(parts_.versions.end(), [&](PageId first, PageId end) {
+    const Status walked = walk_directory(parts_, [&](PageId first, PageId end) {
       for (PageId id = first; id < end; id = id + 1) {
         const std::optional<Stray> stray = find_stray(parts_, id);
         if (!stray || stray->heat < heat || (stray->holder == memory::Holder::presumed() && !has_inventory))
@@ -158,13 +159,13 @@ Status Refill::sweep(const Census& census, bool has_inventory) {
 // it is missed more often than the average one, whatever the size of the database and its load.
 void Refill::cool_pages() {
   const uint64_t misses = parts_.counters.remote_reads.value() + parts_.counters.storage_reads.value();
-  const PageId end = parts_.versions.end();
-  if (!is_balanced() || misses - misses_at_last_cooling_ <= raw(end)) return;
+  if (!is_balanced() || misses - misses_at_last_cooling_ <= pages_in_directory(parts_)) return;
   misses_at_last_cooling_ = misses;
-  walk_directory(end, [this](PageId first, PageId last) {
+  walk_directory(parts_, [this](PageId first, PageId last) {
     for (PageId id = first; id < last; id = id + 1) {
-      Entry& entry = parts_.directory[id];
-      if (const std::unique_lock lock(entry.latch, std::try_to_lock); lock) entry.residence.cool();
+      Entry* const entry = parts_.directory.find(id);
+      if (entry == nullptr) break;
+      if (const std::unique_lock lock(entry->latch, std::try_to_lock); lock) entry->residence.cool();
     }
     return is_balanced() ? Status() : error(Code::cancelled, "a refill comes first");
   }).ignore();

@@ -22,14 +22,22 @@ PageHeat heat_of(Entry& entry, const Digests& digests) {
 
 }  // namespace
 
-HeatMap map_heat(const Internals& primary, PageId first) {
+HeatMap map_heat(const Internals& primary, uint64_t part) {
   const Loader::Parts& parts = primary.transfers.parts;
-  HeatMap map{first};
-  const PageId end = parts.versions.end();
-  for (PageId id = first; id < end && map.pages.size() < HeatMap::max_pages; id = id + 1) {
-    Entry* const entry = parts.directory.find(id);
-    map.pages.push_back(entry != nullptr ? heat_of(*entry, primary.digests) : PageHeat{});
-    if (map.pages.size() % entries_between_yields == 0) io::yield();
+  Directory& directory = parts.directory;
+  const uint64_t most_blocks = HeatMap::max_pages / directory.block_pages();
+  const uint64_t numbers = directory.block_numbers();
+  const uint64_t begin = std::min(part, numbers) * most_blocks;
+  HeatMap map{.part = part, .is_last = begin + most_blocks >= numbers};
+  for (uint64_t number = begin; number < std::min(begin + most_blocks, numbers); ++number) {
+    const std::optional<PageId> first = directory.block_numbered(number);
+    if (!first || *first >= parts.versions.end()) continue;
+    map.blocks.push_back(*first);
+    for (uint64_t i = 0; i < directory.block_pages(); ++i) {
+      Entry* const entry = directory.find(*first + i);
+      map.pages.push_back(entry != nullptr ? heat_of(*entry, primary.digests) : PageHeat{});
+      if (map.pages.size() % entries_between_yields == 0) io::yield();
+    }
   }
   return map;
 }

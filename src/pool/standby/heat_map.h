@@ -1,5 +1,6 @@
-// A heat map tells a standby which of a range of pages its primary uses. Redo shows only those that are
-// written. It is advice: whatever it says, no page is taken from anywhere but storage and the log.
+// A heat map tells a standby which pages its primary uses, for some blocks of that one's directory. Redo
+// shows only those that are written. It is advice: whatever it says, no page is taken from anywhere but
+// storage and the log.
 #pragma once
 
 #include <vector>
@@ -25,10 +26,12 @@ struct HeatMap {
   // Making one takes the primary about a millisecond.
   static constexpr uint64_t max_pages = 64 * 1024;
 
-  PageId first{};
-  std::vector<PageHeat> pages;  // Fewer than the most at the end of the database.
+  uint64_t part = 0;  // A sweep asks for one after the other, from zero.
+  bool is_last = false;
+  std::vector<PageId> blocks;   // Their first pages.
+  std::vector<PageHeat> pages;  // Of one block after the other.
 };
 
-HeatMap map_heat(const Internals& primary, PageId first);
+HeatMap map_heat(const Internals& primary, uint64_t part);
 
 }  // namespace spillway::pool

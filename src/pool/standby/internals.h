@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/refill/transfers.h"
+#include "pool/refill/refill.h"
 
 namespace spillway::pool {
 
@@ -10,6 +10,8 @@ struct Internals {
   Digests& digests;
   const Screen& screen;
   Loader& loader;
+  DirectoryTrimmer& trimmer;
+  Refill& refill;
 };
 
 // Under the latch of an entry that is not resident. `frame` has been taken, and holds the page's latest

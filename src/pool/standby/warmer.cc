@@ -29,40 +29,65 @@ Warmer::Warmer(const Internals& pool)
   tasks_.spawn([this] { load_leaves(); }, io::StackSize::large);
 }
 
-std::optional<PageId> Warmer::wanted_map() const { return wanted_; }
+std::optional<uint64_t> Warmer::wanted_map() const { return wanted_; }
 
 void Warmer::take(HeatMap map) {
-  if (wanted_ != map.first) return;
+  if (wanted_ != map.part) return;
   wanted_.reset();
   map_ = std::move(map);
   changed_.notify();
 }
 
 void Warmer::learn_and_sweep() {
-  while (!Inventory(pool_.transfers.environment, parts_).learn_directory().ok()) {
+  while (!Inventory(pool_.transfers.environment, parts_, pool_.trimmer).learn_directory().ok()) {
     if (!io::sleep_for(pause_before_asking_again).ok()) return;
   }
   knows_directory_ = true;
+  uint64_t pages_of_last_sweep = 0;
   do {
     bool is_complete = true;
-    for (PageId first{0};; first = first + HeatMap::max_pages) {
-      wanted_ = first;
+    uint64_t pages = 0;
+    for (uint64_t part = 0;; ++part) {
+      wanted_ = part;
       // Unbounded: it waits for a primary.
       if (!changed_.wait_until(io::no_deadline, [this] { return map_.has_value(); }).ok()) return;
       const HeatMap map = *std::exchange(map_, std::nullopt);
+      pages += map.pages.size();
+      pool_.trimmer.set_primarys_size(std::max(pages, pages_of_last_sweep));
       is_complete &= adopt(map).ok();
-      if (map.pages.size() < HeatMap::max_pages) break;
+      if (map.is_last) break;
     }
+    pages_of_last_sweep = pages;
     has_swept_ |= is_complete;
     missed_before_ = std::exchange(missed_now_, {});
   } while (io::sleep_for(pause_between_sweeps).ok());
 }
 
+Status Warmer::learn_blocks_in(const HeatMap& map) {
+  Directory& directory = parts_.directory;
+  const auto is_block = [&](PageId id) {
+    return raw(id) < Directory::max_pages && directory.first_of_block(id) == id;
+  };
+  if (map.pages.size() != map.blocks.size() * directory.block_pages() ||
+      !std::ranges::all_of(map.blocks, is_block))
+    return error(Code::corrupt, "a heat map names no blocks of the directory");
+  if (std::ranges::all_of(map.blocks, [&](PageId id) { return directory.is_learned(id); })) return {};
+  const Status learned = parts_.versions.learn_blocks_of(map.blocks, pool_.transfers.environment);
+  if (!has_swept_) pool_.refill.start_again();  // Or the standby would count as warm with empty memory nodes.
+  return learned;
+}
+
+PageId Warmer::page_at(const HeatMap& map, size_t index) const {
+  const uint64_t block_pages = parts_.directory.block_pages();
+  return map.blocks[index / block_pages] + index % block_pages;
+}
+
 Status Warmer::adopt(const HeatMap& map) {
+  RETURN_IF_ERROR(learn_blocks_in(map));
   std::vector<PageId> essential;
-  for (size_t i = 0; i < map.pages.size() && map.first + i < parts_.versions.end(); ++i) {
+  for (size_t i = 0; i < map.pages.size(); ++i) {
     if (i % pages_between_yields == 0) io::yield();
-    const PageId id = map.first + i;
+    const PageId id = page_at(map, i);
     if (!adopt_heat(id, map.pages[i])) continue;
     if (map.pages[i].caching == Caching::essential) {
       essential.push_back(id);
@@ -96,9 +121,9 @@ void Warmer::keep_in_full_nodes(const HeatMap& map) {
   Transfers::Context context = pool_.transfers;
   context.displaces = true;
   Transfers transfers(context);
-  for (size_t i = 0; i < map.pages.size() && map.first + i < parts_.versions.end(); ++i) {
+  for (size_t i = 0; i < map.pages.size(); ++i) {
     if (map.pages[i].misses < heat_above_average) continue;
-    const PageId id = map.first + i;
+    const PageId id = page_at(map, i);
     const memory::Holder home = parts_.remote.steady_home_of(id);
     if (home == memory::Holder::nobody() || room_on(parts_.remote, home) > 0) continue;
     if (const std::optional<Stray> stray = find_stray(parts_, id)) {
@@ -139,6 +164,7 @@ void Warmer::load_leaves() {
 
 // It fails only if storage is out of reach. A page that has moved on, or that is damaged, is left out.
 Status Warmer::load(PageId id) {
+  const Directory::Hold hold(parts_.directory, id);
   Entry& entry = parts_.directory[id];
   std::unique_lock lock(entry.latch);
   if (!entry.residence.is_absent() || entry.residence.version() == no_lsn) return {};

@@ -1,4 +1,4 @@
-// Warmer gives a standby's pool what redo does not: the versions of the pages that have not changed, and the
+// Warmer gives a standby's pool what redo does not: the versions, the
 // pages and the heat that the primary has. Only tasks of the worker that made it may call it.
 //   WM1. A page comes from storage at the exact version that the directory had. The records that have been
 //        applied since are then applied to it too, under its latch, so it is installed as the latest (R2).
@@ -22,8 +22,8 @@ class Warmer {
  public:
   explicit Warmer(const Internals& pool);
 
-  // Where the next heat map should begin. Nothing while it needs none.
-  std::optional<PageId> wanted_map() const;
+  // Which part the next heat map should be. Nothing while it needs none.
+  std::optional<uint64_t> wanted_map() const;
   void take(HeatMap map);
 
   bool knows_directory() const { return knows_directory_; }
@@ -33,6 +33,8 @@ class Warmer {
  private:
   void learn_and_sweep();
   Status adopt(const HeatMap& map);
+  Status learn_blocks_in(const HeatMap& map);
+  PageId page_at(const HeatMap& map, size_t index) const;
   bool adopt_heat(PageId id, PageHeat heat);
   void keep_in_full_nodes(const HeatMap& map);
   Status load_all(const std::vector<PageId>& ids);
@@ -43,7 +45,7 @@ class Warmer {
   const Loader::Parts& parts_;
   bool knows_directory_ = false;
   bool has_swept_ = false;
-  std::optional<PageId> wanted_;
+  std::optional<uint64_t> wanted_;
   std::optional<HeatMap> map_;
   // The leaves that are hot there and absent here, by the last sweep and by this one (WM3).
   absl::flat_hash_set<PageId> missed_before_;

@@ -45,7 +45,8 @@ void SimulatedPool::open_pool() {
                                                .epoch = epoch_,
                                                .cache_bytes = options_.frames * page::page_bytes,
                                                .refill_pages_per_second = options_.refill_pages_per_second,
-                                               .holds_trees = false});
+                                               .holds_trees = false,
+                                               .directory = options_.directory});
   pages_.attach(*pool_, storage_.tail());
   announce_members();
 }

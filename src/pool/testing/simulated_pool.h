@@ -23,6 +23,7 @@ class SimulatedPool {
     size_t memory_nodes = 4;
     size_t node_pages = 1024;
     uint64_t refill_pages_per_second = 8000;
+    DirectoryOptions directory;
   };
 
   // Formats all pages, and then tells the story as a task of the primary.

@@ -44,7 +44,10 @@ std::string Briefing::encode() const {
     write_fields(out, opening->lineage);
     out.put_vector(opening->withheld);
   }
-  if (heat) out.put(heat->first).put_vector(heat->pages);
+  if (heat) {
+    write_fields(out, heat->part, heat->is_last);
+    out.put_vector(heat->blocks).put_vector(heat->pages);
+  }
   return bytes;
 }
 
@@ -66,7 +69,13 @@ Result<Briefing> Briefing::decode(Bytes bytes) {
     opening.withheld = in.get_vector<pool::WithheldPages::Span>();
     briefing.opening = std::move(opening);
   }
-  if (has_heat) briefing.heat = pool::HeatMap{in.get<PageId>(), in.get_vector<pool::PageHeat>()};
+  if (has_heat) {
+    pool::HeatMap heat;
+    read_fields(in, heat.part, heat.is_last);
+    heat.blocks = in.get_vector<PageId>();
+    heat.pages = in.get_vector<pool::PageHeat>();
+    briefing.heat = std::move(heat);
+  }
   RETURN_IF_ERROR(in.finish("briefing of a standby"));
   if (placement.empty()) return briefing;
   ASSIGN_OR_RETURN(storage::Placement decoded, storage::Placement::decode(placement));

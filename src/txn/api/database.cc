@@ -22,7 +22,8 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
                                        .epoch = epoch,
                                        .lineage = parts->backend->lineage(),
                                        .cache_bytes = options.local_cache_bytes,
-                                       .inherited = std::move(inherited)};
+                                       .inherited = std::move(inherited),
+                                       .directory = limits.directory};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
   parts->pool->hold_refill(options.guards_first_tree);
   parts->pool->set_memory_nodes(options.memory_nodes);
@@ -36,7 +37,7 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
 }
 
 txn::Briefing txn::DatabaseParts::brief(Database& database, io::Environment& environment, bool with_opening,
-                                        std::optional<PageId> heat_from) {
+                                        std::optional<uint64_t> heat_from) {
   Backend& backend = *database.parts_->backend;
   pool::BufferPool& pool = *database.parts_->pool;
   log::Lineage lineage = backend.lineage();

@@ -27,7 +27,7 @@ struct DatabaseParts {
 
   // All but what the cluster decides: the standby's memory nodes and its rivals.
   static Briefing brief(Database& database, io::Environment& environment, bool with_opening,
-                        std::optional<PageId> heat_from);
+                        std::optional<uint64_t> heat_from);
 
   static std::unique_ptr<Database> database_of(std::unique_ptr<DatabaseParts> parts) {
     return std::unique_ptr<Database>(new Database(std::move(parts)));

@@ -52,11 +52,11 @@ class Follower::Parts {
  public:
   Parts(io::Environment& environment, const FollowerOptions& options, const Briefing& first, Lsn from)
       : environment_(environment),
-        options_{
-            .cluster = options.cluster,
-            .lineage = first.opening.value().lineage,
-            .cache_bytes = options.local_cache_bytes,
-            .role = first.memory_nodes.empty() ? pool::PoolRole::guest_standby : pool::PoolRole::standby},
+        options_{.cluster = options.cluster,
+                 .lineage = first.opening.value().lineage,
+                 .cache_bytes = options.local_cache_bytes,
+                 .role = first.memory_nodes.empty() ? pool::PoolRole::guest_standby : pool::PoolRole::standby,
+                 .directory = options.limits.directory},
         for_readers_(options),
         owns_pool_(!first.memory_nodes.empty()),
         tail_(from, options.log_tail_bytes),

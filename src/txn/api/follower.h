@@ -35,7 +35,7 @@ struct FollowerStatus {
   uint64_t lag_bytes = 0;  // Behind the last briefing.
   uint64_t replayed_bytes = 0;
   io::Duration replay_time{};
-  std::optional<PageId> wanted_heat;
+  std::optional<uint64_t> wanted_heat;
   std::vector<memory::MemberStatus> memory_nodes;
   pool::PoolStatistics pool;
 };

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "pool/local/directory_options.h"
 
 namespace spillway::txn {
 
@@ -20,6 +21,7 @@ struct Limits {
   // How far behind the end of the log a snapshot may fall, if the disk has room. That is nearly three hours
   // at 120,000 transactions a second.
   uint64_t history_bytes = 256 * GiB;
+  pool::DirectoryOptions directory;
 };
 
 }  // namespace spillway::txn

@@ -64,7 +64,7 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       tally_(tally),
       network_(simulation.network()),
       random_(simulation.random().next()),
-      setup_(Setup::draw(random_).with_zones(random_)),
+      setup_(Setup::draw(random_).with_zones(random_).with_small_directory(random_)),
       bank_(simulation, setup_, tally),
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),

@@ -57,6 +57,15 @@ Setup Setup::with_zones(io::Random& random) const {
   return setup;
 }
 
+Setup Setup::with_small_directory(io::Random& random) const {
+  Setup setup = *this;
+  if (random.chance(0.5)) return setup;
+  setup.limits.directory = {.block_pages = uint64_t{1} << random.below(3),
+                            .limit_pages = random.below(2) * 32,
+                            .idle_time = std::chrono::milliseconds(8 << random.below(6))};
+  return setup;
+}
+
 std::string to_string(const Setup& setup) {
   return fmt::format(
       "{} keepers with {} of log, {} further page stores, {} memory nodes of {}, {} database nodes in {} "

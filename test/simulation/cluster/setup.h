@@ -16,6 +16,8 @@ enum class Outage : uint8_t { none, all_flushers, all_memory_nodes, etcd, one_st
 struct Setup {
   static Setup draw(io::Random& random);
   Setup with_zones(io::Random& random) const;
+  // Half of the runs get a directory that forgets all the time.
+  Setup with_small_directory(io::Random& random) const;
   // Only then may a snapshot become too old while nothing is wrong with the primary's disk.
   bool has_short_history() const { return limits.history_bytes < GiB; }
 

@@ -1,0 +1,47 @@
+# A directory that grows with the hot data only
+
+## The problem
+
+The directory took 1 GiB for each TiB, hot or cold. A cold primary or a new standby learned all of it before any refill began, and each census and each
+sweep for heat walked all of it. The target is 6 TB hot of 25 TB.
+
+## Giving entries back
+
+Latches and pins live in the entries, and are taken without any other lock. So the hard part is to know that nobody is about to take one. Only the last option was built.
+
+| Option | Trouble |
+|---|---|
+| A hash table of the hot pages | It is exact however they are scattered. But entries move or are reused one by one, so every pin must validate |
+| Keep the flat array, and zero cold parts with `madvise` | Pins and shared latches count by blind additions, which the zeroing would lose. It also breaks up the huge pages |
+| A count of users for each block | Two more locked instructions, on a shared line, for every page that is reached |
+| **Blocks of 512 entries, freed after a grace period as in RCU** | Chosen. Tasks are never preempted, so the period is one empty task on each worker |
+
+A lookup already went through a table and tested for null. That test now also sees a block that the clock's hand has marked, so recording use costs nothing.
+
+## Why a stale copy is still refused
+
+A copy is only ever compared with a known entry. So the question is whether an entry can be learned wrong.
+
+- **The store lags** behind a change that was forgotten. Each block leaves a floor in its slot of the table, and the store must have applied that much. One floor
+  for all blocks would do, but then a lagging store could not serve even pages that have not changed for a year.
+- **The answer is slow,** and meanwhile a page is changed and forgotten again. The learner holds the block from before it reads the floor.
+- **The change is not durable.** A block stays until its redo has been forwarded.
+- **The store is ahead of a standby.** The standby waits for replay to reach the versions that it was told, which makes those entries known. A page that is freed further on is
+  listed as never written, so a descent that finds such a page twice waits for replay too.
+
+## What is cold
+
+Memory nodes evict without telling the primary, so an entry's holder says nothing. Heat cannot decide either: one cold read adds 512 entries and one miss, so
+heat would never fade. Hence a limit, and a clock over the blocks.
+
+The allocator used to give out the lowest free id, so one new leaf of a hot table among 512 would have kept every block. A tree that has taken 512 pages now takes whole blocks.
+
+A cold successor finds the end of the database by an exponential search. It then learns the blocks that the memory nodes list, and those also name the pages of a node that was lost.
+If all memory nodes and all database nodes are lost together, nothing says what was hot, and the refill follows the first misses.
+
+## How it was checked
+
+Half of the cluster's simulations have blocks of one to four pages, which are forgotten after 8 to 256 ms. Without the floor, seed 4 reads an old balance.
+
+They found one bug, once in some 2,000 seeds. A writer's stale hint led to a page that had been freed and forgotten. Stores list that as never written, so the commit failed with `XX000`.
+We had checked only that descents cope. Such a page now comes back as free, just below its floor.
