@@ -1,10 +1,9 @@
 #include "base/bump_allocator.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/large_blocks.h"
 
 namespace spillway {
 namespace {
@@ -18,17 +17,16 @@ constexpr size_t mapped_block_bytes = 512 * KiB;
 BumpAllocator::Block BumpAllocator::allocate_block(size_t bytes) {
   if (bytes < mapped_block_bytes) return {new char[bytes], Free{bytes}};
   MemoryAccount* account = charge_block(bytes);
-  void* block =
-      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-  CHECK(block != MAP_FAILED);
-  return {static_cast<char*>(block), Free{bytes, account}};
+  char* const block = allocate_large_block(bytes, /*is_filled_soon=*/true);
+  CHECK(block != nullptr);
+  return {block, Free{bytes, account}};
 }
 
 void BumpAllocator::Free::operator()(char* block) const {
   if (bytes < mapped_block_bytes) {
     delete[] block;
   } else {
-    munmap(block, bytes);
+    free_large_block(block, bytes);
     if (account != nullptr) account->credit(bytes);
   }
 }

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
+#include "base/large_blocks.h"
 #include "base/pinned_pages.h"
 
 namespace spillway {
@@ -185,7 +186,8 @@ void MemoryAccount::settle() {
   const size_t large_change = large_part(drawn) - large_part(before);
   user_->large_bytes_ += large_change;
   user_->small_bytes_ += drawn - before - large_change;
-  process_bytes += drawn - before;
+  // Spare blocks take only what clients leave of the budget.
+  trim_spare_blocks(minus(raw(MemoryNeed::spillable), process_bytes += drawn - before));
   settle_watched();
   if (is_open_ || drawn > 0) return;
 

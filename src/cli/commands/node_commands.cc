@@ -101,6 +101,7 @@ Status run_storage(const StorageFlags& flags) {
       return error(Code::invalid_argument, "--restore requires --create or --keepers");
     return restore_node(flags.process.access, flags.restore, options, fleet);
   }
+  reuse_buffers_of_storage();
   if (flags.founders.empty()) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
@@ -197,6 +198,7 @@ Status run_database(DatabaseFlags& flags) {
   or_wrong_setting(check_fits_in_memory("--local-cache", flags.settings.local_cache_bytes));
   give_the_tail_its_share(flags.settings);
   return_freed_memory_promptly();
+  reuse_buffers_of_database();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
     return cluster::start_database_role(environment, node, flags.settings);
   });

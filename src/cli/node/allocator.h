@@ -10,4 +10,8 @@ void return_freed_memory_promptly();
 // took a third of the time of a restore with an archive.
 void keep_freed_memory_for_reuse();
 
+// Both keep a bounded amount of large buffers for reuse (base/large_blocks.h).
+void reuse_buffers_of_database();
+void reuse_buffers_of_storage();
+
 }  // namespace spillway::cli

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "base/large_blocks.h"
 #include "base/memory_account.h"
 #include "base/pinned_pages.h"
 
@@ -15,10 +16,13 @@
 
 namespace {
 
+constexpr size_t most_block_bytes = SIZE_MAX >> 2;
+
 struct alignas(__STDCPP_DEFAULT_NEW_ALIGNMENT__) BlockHeader {
   spillway::MemoryAccount* account;
-  size_t bytes : 63;  // With the header.
+  size_t bytes : 62;  // With the header.
   size_t is_watched : 1;
+  size_t is_large : 1;
 };
 
 // Clients' blocks have pages to themselves. Otherwise a client could lay its blocks around those that nobody
@@ -30,16 +34,21 @@ void* allocate_among_clients(size_t bytes) {
 }
 
 void* allocate_counted(size_t bytes) {
-  if (bytes > PTRDIFF_MAX - sizeof(BlockHeader)) throw std::bad_alloc();
+  if (bytes > most_block_bytes - sizeof(BlockHeader)) throw std::bad_alloc();
   bytes += sizeof(BlockHeader);
   const size_t charged_bytes = spillway::with_rounding(bytes);
   spillway::MemoryAccount* account = spillway::charge_block(charged_bytes);
+  if (spillway::is_large_block(bytes)) [[unlikely]] {
+    if (void* const start = spillway::allocate_large_block(bytes))
+      return new (start) BlockHeader{.account = account, .bytes = bytes & most_block_bytes, .is_large = 1} +
+             1;
+  }
   const bool is_watched =
       account != nullptr && bytes <= spillway::PinnedPages::largest_block_bytes && &mi_heap_new != nullptr;
   void* start = is_watched ? allocate_among_clients(bytes) : std::malloc(bytes);
   if (start != nullptr) [[likely]] {
     if (is_watched) account->watch_block(reinterpret_cast<uintptr_t>(start), bytes);
-    return new (start) BlockHeader{account, bytes & PTRDIFF_MAX, is_watched} + 1;
+    return new (start) BlockHeader{account, bytes & most_block_bytes, is_watched} + 1;
   }
   if (account != nullptr) account->credit(charged_bytes);
   throw std::bad_alloc();
@@ -58,7 +67,11 @@ void free_counted(void* block) noexcept {
   BlockHeader* start = static_cast<BlockHeader*>(block) - 1;
   const BlockHeader header = *start;
   if (header.is_watched) header.account->unwatch_block(reinterpret_cast<uintptr_t>(start), header.bytes);
-  std::free(start);
+  if (header.is_large) [[unlikely]] {
+    spillway::free_large_block(start, header.bytes);
+  } else {
+    std::free(start);
+  }
   if (header.account != nullptr) header.account->credit(spillway::with_rounding(header.bytes));
 }
 
