@@ -250,6 +250,9 @@ class Transaction {
   // should have held.
   Status add_derived(TreeId tree, Bytes key, Bytes value);
   Status erase_derived(TreeId tree, Bytes key, Bytes value);
+  // As put(), for a key that cannot exist, since it has just been drawn at random from a vast space and
+  // nobody has been told it. It takes the lock, but reads nothing.
+  Status add_fresh(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr);
 
   // ---- Trees. These take the tree's exclusive lock, and are undone like any other write.
 

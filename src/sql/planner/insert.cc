@@ -11,6 +11,7 @@
 #include "sql/planner/modify.h"
 #include "sql/planner/new_rows.h"
 #include "sql/planner/partitions.h"
+#include "sql/planner/random_keys.h"
 #include "sql/planner/select.h"
 #include "sql/planner/table_rules.h"
 
@@ -119,13 +120,14 @@ class InsertPlanner {
     if (parts_.on_conflict && parts_.on_conflict->update)
       writes.updated_columns = columns_set_by(parts_.on_conflict->update->change);
     plan_foreign_keys(parts_.writer, writes, planner_);
+    plan_random_keys(parts_.writer, TriggerEvent::insert, parts_.rows, parts_.row);
     if (!insert_.returning.empty()) add_returning();
     parts_.is_hinted = !parts_.query && parts_.rows.size() * table_.indexes.size() <= lookahead;
     for (std::vector<Assignment>& row : parts_.rows) {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
       if (planner_.plan().hints.size() == lookahead) continue;
       for (const Index& index : table_.indexes) {
-        if (index.is_unique())
+        if (index.is_unique() && !parts_.writer.skips_lookup(TriggerEvent::insert, index))
           parts_.is_hinted &= planner_.hint(place_in(index, row));  // Others are not read.
       }
       for (const Reference* reference : parts_.writer.references().to_parents)

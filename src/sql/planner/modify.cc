@@ -7,6 +7,7 @@
 #include "sql/planner/estimator.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/joins.h"
+#include "sql/planner/random_keys.h"
 #include "sql/planner/table_rules.h"
 #include "sql/planner/where_clause.h"
 #include "sql/planner/with.h"
@@ -68,6 +69,9 @@ class ModificationPlanner {
                       parts.change ? RowWrites{.updated_columns = columns_set_by(*parts.change)}
                                    : RowWrites{.deletes = true},
                       planner_);
+    if (parts.change)
+      plan_random_keys(parts.writer, TriggerEvent::update, {&parts.change->assignments, 1},
+                       parts.change->new_row);
     if (others_.relations().empty() && where_.joins.empty()) {
       find_rows_alone(parts);
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/foreign_keys.h"
+#include "sql/planner/random_keys.h"
 #include "sql/planner/table_rules.h"
 #include "sql/types/interrupts.h"
 
@@ -17,6 +18,7 @@ RowInserter::RowInserter(Planner& planner, const Table& table, std::vector<size_
     if (std::ranges::count(columns_, position) > 0) continue;
     defaults_.push_back({row_ + position, plan_default(table.columns[position], planner)});
   }
+  plan_random_keys(writer_, TriggerEvent::insert, {&defaults_, 1}, row_);
 }
 
 bool RowInserter::insert(EntryQueue& entries, std::span<const Value> values) const {

@@ -257,6 +257,12 @@ Status Transaction::erase_derived(TreeId tree, Bytes key, Bytes value) {
   return answer(*session_, session_->writer().erase_derived(tree, key, value));
 }
 
+Status Transaction::add_fresh(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout) {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
+  return answer(*session_, session_->writer().add_fresh(tree, key, value, layout));
+}
+
 Result<TreeId> Transaction::create_tree() {
   const auto refusal = MemoryRefusal::forbidden();
   return session_->writer().create_tree();

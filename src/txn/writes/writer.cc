@@ -325,21 +325,38 @@ Status Writer::add_derived(TreeId tree, Bytes key, Bytes value) {
   return {};
 }
 
-// It takes the lock, for which those wait who want to insert the key.
+// The lock is for those who want to insert the key.
+Status Writer::lock_and_write_unread(Bytes payload, Tag tag, const btree::Prior& presumed) {
+  row_.name = context_.locks().name_of(row_.tree->id(), key_of_row(row_.stored_key));
+  row_.found = {};
+  RETURN_IF_ERROR(lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait));
+  RETURN_IF_ERROR(context_.gate().pass_early());
+  note_write();
+  context_.writes().write(*row_.tree, row_.stored_key, payload, tag, btree::no_hint, &presumed);
+  row_.lacks_entry = false;
+  return {};
+}
+
+Status Writer::add_fresh(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout) {
+  RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
+  LockScope locks(context_, *this);
+  RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
+  RETURN_IF_ERROR(may_presume() && value.size() < least_compressed_value_bytes
+                      ? lock_and_write_unread(value, Tag::whole, btree::Prior())
+                      : put(tree, key, value, layout));
+  locks.keep();
+  return {};
+}
+
 Status Writer::erase_derived(TreeId tree, Bytes key, Bytes value) {
   RETURN_IF_ERROR(enter(key, value));
   RETURN_IF_ERROR(context_.check_unfollowed(tree));
   LockScope locks(context_, *this);
   RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
   if (may_presume() && fits_in_row(key, value)) {
-    row_.name = context_.locks().name_of(tree, key);
-    row_.found = {};
-    RETURN_IF_ERROR(lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait));
-    RETURN_IF_ERROR(context_.gate().pass_early());
-    note_write();
     const btree::Prior present{.value = scratch_.assign(value).append(1, raw(Tag::whole))};
-    context_.writes().write(*row_.tree, row_.stored_key, {}, Tag::erased, btree::no_hint, &present);
-    row_.lacks_entry = false;
+    RETURN_IF_ERROR(lock_and_write_unread({}, Tag::erased, present));
   } else {
     RETURN_IF_ERROR(erase(tree, key));
   }

@@ -47,6 +47,7 @@ class Writer {
   Status erase(TreeId tree, Bytes key);
   Status add_derived(TreeId tree, Bytes key, Bytes value);
   Status erase_derived(TreeId tree, Bytes key, Bytes value);
+  Status add_fresh(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout);
   Status lock_key(TreeId tree, Bytes key, LockWait wait);
 
   Result<RootId> create_private_tree();
@@ -108,6 +109,7 @@ class Writer {
   Status refuse_changed_row();
 
   bool may_presume() const;
+  Status lock_and_write_unread(Bytes payload, Tag tag, const btree::Prior& presumed);
   void note_write();
   void write_row_entry(Bytes payload, Tag tag);
   Status write_value(Bytes value, const ValueLayout* layout, PartSet unchanged);

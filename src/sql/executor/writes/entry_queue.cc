@@ -19,10 +19,15 @@ void EntryQueue::submit(const Entry& entry) {
   if (!is_cold_ && entry.can_conflict && expected_ == Expected::several) {
     is_cold_ = execution_.transaction().prefetch(entry.index->tree, entry.key);
   }
-  if (!is_cold_) return write(entry);
+  if (!is_cold_ || (waiting_.empty() && !entry.can_conflict)) return write(entry);
   waiting_.push_back({copy(entry), position_});
   lookups_ += entry.can_conflict ? 1 : 0;
   if (lookups_ == lookahead || copies_.reserved_bytes() > max_waiting_bytes) flush();
+}
+
+void EntryQueue::add_fresh(const Index& index, Bytes key, Bytes value, const ValueLayout* layout) {
+  ++submitted_;
+  or_fail(execution_.transaction().add_fresh(index.tree, key, value, layout));
 }
 
 void EntryQueue::flush() {

@@ -33,6 +33,11 @@ class EntryQueue {
            const ValueLayout* layout = nullptr) {
     submit({table_, &index, key, value, row, can_conflict, layout});
   }
+  // In place of add(), for a key with a random UUID that was drawn for this very row. It is not looked up.
+  // Nor does it wait here: RETURNING could tell it to another client before it is locked.
+  void add_fresh(const Index& index, Bytes key, Bytes value, const ValueLayout* layout);
+  // Whether the statement has written too much for a short commit (btree/short_batch.h).
+  bool is_long() const { return submitted_ >= entries_of_a_long_statement; }
   void remove(const Index& index, Bytes key, Bytes value) { submit({table_, &index, key, value}); }
   void flush();
 
@@ -54,6 +59,8 @@ class EntryQueue {
     Entry entry;
     uint64_t position;
   };
+
+  static constexpr uint64_t entries_of_a_long_statement = 24;
 
   void submit(const Entry& entry);
   Entry copy(const Entry& entry);

@@ -21,6 +21,7 @@ TableWriter::TableWriter(const Table& table, std::vector<const Expression*> chec
       checks_(std::move(checks)),
       indexes_(std::move(indexes)),
       secondary_indexes_(std::span(table.indexes).subspan(table.primary_key() == nullptr ? 0 : 1)) {
+  has_unread_index_ = !std::ranges::all_of(table.indexes, &Index::is_unique);
   for (const IndexFormat& index : indexes_) columns_of_indexes_.push_back(index.columns());
   for (size_t position = 0; position < table.columns.size(); ++position) {
     if (table.columns[position].not_null) required_columns_.push_back(static_cast<uint16_t>(position));
@@ -66,6 +67,24 @@ void TableWriter::check_updated_row(Execution& execution, Bytes key, const Value
 void TableWriter::leave_unchanged_all_but(std::vector<bool> touched_columns) {
   touched_columns_ = std::move(touched_columns);
   unchanged_parts_ = parts_beyond(table_, touched_columns_);
+}
+
+void TableWriter::note_random_column(TriggerEvent event, uint16_t column) {
+  for (TableWriter& partition : partitions_) partition.note_random_column(event, column);
+  for (const Index& index : table_.indexes) {
+    if (index.is_unique() && index.is_simple() &&
+        std::ranges::count(index.columns, column, &IndexColumn::column) > 0)
+      random_indexes_.emplace_back(event, &index);
+  }
+}
+
+// An UPDATE erases the old entry unread.
+bool TableWriter::skips_lookup(TriggerEvent event, const Index& index) const {
+  return (has_unread_index_ || event == TriggerEvent::update) && has_random_keys(event, index);
+}
+
+bool TableWriter::has_random_keys(TriggerEvent event, const Index& index) const {
+  return std::ranges::count(random_indexes_, std::pair(event, &index)) > 0;
 }
 
 std::vector<uint16_t> TableWriter::columns_in_rules() const {
@@ -149,7 +168,8 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
   if (moves) {
     if (!*table_.has_moved_rows) *table_.has_moved_rows = true;
     or_fail(execution.transaction().erase(table_.tree, key));
-    add_entry(entries, *table_.primary_key(), new_row);
+    const auto [new_key, value] = entry_in(*table_.primary_key(), new_row, buffers);
+    add_entry(entries, TriggerEvent::update, *table_.primary_key(), new_key, value, new_row);
     entries.flush();  // The row that is locked next may be the one in its way.
   } else {
     or_fail(execution.transaction().put(table_.tree, key, buffers.value, &format_,
@@ -163,7 +183,7 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
     if (!moves && new_key == buffers.old_index_key) continue;
     changes_key |= index.is_unique() && index.is_simple();
     if (!buffers.old_index_key.empty()) entries.remove(index, buffers.old_index_key, index_value(index, key));
-    if (!new_key.empty()) entries.add(index, new_key, value, new_row, can_conflict(index, new_row));
+    add_entry(entries, TriggerEvent::update, index, new_key, value, new_row);
   }
   // FOR KEY SHARE keeps every key that a foreign key could refer to, whether or not one does.
   if (changes_key && *table_.has_shared_rows)
@@ -246,8 +266,19 @@ bool TableWriter::try_add_entry(Execution& execution, const Index& index, const 
 
 void TableWriter::add_entry(EntryQueue& entries, const Index& index, const Value* row) const {
   const auto [key, value] = entry_in(index, row, entries.execution().buffers());
-  if (!key.empty())
-    entries.add(index, key, value, row, can_conflict(index, row), index.is_primary() ? &format_ : nullptr);
+  add_entry(entries, TriggerEvent::insert, index, key, value, row);
+}
+
+void TableWriter::add_entry(EntryQueue& entries, TriggerEvent event, const Index& index, Bytes key,
+                            Bytes value, const Value* row) const {
+  if (key.empty()) return;
+  const ValueLayout* const layout = index.is_primary() ? &format_ : nullptr;
+  // A trigger may have put another value there.
+  if (has_random_keys(event, index) && !entries.execution().plan().calls_functions &&
+      (entries.is_long() || skips_lookup(event, index))) {
+    return entries.add_fresh(index, key, value, layout);
+  }
+  entries.add(index, key, value, row, can_conflict(index, row), layout);
 }
 
 void TableWriter::add_row_without_key(Execution& execution) const {

@@ -7,6 +7,10 @@
 //       that of its partition, and moves a row whose key has changed.
 //   W5. Each change is queued for its AFTER triggers. The caller asks the BEFORE triggers, by admits().
 //   W6. Each change of a published table is captured for the change feed, so its rows must be whole.
+//   W7. A key with 122 bits that have just been drawn is taken to be new, without a lookup. A short statement
+//   still
+//       looks, unless another index is written unread anyway: its commit is quickest with all its leaves at
+//       hand.
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 
@@ -43,6 +47,10 @@ class TableWriter {
   void set_triggers(std::shared_ptr<const TableTriggers> triggers) { triggers_ = std::move(triggers); }
   // Likewise. The rows that update() gets may then lack the long values of the other columns.
   void leave_unchanged_all_but(std::vector<bool> touched_columns);
+  // Likewise. Each new row of such a change gets a random UUID of its own in that column.
+  void note_random_column(TriggerEvent event, uint16_t column);
+  // Whether that spares even a short statement the lookup in this index.
+  bool skips_lookup(TriggerEvent event, const Index& index) const;
   // Those that its checks, indexes and foreign keys look at.
   std::vector<uint16_t> columns_in_rules() const;
   void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
@@ -104,7 +112,10 @@ class TableWriter {
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
   void check_updated_row(Execution& execution, Bytes key, const Value* row) const;
+  bool has_random_keys(TriggerEvent event, const Index& index) const;
   bool can_conflict(const Index& index, const Value* row) const;
+  void add_entry(EntryQueue& entries, TriggerEvent event, const Index& index, Bytes key, Bytes value,
+                 const Value* row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
   void add_row_without_key(Execution& execution) const;
@@ -118,6 +129,8 @@ class TableWriter {
   std::vector<const Expression*> checks_;
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
+  std::vector<std::pair<TriggerEvent, const Index*>> random_indexes_;
+  bool has_unread_index_ = false;
   TableReferences references_;
   std::vector<bool> touched_columns_;
   PartSet unchanged_parts_ = 0;
