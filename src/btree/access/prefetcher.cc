@@ -1,6 +1,7 @@
 #include "btree/access/prefetcher.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/page_reads.h"
 
@@ -31,6 +32,23 @@ void Prefetcher::await_keys(std::span<KeyFetch> keys, io::Deadline deadline) {
   arrivals.wait(deadline).ignore();  // H2.
 }
 
+void Prefetcher::await_rest(std::span<const KeyFetch> keys, io::Deadline deadline) {
+  constexpr int most_rounds = 2;
+  std::vector<pool::PageFetch> fetches;
+  fetches.reserve(keys.size());
+  for (const KeyFetch& wanted : keys) {
+    if (wanted.is_missing && wanted.leaf != no_hint)
+      fetches.push_back({wanted.leaf, pool::Need::key(wanted.key)});
+  }
+  for (int round = 0; round < most_rounds && !fetches.empty(); ++round) {
+    pool::Arrivals arrivals;
+    for (pool::PageFetch& fetch : fetches) fetch.arrivals = &arrivals;
+    pool_.prefetch(fetches);
+    std::erase_if(fetches, [](const pool::PageFetch& fetch) { return !fetch.is_missing; });
+    arrivals.wait(deadline).ignore();  // H2.
+  }
+}
+
 void Prefetcher::join_batch(Request request) {
   if (request.keys.empty()) return;
   batch_.join(request, [this](std::span<Request* const> requests) { serve(requests); });
@@ -40,12 +58,35 @@ void Prefetcher::join_batch(Request request) {
 void Prefetcher::serve(std::span<Request* const> requests) {
   Wishes wishes;
   for (Request* const request : requests) {
-    for (KeyFetch& wanted : request->keys) {
+    std::span<KeyFetch> keys = request->keys;
+    while (const size_t served = fetch_neighbours(keys, request->arrivals)) keys = keys.subspan(served);
+    for (KeyFetch& wanted : keys) {
       if (wishes.size() == max_descents_in_step) fetch_in_step(wishes);
       wishes.push_back({&wanted, request});
     }
   }
   fetch_in_step(wishes);
+}
+
+// A load brings its keys in order, and one descent then does for all that share the first one's leaf. Returns
+// how many those are, or zero if they are few.
+size_t Prefetcher::fetch_neighbours(std::span<KeyFetch> keys, pool::Arrivals* arrivals) {
+  constexpr size_t least_neighbours = 12;
+  if (keys.size() < least_neighbours) [[likely]] {
+    return 0;
+  }
+  const KeyFetch& first = keys.front();
+  std::string upper;
+  const Glimpse found = navigator_.peek(first.root, first.key, Order::ascending, &upper);
+  const std::span neighbours(keys.begin(), std::ranges::find_if_not(keys, [&](const KeyFetch& wanted) {
+                               return wanted.root == first.root &&
+                                      page::KeySpan{first.key, upper}.contains(wanted.key);
+                             }));
+  if (!found.is_leaf || neighbours.size() < least_neighbours) return 0;
+  pool::PageFetch fetch{found.page, pool::Need::whole(), {}, arrivals};
+  pool_.prefetch({&fetch, 1});
+  for (KeyFetch& wanted : neighbours) wanted = {wanted.root, wanted.key, found.page, fetch.is_missing};
+  return neighbours.size();
 }
 
 void Prefetcher::fetch_in_step(Wishes& wishes) {

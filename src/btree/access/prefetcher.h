@@ -1,8 +1,8 @@
 // Prefetcher starts to fetch the leaves that will be wanted soon, so that their misses overlap. It
 // finds them through their parents, and asks for as little of each as will do. Any task may call it.
-//   H1. Only fetch_keys(), await_keys() and glimpse_value() suspend. If an inner node on the way is not
-//   resident, it fetches that instead. H2. It may be wrong about a leaf, since it holds no latch for long.
-//   That costs only time.
+//   H1. Only fetch_keys(), await_keys(), await_rest() and glimpse_value() suspend. If an inner node on the
+//   way is not resident, it fetches that instead. H2. It may be wrong about a leaf, since it holds no latch
+//   for long. That costs only time.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -44,6 +44,9 @@ class Prefetcher {
   void fetch_keys(std::span<KeyFetch> keys);
   // The same, and then it sleeps once, until their pages have come or are late.
   void await_keys(std::span<KeyFetch> keys, io::Deadline deadline);
+  // A slice brings only the first key that anybody wanted of its leaf. After await_keys(), this asks for the
+  // others together. Each would otherwise wait alone.
+  void await_rest(std::span<const KeyFetch> keys, io::Deadline deadline);
   // The latest value of the key, if that leaf comes in time and has it.
   bool glimpse_value(PageId leaf, Bytes key, std::string& value, io::Deadline deadline);
   Outcome fetch_start(RootId root, page::KeySpan keys, Order order);
@@ -70,6 +73,7 @@ class Prefetcher {
 
   void join_batch(Request request);
   void serve(std::span<Request* const> requests);
+  size_t fetch_neighbours(std::span<KeyFetch> keys, pool::Arrivals* arrivals);
   void fetch_in_step(Wishes& wishes);
   void fetch_leaves(RootId root, page::KeySpan keys, bool once, size_t most_leaves);
   Outcome fetch(Glimpse found, const pool::Need& need_of_leaf);

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/fixed_array.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -23,18 +22,6 @@ constexpr io::Duration longest_wait_for_hints = std::chrono::milliseconds(20);
 
 Status outlived_view() {
   return error(Code::invalid_argument, "the view or cursor has outlived its transaction or savepoint");
-}
-
-// A slice brings only the first key that was wanted of its leaf. These are one more for each leaf that has
-// others.
-std::vector<btree::KeyFetch> keys_behind_others(std::span<const btree::KeyFetch> keys) {
-  absl::flat_hash_map<PageId, size_t> keys_of_leaf;
-  keys_of_leaf.reserve(keys.size());
-  std::vector<btree::KeyFetch> seconds;
-  for (const btree::KeyFetch& key : keys) {
-    if (key.is_missing && key.leaf != btree::no_hint && ++keys_of_leaf[key.leaf] == 2) seconds.push_back(key);
-  }
-  return seconds;
 }
 
 }  // namespace
@@ -353,10 +340,8 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys) {
     context_.forest().get(stopped->root, stopped->key, max_lsn, unused, deadline).status().ignore();
     await();
   }
-  if (was_missing && keys.size() > usual_fetched_keys) {
-    std::vector<btree::KeyFetch> left_out = keys_behind_others(keys);
-    context_.prefetcher().await_keys(left_out, io::recent_time() + longest_wait_for_hints);
-  }
+  if (was_missing && keys.size() > usual_fetched_keys)
+    context_.prefetcher().await_rest(keys, io::recent_time() + longest_wait_for_hints);
   return was_missing;
 }
 
