@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/preload.h"
 #include "btree/access/leaf_redo.h"
 #include "btree/access/node.h"
 #include "btree/structure/separator.h"
@@ -41,8 +42,12 @@ Status BatchPlan::make(std::span<const Mutation> batch) {
   runs_.clear();
   while (!batch.empty()) {
     RETURN_IF_ERROR(pace(1));
+    if (const size_t located = locate_below(last_parent_, batch)) {
+      batch = batch.subspan(located);
+      RETURN_IF_ERROR(pace(located));
+      continue;
+    }
     const Run run = batch.front().leaf_hint == no_hint ? locate_first(batch) : follow_first_hint(batch);
-    workshop_.pool.preload_state_of(run.leaf);
     append_or_join(run, runs_);
     batch = batch.subspan(run.mutations.size());
   }
@@ -66,10 +71,47 @@ BatchPlan::Run BatchPlan::locate_first(std::span<const Mutation> mutations) {
   const Mutation& first = mutations.front();
   const Lsn as_of = workshop_.tail.end();  // By A2, the descent sees every split before it.
   const Glimpse found = workshop_.navigator.peek(first.root, first.key, Order::ascending, &upper_);
+  last_parent_ = found.is_leaf ? found.parent : no_hint;
   const auto end = std::ranges::find_if_not(mutations.subspan(1), [&](const Mutation& mutation) {
     return mutation.root == first.root && page::KeySpan{{}, upper_}.is_below_upper(mutation.key);
   });
   return {found.is_leaf ? found.page : no_hint, as_of, {mutations.begin(), end}};
+}
+
+// Makes runs of the first mutations without a hint, as far as they lie below that parent. Returns how many
+// those are.
+size_t BatchPlan::locate_below(PageId parent, std::span<const Mutation> mutations) {
+  const Mutation& first = mutations.front();
+  if (parent == no_hint || first.leaf_hint != no_hint) return 0;
+  const Lsn as_of = workshop_.tail.end();  // A2.
+  const pool::SharedPage node = workshop_.pool.try_shared(parent);
+  if (!node || !is_in_charge(*node, first.root, 1, first.key)) return 0;
+  const auto lies_below = [&](Bytes upper) {
+    return [&first, upper](const Mutation& mutation) {
+      return mutation.root == first.root && page::KeySpan{{}, upper}.is_below_upper(mutation.key);
+    };
+  };
+  constexpr size_t keys_ahead = 8;
+  const Bytes node_upper = node->fences().upper;
+  std::span<const Mutation> rest = mutations;
+  while (!rest.empty() && rest.front().leaf_hint == no_hint && lies_below(node_upper)(rest.front())) {
+    if (rest.size() > keys_ahead) preload_shared(rest[keys_ahead].key.data());
+    const size_t index = child_index(*node, rest.front().key);
+    if (index >= node->size()) break;
+    const auto end = std::ranges::find_if_not(
+        rest.subspan(1), lies_below(index + 1 < node->size() ? node->key(index + 1) : node_upper));
+    append_or_join({child_at(*node, index), as_of, {rest.begin(), end}}, runs_);
+    rest = {end, rest.end()};
+  }
+  return mutations.size() - rest.size();
+}
+
+void BatchPlan::preload_after(size_t run) {
+  constexpr size_t runs_in_a_stage = 6;
+  for (size_t far = run == 0 ? 0 : run + 2 * runs_in_a_stage;
+       far <= run + 2 * runs_in_a_stage && far < runs_.size(); ++far)
+    workshop_.pool.preload_state_of(runs_[far].leaf);
+  if (run + runs_in_a_stage < runs_.size()) workshop_.pool.preload_page(runs_[run + runs_in_a_stage].leaf);
 }
 
 // Returns false if the leaf may no longer be that of the run's keys.
@@ -100,6 +142,7 @@ Status BatchPlan::revise() {
   };
   for (Run& run : runs_) {
     RETURN_IF_ERROR(pace(1));
+    preload_after(&run - runs_.data());
     if (assess(run)) {
       add(run);
       continue;

@@ -55,6 +55,8 @@ class BatchPlan {
 
   static Run follow_first_hint(std::span<const Mutation> mutations);
   Run locate_first(std::span<const Mutation> mutations);
+  size_t locate_below(PageId parent, std::span<const Mutation> mutations);
+  void preload_after(size_t run);
   bool assess(Run& run);
   Status visit_unsure_leaves(const Runs& drafts);
   Status visit_leaves(std::span<const Mutation> pending, PageId hint);
@@ -67,6 +69,7 @@ class BatchPlan {
   const io::Deadline deadline_;
   Runs runs_;
   std::string upper_;
+  PageId last_parent_ = no_hint;  // That a descent came by.
   size_t steps_ = 0;
 };
 

@@ -172,7 +172,7 @@ Glimpse Navigator::peek(RootId root, Bytes key, Order order, std::string* upper)
     const size_t index = child_toward(*node, destination);
     if (index >= node->size()) break;
     if (upper != nullptr) *upper = index + 1 < node->size() ? node->key(index + 1) : node->fences().upper;
-    found = {child_at(*node, index), node->level() == 1};
+    found = {child_at(*node, index), node->level() == 1, node->id()};
   }
   return found;
 }

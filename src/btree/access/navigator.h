@@ -33,6 +33,7 @@ struct Destination {
 struct Glimpse {
   PageId page;
   bool is_leaf;  // Otherwise it is most likely not resident, and may be an inner node.
+  PageId parent = no_hint;
 };
 
 class Navigator {

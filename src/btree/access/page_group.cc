@@ -47,17 +47,28 @@ Status PageGroup::reserve_log(size_t bytes) {
 void PageGroup::latch(Members& members) {
   std::ranges::sort(members, {}, id_of);
   members.erase(std::ranges::unique(members, {}, id_of).begin(), members.end());
-  if (members.size() > most_members_searched) {
-    CHECK(&members == &members_);
-    places_.reserve(members.size());
-    for (size_t place = 0; place < members.size(); ++place) places_[members[place].id] = place;
-  }
   for (Member& member : members) {
     if (!member.page) member.page = pool_.latch_wherever_it_is(member.id);
   }
 }
 
-void PageGroup::latch() { latch(members_); }
+void PageGroup::latch_many_members() {
+  constexpr size_t latches_ahead = 8;
+  order_.clear();
+  order_.reserve(members_.size());
+  for (const Member& member : members_) order_.emplace_back(member.id, order_.size());
+  std::ranges::sort(order_);
+  order_.erase(std::ranges::unique(order_, {}, &std::pair<PageId, size_t>::first).begin(), order_.end());
+  for (size_t i = 0; i < order_.size(); ++i) {
+    if (i + latches_ahead < order_.size()) pool_.preload_state_of(order_[i + latches_ahead].first);
+    Member& member = members_[order_[i].second];
+    if (!member.page) member.page = pool_.latch_wherever_it_is(member.id);
+  }
+}
+
+void PageGroup::latch() {
+  return members_.size() > most_members_searched ? latch_many_members() : latch(members_);
+}
 void PageGroup::latch_busy_pages() { latch(busy_members_); }
 
 Status PageGroup::prepare_to_format(PageId id) {
@@ -69,9 +80,14 @@ Status PageGroup::prepare_to_format(PageId id) {
 }
 
 PageGroup::Member* PageGroup::member_of(Members& members, PageId id) {
-  if (members.size() > most_members_searched) {
-    const auto place = places_.find(id);
-    return place != places_.end() && members[place->second].page ? &members[place->second] : nullptr;
+  if (&members == &members_ && !order_.empty()) {
+    for (const size_t place : {last_place_, last_place_ + 1}) {
+      if (place < members.size() && members[place].id == id && members[place].page)
+        return &members[last_place_ = place];
+    }
+    const auto found = std::ranges::lower_bound(order_, id, {}, &std::pair<PageId, size_t>::first);
+    if (found == order_.end() || found->first != id || !members[found->second].page) return nullptr;
+    return &members[last_place_ = found->second];
   }
   const auto member = std::ranges::lower_bound(members, id, {}, id_of);
   return member != members.end() && member->id == id && member->page ? &*member : nullptr;

@@ -12,7 +12,6 @@
 //   A4. A page need not be pinned to be freed. It leaves the cache when the PageGroup ends.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -50,7 +49,7 @@ class PageGroup {
   // All the steps up to here, for a group that only replaces one page.
   Status prepare_to_format(PageId id);
   void latch_busy_pages();
-  size_t page_count() const { return members_.size(); }
+  size_t page_count() const { return order_.empty() ? members_.size() : order_.size(); }
   const page::Page& operator[](PageId id);
   // Null if it is not resident.
   const page::Page* resident(PageId id) { return find(members_, id); }
@@ -78,6 +77,7 @@ class PageGroup {
   using Members = absl::InlinedVector<Member, 6>;
 
   void latch(Members& members);
+  void latch_many_members();
   Member* member_of(Members& members, PageId id);
   page::Page* find(Members& members, PageId id);
   // Applies the records that are for `members`, and returns how many others there are, frees apart.
@@ -92,7 +92,10 @@ class PageGroup {
   pool::FrameReservation frames_;
   std::optional<log::Tail::Reservation> log_space_;
   std::vector<std::pair<PageId, Lsn>> freed_;
-  absl::flat_hash_map<PageId, size_t> places_;  // In `members_`, if those are many.
+  // Many members stay in the order in which they came, since they are mostly wanted in that order. These are
+  // their ids and places, by id, and the place that was last wanted.
+  std::vector<std::pair<PageId, size_t>> order_;
+  size_t last_place_ = 0;
   bool releases_early_ = false;
   Members members_;  // These two come last, so that the latches go first.
   Members busy_members_;

@@ -1,6 +1,6 @@
 // DraftRows holds, in the order of their keys, the rows that a draft has in memory. A load writes tens of
 // thousands in random order, and each pointer that a search follows is then a miss of the processor's cache.
-// So the rows are in a B-tree whose slots hold the beginning of each key.
+// So the rows are in a B-tree whose slots hold eight bytes of each key: the first in which any two differ.
 //   DR1. A row stays where it is until the memory is freed. Nothing is freed by itself.
 #pragma once
 
@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory_resource>
 #include <ranges>
+#include <utility>
 
 #include "base/bytes.h"
 #include "btree/access/mutation.h"
@@ -57,11 +58,10 @@ class DraftRows {
   struct Slot {
     Bytes key() const { return row->key(); }
 
-    uint64_t head;
+    mutable uint64_t head;
     DraftRow* row;
   };
   struct Sought {
-    explicit Sought(Bytes key) : head(head_of(key)), bytes(key) {}
     Bytes key() const { return bytes; }
 
     uint64_t head;
@@ -86,16 +86,21 @@ class DraftRows {
   }
   auto between(Bytes lower, Bytes upper) const {
     return std::views::transform(
-        std::ranges::subrange(slots_.lower_bound(Sought(lower)), slots_.lower_bound(Sought(upper))), row_of);
+        std::ranges::subrange(slots_.lower_bound(sought_for(lower)), slots_.lower_bound(sought_for(upper))),
+        row_of);
   }
 
   const DraftRow* find(Bytes key) const {
-    const auto place = place_of(Sought(key));
-    return holds(place, Sought(key)) ? place->row : nullptr;
+    const Sought sought = sought_for(key);
+    const auto place = place_of(sought);
+    return holds(place, sought) ? place->row : nullptr;
   }
 
   DraftRow& find_or_add(Bytes key) {
-    const Sought sought(key);
+    if (size() == rows_before_prefix || !key.starts_with(prefix_)) [[unlikely]] {
+      choose_prefix(key);
+    }
+    const Sought sought = sought_for(key);
     const auto place = place_of(sought);
     if (holds(place, sought)) return *place->row;
     auto* const bytes = static_cast<char*>(
@@ -105,6 +110,23 @@ class DraftRows {
   }
 
  private:
+  static constexpr size_t rows_before_prefix = 256;
+  static constexpr size_t longest_prefix = 48;  // Each time that it gets shorter, all heads are made anew.
+
+  Sought sought_for(Bytes key) const {
+    if (!key.starts_with(prefix_)) return {key < prefix_ ? 0 : UINT64_MAX, key};
+    return {head_of(key.substr(prefix_.size())), key};
+  }
+
+  // The entries that one statement adds to an index on (state, time) agree in their first twenty bytes.
+  [[gnu::noinline]] void choose_prefix(Bytes new_key) {
+    Bytes prefix = slots_.begin()->key().substr(0, longest_prefix);
+    for (const Bytes key : {slots_.rbegin()->key(), new_key})
+      prefix = {prefix.begin(), std::ranges::mismatch(prefix, key).in1};
+    if (std::exchange(prefix_, prefix).size() == prefix.size()) return;
+    for (const Slot& slot : slots_) slot.head = head_of(slot.key().substr(prefix_.size()));
+  }
+
   // Loads come in the order of their keys, and so need not search.
   Slots::const_iterator place_of(const Sought& key) const {
     return empty() || Less()(*slots_.rbegin(), key) ? slots_.end() : slots_.lower_bound(key);
@@ -114,6 +136,7 @@ class DraftRows {
   }
 
   Slots slots_;
+  Bytes prefix_;  // Of all keys.
 };
 
 }  // namespace spillway::txn
