@@ -90,6 +90,8 @@ WORKLOADS = [
     Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
     Workload("pay-beside-reports", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "report", clients=lambda usual: 2)),
     Workload("pay-beside-batches", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "multi-row-batch", clients=lambda usual: 4)),
+    Workload("paced-pay-beside-batches", PAYMENTS, only(PAY), flags=("--rate=30000",),
+             beside=plain(PAYMENTS, "multi-row-batch", clients=lambda usual: 8)),
     plain(PAYMENTS, "two-wallets", protocol="simple"),
     plain(PAYMENTS, "last-payments"),
     plain(PAYMENTS, "payments-with-merchants"),
