@@ -231,11 +231,17 @@ class InsertPlanner {
         place.row_tree = table_.tree;
       return place;
     };
+    // With a second unique key, the order decides which rows get in.
+    const bool takes_any_order =
+        insert_.returning.empty() && !table_.is_partitioned() &&
+        std::ranges::count_if(table_.indexes, &Index::is_unique) == 1 &&
+        !(on_conflict.update && changes_unique_key(on_conflict.update->change, parts_.writer));
+    const Demand demand = takes_any_order ? Demand::all_rows_in_any_order : Demand::all_rows;
     for (const Index* arbiter : on_conflict.arbiters) {
       if (parts_.query) {
         KeyHint place = place_of(*arbiter, parts_.rows.front());
         if (place.is_empty() || !is_query_pure_) continue;
-        parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place));
+        parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place), demand);
       } else if (parts_.rows.size() > 1) {
         std::vector<KeyHint> places;
         for (const std::vector<Assignment>& row : parts_.rows) places.push_back(place_of(*arbiter, row));

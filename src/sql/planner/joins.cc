@@ -17,7 +17,8 @@ namespace {
 // It recurses once for each link of a chain of UNIONs, so what has large variables is not inlined.
 class JoinBuilder {
  public:
-  JoinBuilder(const FromClause& from, Planner& planner) : from_(from), planner_(planner) {}
+  JoinBuilder(const FromClause& from, Planner& planner, std::optional<JoinTarget> target = {})
+      : from_(from), planner_(planner), target_(target) {}
 
   Joined build(const JoinGraph& graph, const RowRequest& request, Starts starts) {
     std::optional<std::vector<JoinStep>> steps =
@@ -67,14 +68,22 @@ class JoinBuilder {
     loop->kind = kind;
     if (kind != JoinKind::inner) loop->inner_slots = from_.used_slots(step.part->members);
     KeyHint entry = inner.entry.cut_down_to(is_safe_to_look_ahead);
-    if (!outer.has_one_row && !entry.is_empty())
+    if (!outer.has_one_row && !entry.is_empty()) {
+      const Demand demand = demand_for(entry);
       loop->outer = with_lookahead(std::move(loop->outer), from_.used_slots(outer_members), std::move(entry),
-                                   inner.is_hashed);
+                                   demand, inner.is_hashed);
+    }
     outer.root = std::move(loop);
     if (outer.has_one_row && kind <= JoinKind::left) {
       outer.has_one_row = inner.has_one_row;
       outer.ordered_keys = inner.ordered_keys;
     }
+  }
+
+  Demand demand_for(const KeyHint& entry) const {
+    if (!target_ || std::ranges::count(target_->table->indexes, entry.tree, &Index::tree) == 0)
+      return Demand::some_rows;
+    return target_->takes_any_order ? Demand::all_rows_in_any_order : Demand::all_rows;
   }
 
   [[gnu::noinline]] Hashing hashing_for(const JoinStep& step, const RowRequest& request,
@@ -164,12 +173,14 @@ class JoinBuilder {
 
   const FromClause& from_;
   Planner& planner_;
+  const std::optional<JoinTarget> target_;
 };
 
 }  // namespace
 
-Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner) {
-  return JoinBuilder(from, planner)
+Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner,
+                  std::optional<JoinTarget> target) {
+  return JoinBuilder(from, planner, target)
       .build(JoinGraph(from, from.group(), request.conditions, planner), request, {});
 }
 

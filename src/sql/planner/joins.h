@@ -10,8 +10,15 @@
 
 namespace spillway::sql {
 
+// The table that an UPDATE or DELETE changes.
+struct JoinTarget {
+  const Table* table;
+  bool takes_any_order;
+};
+
 // Call these after every expression of the query has been bound.
-Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner);
+Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner,
+                  std::optional<JoinTarget> target = {});
 Estimate estimate_joins(const FromClause& from, const RowRequest& request, Planner& planner);
 
 }  // namespace spillway::sql

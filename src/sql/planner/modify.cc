@@ -15,12 +15,14 @@
 namespace spillway::sql {
 namespace {
 
+bool changes_key_of(const Index& index, const RowChange& change, const TableWriter& writer) {
+  return std::ranges::any_of(writer.format_of(index).columns(), [&](uint16_t column) {
+    return std::ranges::count(change.assignments, change.new_row + column, &Assignment::slot) > 0;
+  });
+}
+
 bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
-  const auto changes_key = [&](const Index& index) {
-    return std::ranges::any_of(writer.format_of(index).columns(), [&](uint16_t column) {
-      return std::ranges::count(change.assignments, change.new_row + column, &Assignment::slot) > 0;
-    });
-  };
+  const auto changes_key = [&](const Index& index) { return changes_key_of(index, change, writer); };
   const auto is_volatile = [](const Expression* expression) { return expression->depends_on.is_volatile; };
   const auto is_decided_in = [&](const TableWriter& partition) {
     return is_decided_by_row(change, partition);
@@ -135,7 +137,10 @@ class ModificationPlanner {
     for (SemiJoin& join : where_.joins) others_.add_semi_join(std::move(join));
     planner_.mark_used(target_.slots.key());
     planner_.mark_used(target_.slots.value());
-    parts.scan = plan_joins(others_, {}, planner_).root;
+    parts.scan = plan_joins(others_, {}, planner_,
+                            JoinTarget{&target_.table,
+                                       !(parts.change && changes_unique_key(*parts.change, parts.writer))})
+                     .root;
   }
 
   Planner& planner_;
@@ -174,6 +179,16 @@ std::vector<uint16_t> columns_set_by(const RowChange& change) {
   for (const Assignment& assignment : change.assignments)
     columns.push_back(static_cast<uint16_t>(assignment.slot - change.new_row));
   return columns;
+}
+
+bool changes_unique_key(const RowChange& change, const TableWriter& writer) {
+  return std::ranges::any_of(writer.table().indexes,
+                             [&](const Index& index) {
+                               return index.is_unique() && changes_key_of(index, change, writer);
+                             }) ||
+         std::ranges::any_of(writer.partitions(), [&](const TableWriter& partition) {
+           return changes_unique_key(change, partition);
+         });
 }
 
 RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,

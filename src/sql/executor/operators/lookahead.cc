@@ -1,12 +1,14 @@
 #include "sql/executor/operators/lookahead.h"
 
 #include "base/units.h"
+#include "sql/executor/plan.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t max_batch_bytes = 64 * KiB;
+constexpr size_t max_sorted_bytes = 1 * MiB;
 
 struct Lookahead final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
@@ -16,6 +18,7 @@ struct Lookahead final : Operator {
   OperatorPointer input;
   std::vector<Slot> slots;
   KeyHint hint;
+  Demand demand = Demand::some_rows;
   std::optional<Slot> until;
 };
 
@@ -27,6 +30,7 @@ class LookaheadRows final : public Rows {
   void start() override {
     input_->start();
     batch_.clear();
+    last_read_ = {};
     taken_ = 0;
     has_more_input_ = true;
     input_error_.reset();
@@ -34,33 +38,81 @@ class LookaheadRows final : public Rows {
 
   bool next() override {
     if (taken_ == batch_.size()) {
+      if (sorts_ && !last_read_.empty())
+        unpack_slots(std::exchange(last_read_, {}), plan_.slots, execution_.frame());
       if (has_more_input_ && plan_.until && execution_.frame()[*plan_.until].is_true()) return input_->next();
       read_batch();
     }
     if (batch_.empty() && input_error_) throw SqlError(*input_error_);
     if (batch_.empty()) return false;
-    unpack_slots(batch_[taken_++], plan_.slots, execution_.frame());
+    if (sorts_ && taken_ % lookahead == 0) fetch_next_rows();
+    unpack_slots(batch_[taken_++].slots, plan_.slots, execution_.frame());
     return true;
   }
 
  private:
+  struct Row {
+    Bytes slots;
+    Bytes key = {};
+  };
+
   // The frame holds the last row of the old batch, as the input left it, but with its bytes in that
   // batch. A join in the input may keep part of that row, so those bytes must outlast the reading.
   void read_batch() {
-    const size_t size = next_batch_size(batch_.size());
+    const size_t size = plan_.demand == Demand::some_rows ? next_batch_size(batch_.size()) : lookahead;
     const Arena old_rows = std::exchange(rows_, {});
     batch_.clear();
     taken_ = 0;
+    if (sorts_) return read_and_sort();
     KeyBatch keys(execution_.transaction());
-    while (has_more_input_ && batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes) {
-      has_more_input_ = next_input();
-      if (!has_more_input_) break;
-      pack_slots(execution_.frame(), plan_.slots, buffer_);
-      batch_.push_back(rows_.copy(buffer_));
-      evaluation_.reset();
-      plan_.hint.add_to(keys, evaluation_.context(), execution_.plan());
+    while (batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes && read_row()) add_hint_to(keys);
+    keys.fetch();
+  }
+
+  void read_and_sort() {
+    while (rows_.reserved_bytes() + batch_.size() * sizeof(Row) < max_sorted_bytes && read_row())
+      batch_.back().key = key_of_row();
+    if (!std::ranges::is_sorted(batch_, {}, &Row::key)) {
+      std::ranges::stable_sort(batch_, [](const Row& left, const Row& right) {
+        check_for_interrupts();
+        return left.key < right.key;
+      });
+    }
+  }
+
+  // As with a hint, an error is left to the lookup itself.
+  Bytes key_of_row() {
+    evaluation_.reset();
+    buffer_.clear();
+    try {
+      append_key_parts(plan_.hint.search.equal, evaluation_.context(), buffer_);
+    } catch (const SqlError&) {
+      return {};
+    }
+    return rows_.copy(buffer_);
+  }
+
+  void fetch_next_rows() {
+    KeyBatch keys(execution_.transaction());
+    for (const Row& row : std::span(batch_).subspan(taken_, std::min(lookahead, batch_.size() - taken_))) {
+      unpack_slots(row.slots, plan_.slots, execution_.frame());
+      add_hint_to(keys);
     }
     keys.fetch();
+  }
+
+  void add_hint_to(KeyBatch& keys) {
+    evaluation_.reset();
+    plan_.hint.add_to(keys, evaluation_.context(), execution_.plan());
+  }
+
+  bool read_row() {
+    has_more_input_ = has_more_input_ && next_input();
+    if (!has_more_input_) return false;
+    pack_slots(execution_.frame(), plan_.slots, buffer_);
+    last_read_ = rows_.copy(buffer_);
+    batch_.push_back({last_read_});
+    return true;
   }
 
   bool next_input() {
@@ -74,12 +126,15 @@ class LookaheadRows final : public Rows {
 
   const Lookahead& plan_;
   Execution& execution_;
+  const bool sorts_ = plan_.demand == Demand::all_rows_in_any_order && !execution_.plan().calls_functions &&
+                      execution_.plan().externals.empty();
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   bool has_more_input_ = false;
   std::unique_ptr<SqlError> input_error_;
   Arena rows_;
-  std::vector<Bytes> batch_;
+  std::vector<Row> batch_;
+  Bytes last_read_;
   size_t taken_ = 0;
   std::string buffer_;
 };
@@ -90,11 +145,12 @@ std::unique_ptr<Rows> Lookahead::make_rows(Execution& execution) const {
 
 }  // namespace
 
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint,
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint, Demand demand,
                                std::optional<Slot> until) {
   auto reader = std::make_unique<Lookahead>();
   reader->input = std::move(input);
   reader->slots = std::move(slots);
+  reader->demand = hint.is_whole_key ? demand : std::min(demand, Demand::all_rows);
   reader->hint = std::move(hint);
   reader->until = until;
   return reader;

@@ -1,4 +1,4 @@
-// A lookahead passes its input on unchanged, but reads a batch ahead, and starts to fetch the page that
+// A lookahead passes its input on, but reads a batch ahead, and starts to fetch the page that
 // each row will lead a join or an upsert to. Those misses then overlap instead of following one another.
 // An error in the input is raised only when its row's turn has come.
 #pragma once
@@ -15,8 +15,14 @@ namespace spillway::sql {
 // The size of each batch of lookups, given that of the last. The first is small for the sake of a LIMIT.
 constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * last, 4, lookahead); }
 
+// What the consumer does with the rows. If it takes all, there is no point in beginning with a small batch.
+// If any order will do, they are sorted by their keys, up to a megabyte at a time. Two such statements then
+// lock rows in the same order and cannot deadlock, and keys that share a leaf come together. The order is
+// kept after all if a sequence, a function or a trigger could tell it.
+enum class Demand : uint8_t { some_rows, all_rows, all_rows_in_any_order };
+
 // `slots` are those of the input that are used. It stops reading ahead once the slot `until` is true.
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint,
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint, Demand demand,
                                std::optional<Slot> until = {});
 
 }  // namespace spillway::sql
