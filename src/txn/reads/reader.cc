@@ -26,6 +26,28 @@ Status outlived_view() {
 
 }  // namespace
 
+// A copy of the last long list of keys that had to be fetched.
+class Reader::FetchedKeys {
+ public:
+  // The keys lie in `bytes`.
+  void assign(std::span<const btree::KeyFetch> keys, Bytes bytes) {
+    bytes_ = bytes;
+    keys_.assign(keys.begin(), keys.end());
+    for (btree::KeyFetch& each : keys_) {
+      each.key = Bytes(bytes_).substr(each.key.data() - bytes.data(), each.key.size());
+      each.is_missing = true;
+    }
+  }
+
+  std::span<const btree::KeyFetch> from(Bytes key) const {
+    return {std::ranges::find(keys_, key, &btree::KeyFetch::key), keys_.end()};
+  }
+
+ private:
+  std::string bytes_;
+  std::vector<btree::KeyFetch> keys_;
+};
+
 Reader::Caches::Caches(Engine& engine)
     : past_rows(engine.forest(), engine.memory(), engine.cache_space()),
       changed_keys(engine.forest(), engine.memory(), btree::Changes::all) {}
@@ -409,11 +431,20 @@ bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
   if (arrival == Arrival::leave) context_.prefetcher().fetch_keys(all);
   const bool was_missing =
       arrival == Arrival::leave ? std::ranges::any_of(all, &btree::KeyFetch::is_missing) : await_leaves(all);
+  if (was_missing && all.size() > usual_fetched_keys && arrival == Arrival::await) {
+    if (!fetched_keys_) fetched_keys_ = std::make_unique<FetchedKeys>();
+    fetched_keys_->assign(all, {stored_keys.data(), next_key});
+  }
   for (const auto& [name, position] : in_bases) {
     context_.locks().preload(name);
     if (fetches[position].leaf != btree::no_hint) context_.leaf_hints().add(name, fetches[position].leaf);
   }
   return was_missing;
+}
+
+void Reader::fetch_again_from(Bytes stored_key) {
+  if (fetched_keys_)
+    context_.prefetcher().await_rest(fetched_keys_->from(stored_key), io::now() + longest_wait_for_hints);
 }
 
 bool Reader::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
@@ -444,6 +475,7 @@ void Reader::end_transaction() {
     caches_->changed_keys.clear();
   }
   erased_keys_.reset();
+  fetched_keys_.reset();
   past_layouts_.clear();
   snapshot_.reset();
   imported_.reset();

@@ -110,6 +110,8 @@ class Reader {
   bool prefetch(TreeId tree, Bytes key);
   enum class Arrival : uint8_t { leave, await };
   bool prefetch(std::span<const TreeKey> keys, Arrival arrival);
+  // For the keys that were prefetched together with this one, and came after it.
+  void fetch_again_from(Bytes stored_key);
   bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction);
 
   // Checks that the view and the tree can still be read.
@@ -167,6 +169,8 @@ class Reader {
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   std::unique_ptr<Caches> caches_;
   bool has_used_caches_ = false;
+  class FetchedKeys;
+  std::unique_ptr<FetchedKeys> fetched_keys_;
   std::unique_ptr<ChangedKeys> erased_keys_;  // Since the view that was asked last. Few transactions need it.
   std::vector<PastLayout> past_layouts_;      // At most one for each tree.
   std::string stored_key_;

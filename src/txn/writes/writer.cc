@@ -132,9 +132,14 @@ Status Writer::read_and_lock_same_row(const Stack& stack, std::string& stored_va
 Status Writer::lock_row(const RowWatch& watch, LockWait wait) {
   context_.note_lock();
   KeptLeaves kept;
+  bool has_slept = false;
   RowLocker& locks = context_.row_locker();
-  RETURN_IF_ERROR(locks.lock(*row_.tree, row_.stored_key, watch, wait, [&] { kept = keep_leaves(); }));
+  RETURN_IF_ERROR(locks.lock(*row_.tree, row_.stored_key, watch, wait, [&] {
+    kept = keep_leaves();
+    has_slept = true;
+  }));
   row_.lacks_entry = locks.needs_entry();
+  if (has_slept) reader_.fetch_again_from(row_.stored_key);  // U3.
   return {};
 }
 

@@ -4,7 +4,7 @@
 //   U2. Once it is locked, a row is moved out of any overlay, so that the base is the whole truth about it.
 //   U3. While a transaction waits for a lock, the leaves that it will change stay in the pool.
 //       Otherwise it would fetch them again under that lock, and so lengthen the queue that made it
-//       lose them.
+//       lose them. A batch has too many for that, and fetches those of its next rows again, together.
 //   U4. A leaf that is too full for a new row is split before the next locked read, not at commit.
 //       A split fetches the whole page, and the row that is locked last is often the hottest.
 //   U5. A call passes the Gate before it writes or keeps a lock, so one that fails there leaves nothing (X3).
