@@ -54,9 +54,15 @@ Status Writer::choose_tree_and_key(TreeId tree, Bytes key, LockWait wait) {
 }
 
 Status Writer::choose_row(TreeId tree, Bytes key, LockWait wait) {
+  const Tree* const last_tree = row_.tree;
   RETURN_IF_ERROR(choose_tree_and_key(tree, key, wait));
   row_.name = context_.locks().name_of(tree, key);
-  row_.found = {.leaf = context_.take_leaf_hint(row_.name)};
+  const PageId hint = context_.take_leaf_hint(row_.name);
+  // A scan gives no hints. But if its last two rows shared a leaf, that has come whole, and the next is
+  // likely there.
+  const bool repeats_leaf =
+      std::exchange(leaf_before_last_, row_.found.leaf) == row_.found.leaf && row_.tree == last_tree;
+  row_.found = {.leaf = hint == btree::no_hint && repeats_leaf ? row_.found.leaf : hint};
   row_.former_overlay = no_root;
   row_.changed_since_snapshot = false;
   if (uses_one_snapshot()) reader_.transaction_snapshot();

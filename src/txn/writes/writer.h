@@ -68,6 +68,7 @@ class Writer {
   void forget_rows() {
     row_.is_locked = false;
     row_.lacks_entry = false;
+    row_.found.leaf = btree::no_hint;
     crowded_tree_ = nullptr;
   }
 
@@ -122,6 +123,7 @@ class Writer {
   Context& context_;
   Reader& reader_;
   Row row_;
+  PageId leaf_before_last_ = btree::no_hint;
   const Tree* crowded_tree_ = nullptr;  // Of the last new row that its leaf had no room for.
   std::string crowded_key_;
   std::string scratch_;
