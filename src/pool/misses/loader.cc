@@ -224,6 +224,7 @@ void Loader::prefetch_if_missing(PageFetch& fetch) {
   const bool is_for_storage = remote_.health_of(holder) != memory::Health::up;
   if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
   give_up_an_old_slice(entry, fetch.need, /*own_pins=*/0);
+  if (entry.residence.is_resident() && !make_way_for_long_work(entry, fetch)) return;
   begin_fetch(entry, fetch);
 }
 
@@ -238,6 +239,18 @@ void Loader::give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_p
   if (!entry.residence.is_resident() || !need.keys) return;
   const Frame& frame = Frame::of(*entry.residence.page());
   if (frame.is_small() && !frames_.is_recent(frame)) evictor_.try_evict_slice(entry, own_pins);
+}
+
+// Loads with random keys meet in many leaves, which is no sign that those are hot. Each reads its slice once,
+// and will commit without it. So a slice that has been read can go. For one that has not, it returns false at
+// the first request, which comes with a sighting. The asker tries again when its other pages have come.
+bool Loader::make_way_for_long_work(Entry& entry, const PageFetch& fetch) {
+  const Frame& frame = Frame::of(*entry.residence.page());
+  if (!frame.is_small() || !fetch.need.keys || fetch.arrivals == nullptr || !io::is_long_work()) return true;
+  if (frame.standing.load(std::memory_order_relaxed) == Standing::unread)
+    return fetch.sighting.root == no_root;
+  evictor_.try_evict_slice(entry, /*own_pins=*/0);
+  return true;
 }
 
 void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {

@@ -82,6 +82,7 @@ class Loader {
   // Under the entry's exclusive latch.
   void recall_if_freed(PageId id, Entry& entry);
   void admit_empty(PageId id, Entry& entry, Frame& frame);
+  bool make_way_for_long_work(Entry& entry, const PageFetch& fetch);
   void give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins);
   void begin_fetch(Entry& entry, const PageFetch& fetch);
   Lsn last_version_before(Lsn position, Lsn needed) const;
