@@ -9,6 +9,7 @@ namespace spillway::log {
 namespace {
 
 constexpr uint64_t segments_ahead = 2;
+constexpr uint64_t unsynced_bytes_of_a_load = 2 * MiB;
 // No disk is so large, and the end of the room is still a valid position.
 constexpr uint64_t greatest_limit_bytes = uint64_t{1} << 50;
 // Log that is only wanted leaves this fraction of the segments to appends, which then never wait for freeing.
@@ -147,10 +148,11 @@ Status Housekeeper::provide_segments() {
 }
 
 // Zeros make later syncs cheaper, but are not worth making an append wait. Nor are they worth doubling the
-// writes of a keeper that is catching up, whose syncs no commit waits for.
+// writes of a keeper that is catching up, whose syncs no commit waits for, or those of a load.
 bool Housekeeper::skips_zeros(Lsn received_before) const {
   if (replica_.is_being_rebuilt() || replica_.is_fetching()) return true;
   const Lsn received = replica_.received();
+  if (received > replica_.synced() + unsynced_bytes_of_a_load) return true;
   const Lsn provided = replica_.prepared();
   if (replica_.wanted_end() > provided) return true;
   return received != received_before && provided - received < replica_.segments().payload_bytes();
