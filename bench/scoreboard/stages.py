@@ -12,7 +12,7 @@ Samples = Iterator[tuple[Figure, float]]
 
 STAGE_NAMES = ["main", "tls", "crowd", "load-generator", "audit", "batches", "ledgers", "workloads"]
 SATURATED_WORKERS = 4
-PAYMENTS_IN_A_BATCH = {"multi-row-batch": 100, "pipelined-batch": 50}
+PAYMENTS_IN_A_BATCH = {"multi-row-batch": 100, "mixed-batch": 100, "pipelined-batch": 50}
 PLAIN_WORKLOAD_OF = {"pay-changing-length": "pay"}
 FLAT_OUT = Figure("Flat out")
 

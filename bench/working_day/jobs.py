@@ -47,7 +47,9 @@ class Jobs:
         self._copied = []  # Conditions that find the rows of each COPY that are still there.
 
     def _sql(self, text):
-        done = subprocess.run(["psql", "-XqAt", "-v", "ON_ERROR_STOP=1", self._cluster.dsn, "-c", text], capture_output=True, text=True)
+        """psql gives way, as the senders of the floods do. Thirty that start at once would take pgbench's cores."""
+        done = subprocess.run(["chrt", "--idle", "0", "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", self._cluster.dsn, "-c", text],
+                              capture_output=True, text=True)
         if done.returncode:
             raise Failed(done.stderr.strip().splitlines()[0])
         return done.stdout.strip()

@@ -99,6 +99,7 @@ WORKLOADS = [
     plain(PAYMENTS, "wallet-range"),
     plain(PAYMENTS, "pipelined-batch", clients=an_eighth),
     plain(PAYMENTS, "multi-row-batch", clients=an_eighth),
+    plain(PAYMENTS, "mixed-batch", clients=an_eighth),
 
     plain(BANK, "transfer"),
     plain(BANK, "one-statement"),
