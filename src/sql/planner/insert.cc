@@ -235,7 +235,8 @@ class InsertPlanner {
     const bool takes_any_order =
         insert_.returning.empty() && !table_.is_partitioned() &&
         std::ranges::count_if(table_.indexes, &Index::is_unique) == 1 &&
-        !(on_conflict.update && changes_unique_key(on_conflict.update->change, parts_.writer));
+        !is_any_volatile(parts_.rows.front()) &&
+        !(on_conflict.update && depends_on_order(on_conflict.update->change, parts_.writer));
     const Demand demand = takes_any_order ? Demand::all_rows_in_any_order : Demand::all_rows;
     for (const Index* arbiter : on_conflict.arbiters) {
       if (parts_.query) {

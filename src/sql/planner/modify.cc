@@ -21,6 +21,16 @@ bool changes_key_of(const Index& index, const RowChange& change, const TableWrit
   });
 }
 
+bool changes_unique_key(const RowChange& change, const TableWriter& writer) {
+  return std::ranges::any_of(writer.table().indexes,
+                             [&](const Index& index) {
+                               return index.is_unique() && changes_key_of(index, change, writer);
+                             }) ||
+         std::ranges::any_of(writer.partitions(), [&](const TableWriter& partition) {
+           return changes_unique_key(change, partition);
+         });
+}
+
 bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
   const auto changes_key = [&](const Index& index) { return changes_key_of(index, change, writer); };
   const auto is_volatile = [](const Expression* expression) { return expression->depends_on.is_volatile; };
@@ -29,8 +39,7 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
   };
   return std::ranges::all_of(writer.partitions(), is_decided_in) &&
          std::ranges::none_of(writer.table().indexes, changes_key) && writer.references().is_empty() &&
-         std::ranges::none_of(writer.checks(), is_volatile) &&
-         std::ranges::none_of(change.assignments, is_volatile, &Assignment::value);
+         std::ranges::none_of(writer.checks(), is_volatile) && !is_any_volatile(change.assignments);
 }
 
 // UPDATE and DELETE. The clauses are bound in the order of the calls.
@@ -137,10 +146,9 @@ class ModificationPlanner {
     for (SemiJoin& join : where_.joins) others_.add_semi_join(std::move(join));
     planner_.mark_used(target_.slots.key());
     planner_.mark_used(target_.slots.value());
-    parts.scan = plan_joins(others_, {}, planner_,
-                            JoinTarget{&target_.table,
-                                       !(parts.change && changes_unique_key(*parts.change, parts.writer))})
-                     .root;
+    const bool takes_any_order = !is_any_volatile(parts.returning.outputs) &&
+                                 !(parts.change && depends_on_order(*parts.change, parts.writer));
+    parts.scan = plan_joins(others_, {}, planner_, JoinTarget{&target_.table, takes_any_order}).root;
   }
 
   Planner& planner_;
@@ -181,14 +189,13 @@ std::vector<uint16_t> columns_set_by(const RowChange& change) {
   return columns;
 }
 
-bool changes_unique_key(const RowChange& change, const TableWriter& writer) {
-  return std::ranges::any_of(writer.table().indexes,
-                             [&](const Index& index) {
-                               return index.is_unique() && changes_key_of(index, change, writer);
-                             }) ||
-         std::ranges::any_of(writer.partitions(), [&](const TableWriter& partition) {
-           return changes_unique_key(change, partition);
-         });
+bool is_any_volatile(std::span<const Assignment> assignments) {
+  return std::ranges::any_of(assignments,
+                             [](const Assignment& each) { return each.value->depends_on.is_volatile; });
+}
+
+bool depends_on_order(const RowChange& change, const TableWriter& writer) {
+  return is_any_volatile(change.assignments) || changes_unique_key(change, writer);
 }
 
 RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,

@@ -33,8 +33,10 @@ struct TargetTable {
 Returning plan_returning(ast::List<ast::SelectItem> targets, const Names& names, Planner& planner);
 // Positions in the table.
 std::vector<uint16_t> columns_set_by(const RowChange& change);
-// Whether such keys collide depends on the order of the rows, which an application may have chosen with care.
-bool changes_unique_key(const RowChange& change, const TableWriter& writer);
+bool is_any_volatile(std::span<const Assignment> assignments);
+// The order of the rows decides which gets which number from a sequence, and whether unique keys collide. An
+// application may have chosen it with care.
+bool depends_on_order(const RowChange& change, const TableWriter& writer);
 RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,
                           Planner& planner);
 

@@ -1,5 +1,7 @@
 #include "sql/executor/operators/lookahead.h"
 
+#include <tuple>
+
 #include "base/units.h"
 #include "sql/executor/plan.h"
 #include "sql/types/error.h"
@@ -53,6 +55,7 @@ class LookaheadRows final : public Rows {
  private:
   struct Row {
     Bytes slots;
+    size_t number;
     Bytes key = {};
   };
 
@@ -73,9 +76,9 @@ class LookaheadRows final : public Rows {
     while (rows_.reserved_bytes() + batch_.size() * sizeof(Row) < max_sorted_bytes && read_row())
       batch_.back().key = key_of_row();
     if (!std::ranges::is_sorted(batch_, {}, &Row::key)) {
-      std::ranges::stable_sort(batch_, [](const Row& left, const Row& right) {
+      std::ranges::sort(batch_, [](const Row& left, const Row& right) {
         check_for_interrupts();
-        return left.key < right.key;
+        return std::tie(left.key, left.number) < std::tie(right.key, right.number);
       });
     }
   }
@@ -111,7 +114,7 @@ class LookaheadRows final : public Rows {
     if (!has_more_input_) return false;
     pack_slots(execution_.frame(), plan_.slots, buffer_);
     last_read_ = rows_.copy(buffer_);
-    batch_.push_back({last_read_});
+    batch_.push_back({last_read_, batch_.size()});
     return true;
   }
 
@@ -126,8 +129,7 @@ class LookaheadRows final : public Rows {
 
   const Lookahead& plan_;
   Execution& execution_;
-  const bool sorts_ = plan_.demand == Demand::all_rows_in_any_order && !execution_.plan().calls_functions &&
-                      execution_.plan().externals.empty();
+  const bool sorts_ = plan_.demand == Demand::all_rows_in_any_order && !execution_.plan().calls_functions;
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   bool has_more_input_ = false;

@@ -18,7 +18,7 @@ constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * la
 // What the consumer does with the rows. If it takes all, there is no point in beginning with a small batch.
 // If any order will do, they are sorted by their keys, up to a megabyte at a time. Two such statements then
 // lock rows in the same order and cannot deadlock, and keys that share a leaf come together. The order is
-// kept after all if a sequence, a function or a trigger could tell it.
+// kept after all if a function or a trigger could tell it.
 enum class Demand : uint8_t { some_rows, all_rows, all_rows_in_any_order };
 
 // `slots` are those of the input that are used. It stops reading ahead once the slot `until` is true.
