@@ -93,6 +93,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
 | [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
 | [Must a commit have the leaves that it changes?](blind-writes.md) | No: it logs what it knows, and a reader rolls the copy forward |
+| [What bounds statements of many rows?](many-rows.md) | Page faults, needless lookups, and work under the lock of a hot row |
 | [What does a long column cost those who do not use it?](long-columns.md) | Nothing: it is stored by itself, and compressed |
 | [How does a payment get into the log?](short-commits.md) | At once and straight from its hints; batching commits made hot rows queue |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
