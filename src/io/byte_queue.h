@@ -29,6 +29,18 @@ class ByteQueue {
   void commit(size_t bytes) { end_ += bytes; }
   void consume(size_t bytes) { begin_ += bytes; }
 
+  void append(Bytes bytes) {
+    std::ranges::copy(bytes, reserve(bytes.size()).data());
+    commit(bytes.size());
+  }
+  // Moves as much as fits, and says how much that was.
+  size_t take(std::span<char> into) {
+    const Bytes part = bytes().substr(0, into.size());
+    std::ranges::copy(part, into.data());
+    consume(part.size());
+    return part.size();
+  }
+
  private:
   void make_room(size_t bytes) {
     const Bytes content = this->bytes();

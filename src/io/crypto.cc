@@ -5,6 +5,8 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace spillway::io {
@@ -44,6 +46,14 @@ bool succeeded(int result) {
   return result == 1;
 }
 
+template <typename Output>
+Output hmac(const EVP_MD* hash, Bytes key, Bytes input) {
+  Output digest;
+  CHECK(HMAC(hash, key.data(), static_cast<int>(key.size()), as_input(input), input.size(),
+             as_output(digest.data()), nullptr) != nullptr);
+  return digest;
+}
+
 }  // namespace
 
 Digest sha256(Bytes input) {
@@ -53,12 +63,9 @@ Digest sha256(Bytes input) {
   return digest;
 }
 
-Digest hmac_sha256(Bytes key, Bytes input) {
-  Digest digest;
-  CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_input(input), input.size(),
-             as_output(digest.data()), nullptr) != nullptr);
-  return digest;
-}
+Digest hmac_sha256(Bytes key, Bytes input) { return hmac<Digest>(EVP_sha256(), key, input); }
+
+LongDigest hmac_sha384(Bytes key, Bytes input) { return hmac<LongDigest>(EVP_sha384(), key, input); }
 
 Digest pbkdf2_sha256(Bytes password, Bytes salt, uint32_t iterations) {
   Digest salted;
@@ -148,7 +155,8 @@ bool AuthenticatedCipher::open(const Nonce& nonce, Bytes associated, Bytes seale
 
 void AuthenticatedCipher::transform(bool seals, const Nonce& nonce, Bytes associated, Bytes input,
                                     char* out) {
-  CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, as_input(bytes_of(nonce)), seals) == 1);
+  const auto* const key = reinterpret_cast<const unsigned char*>(std::exchange(new_key_, nullptr));
+  CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, key, as_input(bytes_of(nonce)), seals) == 1);
   const auto update = [this](Bytes bytes, char* to) {
     int size = 0;
     CHECK(bytes.empty() || EVP_CipherUpdate(context_.get(), as_output(to), &size, as_input(bytes),

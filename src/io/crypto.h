@@ -16,10 +16,12 @@ struct evp_pkey_st;
 namespace spillway::io {
 
 using Digest = std::array<char, 32>;
+using LongDigest = std::array<char, 48>;
 using PublicKey = std::array<char, 32>;
 
 Digest sha256(Bytes input);
 Digest hmac_sha256(Bytes key, Bytes input);
+LongDigest hmac_sha384(Bytes key, Bytes input);
 Digest pbkdf2_sha256(Bytes password, Bytes salt, uint32_t iterations);
 // RFC 5869, for 64 bytes. Whoever needs one key takes the first.
 std::array<Digest, 2> hkdf_sha256(Bytes salt, Bytes secret, Bytes purpose);
@@ -62,6 +64,9 @@ class AuthenticatedCipher {
 
   explicit AuthenticatedCipher(const Digest& key);
 
+  // The next seal() or open() reads the key, so it must last until then.
+  void set_key(const Digest& key) { new_key_ = key.data(); }
+
   // Writes plain.size() + tag_bytes.
   void seal(const Nonce& nonce, Bytes associated, Bytes plain, char* out);
   // Writes sealed.size() - tag_bytes, which must not be used if it returns false.
@@ -71,6 +76,7 @@ class AuthenticatedCipher {
   void transform(bool seals, const Nonce& nonce, Bytes associated, Bytes input, char* out);
 
   std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  const char* new_key_ = nullptr;
 };
 
 }  // namespace spillway::io

@@ -42,6 +42,9 @@ class Socket {
 
   // Sends everything, without delay (TCP_NODELAY).
   virtual Status write(Bytes bytes, Deadline deadline) = 0;
+  // Sends what it can without waiting, and removes that from `bytes`. If it returns false, then write() must
+  // be called with the rest, even if that is empty. That also reports any failure.
+  virtual bool try_write(Bytes& /*bytes*/) { return false; }
 
   // Fails the current and all later reads and writes. What was already written is still delivered.
   virtual void shutdown() = 0;

@@ -15,6 +15,7 @@
 #include "base/memory_account.h"
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/tls_records.h"
 
 namespace spillway::io {
 namespace {
@@ -120,13 +121,61 @@ struct Records {
   }
 };
 
-// After the handshake only the writer sends, so the reader and the writer share just the session.
-class TlsSocket final : public Socket {
+// OpenSSL shows them only through its log of keys, as in "SERVER_TRAFFIC_SECRET_0 <the hello's nonce>
+// <secret>".
+struct TrafficSecrets {
+  TrafficSecrets() = default;
+  TrafficSecrets(const TrafficSecrets&) = delete;
+  TrafficSecrets& operator=(const TrafficSecrets&) = delete;
+  ~TrafficSecrets() { OPENSSL_cleanse(this, sizeof *this); }
+
+  static void note(const SSL* session, const char* text) {
+    auto* const secrets = static_cast<TrafficSecrets*>(SSL_get_app_data(session));
+    const std::string_view line = text;
+    const bool is_of_server = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+    if (secrets == nullptr || (!is_of_server && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 "))) return;
+    const size_t start = line.rfind(' ') + 1;
+    if (line.size() - start != 2 * sizeof(LongDigest)) return;
+    LongDigest& secret = (is_of_server ? secrets->of_server : secrets->of_client).emplace();
+    CHECK(OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.data()), secret.size(), nullptr,
+                                text + start, '\0') == 1);
+  }
+
+  std::optional<LongDigest> of_client;
+  std::optional<LongDigest> of_server;
+};
+
+// It shakes hands, and serves the versions and ciphers that io/tls_records.h does not. After the handshake
+// only the writer sends, so the reader and the writer share just the session.
+class OpensslSocket final : public TlsSocket {
  public:
-  TlsSocket(Session session, std::unique_ptr<Socket> plain)
-      : plain_(std::move(plain)), session_(std::move(session)) {
+  OpensslSocket(Session session, std::unique_ptr<Socket> plain)
+      : TlsSocket(std::move(plain)), session_(std::move(session)) {
     BIO* const bio = records_.make_bio();
     SSL_set_bio(session_.get(), bio, bio);
+  }
+
+  // Right after the handshake. Null if this socket has to go on itself.
+  std::unique_ptr<Socket> hand_over(const TrafficSecrets& secrets, TlsBuffers buffers) {
+    SSL* const session = session_.get();
+    const int fragment_limit = SSL_SESSION_get_max_fragment_length(SSL_get_session(session));
+    if (SSL_CIPHER_get_id(SSL_get_current_cipher(session)) != TLS1_3_CK_AES_256_GCM_SHA384 ||
+        (fragment_limit >= TLSEXT_max_fragment_length_512 &&
+         fragment_limit <= TLSEXT_max_fragment_length_4096) ||
+        !secrets.of_client || !secrets.of_server || SSL_has_pending(session) != 0) {
+      // Only now, or it would have taken the records that follow the handshake.
+      SSL_set_read_ahead(session, 1);
+      return nullptr;
+    }
+    CHECK(SSL_get_num_tickets(session) == 0);  // TR1: a ticket would have had the first number.
+    const bool is_server = SSL_is_server(session) == 1;
+    return make_record_socket(take_plain(),
+                              {.sending_secret = is_server ? *secrets.of_server : *secrets.of_client,
+                               .receiving_secret = is_server ? *secrets.of_client : *secrets.of_server,
+                               .is_server = is_server,
+                               .certificate_hash = certificate_hash(),
+                               .received = records_.incoming.bytes()},
+                              buffers);
   }
 
   Status shake_hands(Deadline deadline) {
@@ -165,31 +214,39 @@ class TlsSocket final : public Socket {
   }
 
   Status write(Bytes bytes, Deadline deadline) override {
-    size_t count = 0;
-    const auto encrypt = [&] {
-      return SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), step_bytes), &count);
-    };
-    while (!bytes.empty()) {
-      ASSIGN_OR_RETURN(const bool done, attempt(encrypt, Code::unavailable));
-      if (!done) return error(Code::unavailable, "the TLS handshake with {} was not finished", peer());
+    do {
+      RETURN_IF_ERROR(encrypt_step(bytes));
       RETURN_IF_ERROR(send_records(deadline));
-      bytes.remove_prefix(count);
-    }
+    } while (!bytes.empty());
     return {};
   }
 
-  Status say_goodbye(Deadline deadline) {
+  bool try_write(Bytes& bytes) override {
+    if (!encrypt_step(bytes).ok()) return false;
+    const std::lock_guard lock(latch_);
+    return try_to_send(records_.outgoing) && bytes.empty();
+  }
+
+  Status say_goodbye(Deadline deadline) override {
     RETURN_IF_ERROR(
         attempt([&] { return SSL_shutdown(session_.get()) < 0 ? -1 : 1; }, Code::unavailable).status());
     return send_records(deadline);
   }
 
-  X509* own_certificate() const { return SSL_get_certificate(session_.get()); }
+  std::string certificate_hash() const override {
+    X509* certificate = SSL_get_certificate(session_.get());
+    int algorithm = NID_undef;
+    if (certificate == nullptr ||
+        X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr) != 1)
+      return {};
+    if (algorithm == NID_md5 || algorithm == NID_sha1) algorithm = NID_sha256;
+    const EVP_MD* digest = EVP_get_digestbynid(algorithm);
+    std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+    unsigned size = 0;
+    if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &size) != 1) return {};
+    return {hash.begin(), hash.begin() + size};
+  }
 
-  void shutdown() override { plain_->shutdown(); }
-  void stop_reading() override { plain_->stop_reading(); }
-  bool has_peer_closed() const override { return plain_->has_peer_closed(); }
-  Address peer() const override { return plain_->peer(); }
   void release_buffers() override {
     const std::lock_guard lock(latch_);
     if (records_.outgoing.empty()) records_.outgoing = {};
@@ -209,12 +266,24 @@ class TlsSocket final : public Socket {
     return openssl_error(failure, "TLS");
   }
 
+  Status encrypt_step(Bytes& bytes) {
+    if (bytes.empty()) return {};
+    size_t count = 0;
+    const auto encrypt = [&] {
+      return SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), step_bytes), &count);
+    };
+    ASSIGN_OR_RETURN(const bool done, attempt(encrypt, Code::unavailable));
+    if (!done) return error(Code::unavailable, "the TLS handshake with {} was not finished", peer());
+    bytes.remove_prefix(count);
+    return {};
+  }
+
   // Meanwhile the reader may leave an alert, so the records are taken out of its way.
   Status send_records(Deadline deadline) {
     std::unique_lock lock(latch_);
     ByteQueue sending = std::exchange(records_.outgoing, {});
     lock.unlock();
-    Status sent = plain_->write(sending.bytes(), deadline);
+    Status sent = plain().write(sending.bytes(), deadline);
     sending.consume(sending.size());
     lock.lock();
     if (records_.outgoing.empty()) records_.outgoing = std::move(sending);
@@ -227,7 +296,7 @@ class TlsSocket final : public Socket {
     if (incoming.empty() && incoming.capacity() > read_bytes_) incoming = {};
     const MemoryRefusal never = MemoryRefusal::forbidden();
     const std::span<char> room = incoming.reserve(read_bytes_);
-    ASSIGN_OR_RETURN(const size_t size, plain_->read_some(room, deadline));
+    ASSIGN_OR_RETURN(const size_t size, plain().read_some(room, deadline));
     if (limit != nullptr && !limit->allows({room.data(), size})) {
       return error(Code::not_permitted, "TLS: the ClientHello is too long");
     }
@@ -237,7 +306,6 @@ class TlsSocket final : public Socket {
     return {};
   }
 
-  const std::unique_ptr<Socket> plain_;
   Latch latch_;
   bool is_drained_ = false;  // OpenSSL has nothing left to decrypt, so asking it would be a waste.
   size_t read_bytes_ = least_read_bytes;
@@ -245,11 +313,19 @@ class TlsSocket final : public Socket {
   const Session session_;
 };
 
-Status encrypt(Session session, std::unique_ptr<Socket>& socket, Deadline deadline) {
-  auto owner = std::make_unique<TlsSocket>(std::move(session), std::move(socket));
-  TlsSocket& encrypted = *owner;
+Status encrypt(Session session, std::unique_ptr<Socket>& socket, Deadline deadline, TlsBuffers buffers) {
+  TrafficSecrets secrets;
+  SSL* const handshake = session.get();
+  auto owner = std::make_unique<OpensslSocket>(std::move(session), std::move(socket));
+  OpensslSocket& encrypted = *owner;
   socket = std::move(owner);
-  return encrypted.shake_hands(deadline);
+  SSL_set_app_data(handshake, &secrets);
+  const Status shaken = encrypted.shake_hands(deadline);
+  SSL_set_app_data(handshake, nullptr);
+  RETURN_IF_ERROR(shaken);
+  if (std::unique_ptr<Socket> successor = encrypted.hand_over(secrets, buffers))
+    socket = std::move(successor);
+  return {};
 }
 
 Session make_session(SSL_CTX* context) {
@@ -264,10 +340,12 @@ Result<std::shared_ptr<SSL_CTX>> read_context(const TlsFiles& files) {
   CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  // Our first choice is the cipher of io/tls_records.h. A client that asks for ChaCha first has no AES in
+  // hardware.
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_keylog_callback(context, TrafficSecrets::note);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(context, 1);
-  // As PostgreSQL's own. libpq may take only 8 KiB of a record, and then waits for the socket for ever.
-  SSL_CTX_set_max_send_fragment(context, 8 * KiB);
+  SSL_CTX_set_max_send_fragment(context, max_sent_fragment_bytes);
   // Neither nodes nor database clients resume sessions.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
@@ -360,10 +438,10 @@ Result<TlsContext> TlsContext::self_signed() {
   return made;
 }
 
-Status TlsContext::accept(std::unique_ptr<Socket>& socket, Deadline deadline) const {
+Status TlsContext::accept(std::unique_ptr<Socket>& socket, Deadline deadline, TlsBuffers buffers) const {
   Session session = make_session(shared_->current().get());
   SSL_set_accept_state(session.get());
-  return encrypt(std::move(session), socket, deadline);
+  return encrypt(std::move(session), socket, deadline, buffers);
 }
 
 Status TlsContext::connect(std::unique_ptr<Socket>& socket, const std::string& host,
@@ -372,21 +450,16 @@ Status TlsContext::connect(std::unique_ptr<Socket>& socket, const std::string& h
   SSL_set_connect_state(session.get());
   if (SSL_set1_host(session.get(), host.c_str()) != 1) return openssl_error(Code::invalid_argument, host);
   if (!is_numeric_host(host)) SSL_set_tlsext_host_name(session.get(), host.c_str());
-  return encrypt(std::move(session), socket, deadline);
+  return encrypt(std::move(session), socket, deadline, TlsBuffers::kept);
 }
 
 std::string certificate_hash(const Socket& socket) {
   const auto* encrypted = dynamic_cast<const TlsSocket*>(&socket);
-  if (encrypted == nullptr) return {};
-  X509* certificate = encrypted->own_certificate();
-  int algorithm = NID_undef;
-  if (X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr) != 1) return {};
-  if (algorithm == NID_md5 || algorithm == NID_sha1) algorithm = NID_sha256;
-  const EVP_MD* digest = EVP_get_digestbynid(algorithm);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
-  unsigned size = 0;
-  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &size) != 1) return {};
-  return {hash.begin(), hash.begin() + size};
+  return encrypted == nullptr ? std::string() : encrypted->certificate_hash();
+}
+
+size_t bytes_kept_by_openssl(const Socket& socket) {
+  return dynamic_cast<const OpensslSocket*>(&socket) == nullptr ? 0 : openssl_session_bytes;
 }
 
 Status end_tls(Socket& socket, Deadline deadline) {

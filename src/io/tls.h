@@ -17,6 +17,11 @@ struct TlsFiles {
   std::string authority;  // If given, every peer must show a certificate that it has signed.
 };
 
+enum class TlsBuffers : uint8_t {
+  kept,       // For a few busy connections.
+  transient,  // For thousands, most of which wait. One that waits has none.
+};
+
 class TlsContext {
  public:
   static Result<TlsContext> load(const TlsFiles& files);
@@ -26,7 +31,8 @@ class TlsContext {
   static Status reload_all();
 
   // Both shake hands over `socket`, and then replace it with one that encrypts.
-  Status accept(std::unique_ptr<Socket>& socket, Deadline deadline) const;
+  Status accept(std::unique_ptr<Socket>& socket, Deadline deadline,
+                TlsBuffers buffers = TlsBuffers::kept) const;
   // The peer's certificate must name `host`.
   Status connect(std::unique_ptr<Socket>& socket, const std::string& host, Deadline deadline) const;
 
@@ -40,6 +46,11 @@ class TlsContext {
 
 // RFC 5929's tls-server-end-point. Empty without TLS, or if the certificate's signature names no hash.
 std::string certificate_hash(const Socket& socket);
+
+// What OpenSSL keeps for the socket, of which no MemoryAccount knows. With TLS 1.3 and AES-256-GCM that is
+// nothing, once the handshake is over.
+inline constexpr size_t openssl_session_bytes = 16384;
+size_t bytes_kept_by_openssl(const Socket& socket);
 
 // Tells the peer that nothing more will come (close_notify). It does nothing to a socket without TLS.
 Status end_tls(Socket& socket, Deadline deadline);

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/layered_socket.h"
 
 namespace spillway::io {
 namespace {
@@ -12,10 +13,10 @@ constexpr size_t max_content_bytes = noise::max_message_bytes - noise::tag_bytes
 // Small enough to be in the core's cache still when the kernel copies it.
 constexpr size_t max_transfer_bytes = 256 * KiB;
 
-class EncryptedSocket final : public Socket {
+class EncryptedSocket final : public LayeredSocket {
  public:
   EncryptedSocket(std::unique_ptr<Socket> plain, noise::Session session)
-      : plain_(std::move(plain)), session_(std::move(session)) {}
+      : LayeredSocket(std::move(plain)), session_(std::move(session)) {}
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     while (true) {
@@ -23,7 +24,7 @@ class EncryptedSocket final : public Socket {
       if (count > 0) return count;
       const std::span<char> space = received_.reserve(
           std::min(std::max(buffer.size(), read_ahead_bytes_), max_transfer_bytes) + 4 * KiB);
-      ASSIGN_OR_RETURN(const size_t received, plain_->read_some(space, deadline));
+      ASSIGN_OR_RETURN(const size_t received, plain().read_some(space, deadline));
       received_.commit(received);
       // A busy worker gets to one read in a turn, so short reads would let a link fall behind. The reader
       // cannot tell that it should offer more room, since whole records seldom fill it.
@@ -41,17 +42,12 @@ class EncryptedSocket final : public Socket {
       session_.sending.seal(content, record + sizeof size);
       sending_.commit(sizeof size + size);
       if (bytes.empty() || sending_.size() + noise::max_message_bytes > max_transfer_bytes) {
-        RETURN_IF_ERROR(plain_->write(sending_.bytes(), deadline));
+        RETURN_IF_ERROR(plain().write(sending_.bytes(), deadline));
         sending_.consume(sending_.size());
       }
     }
     return {};
   }
-
-  void shutdown() override { plain_->shutdown(); }
-  void stop_reading() override { plain_->stop_reading(); }
-  bool has_peer_closed() const override { return plain_->has_peer_closed(); }
-  Address peer() const override { return plain_->peer(); }
 
  private:
   // Fills the buffer from the records that have arrived whole, and says how far it got.
@@ -59,10 +55,7 @@ class EncryptedSocket final : public Socket {
     size_t count = 0;
     while (count < buffer.size()) {
       if (!left_over_.empty()) {
-        const Bytes part = left_over_.bytes().substr(0, buffer.size() - count);
-        copy_bytes(&buffer[count], part);
-        left_over_.consume(part.size());
-        count += part.size();
+        count += left_over_.take(buffer.subspan(count));
         continue;
       }
       const std::optional<Bytes> record = next_record();
@@ -91,7 +84,6 @@ class EncryptedSocket final : public Socket {
     return bytes.substr(sizeof size, size);
   }
 
-  const std::unique_ptr<Socket> plain_;
   noise::Session session_;  // The reader and the writer each use one half.
   ByteQueue sending_;
   ByteQueue received_;

@@ -88,6 +88,13 @@ class TcpSocket final : public Socket {
     return {};
   }
 
+  bool try_write(Bytes& bytes) override {
+    note_sending();
+    const ssize_t sent = ::send(socket_.number(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent > 0) bytes.remove_prefix(sent);
+    return bytes.empty();
+  }
+
   void shutdown() override {
     if (!shut_down_.exchange(true)) ::shutdown(socket_.number(), SHUT_RDWR);
   }

@@ -62,6 +62,12 @@ class SimulatedSocket final : public Socket {
     return {};
   }
 
+  bool try_write(Bytes& bytes) override {
+    while (!bytes.empty() && !ours_.closed && !has_peer_closed() && theirs_.incoming_bytes < window_bytes)
+      bytes.remove_prefix(send_segment(bytes.substr(0, window_bytes - theirs_.incoming_bytes)));
+    return bytes.empty();
+  }
+
   void shutdown() override {
     if (std::exchange(ours_.closed, true)) return;
     theirs_.hangup_arrival = draw_arrival();
