@@ -13,6 +13,7 @@ namespace spillway::sql {
 
 class Execution;
 class Explanation;
+class OperationList;
 
 using ResultColumns = std::optional<std::vector<ResultColumn>>;  // Absent if it returns no rows.
 
@@ -36,6 +37,8 @@ class Command {
   virtual Completion run(Execution& execution, RowSink& rows) const = 0;
 
   virtual void explain(Explanation& /*explanation*/) const {}
+  // Appends operations that do the same as run(). If it returns false, the list is of no use.
+  virtual bool flatten(OperationList& /*list*/) const { return false; }
 
  private:
   ResultColumns columns_;

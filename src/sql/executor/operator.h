@@ -23,6 +23,7 @@
 namespace spillway::sql {
 
 class Explanation;
+class OperationList;
 
 // A FROM list takes two or three levels for each table, and a chain of UNIONs four for each link.
 inline constexpr size_t max_operator_depth = 5000;
@@ -53,6 +54,8 @@ class Operator {
   // Whether helpers may each run a copy of it, over their shares of one scan (operators/scan_helpers.h). Then
   // each of its rows comes from one row of one Scan, by expressions that are parallel safe.
   virtual bool is_parallel_safe() const { return false; }
+  // As Command::flatten(), for an operator that gives one row at most.
+  virtual bool flatten(OperationList& /*list*/) const { return false; }
 
  private:
   virtual std::unique_ptr<Rows> make_rows(Execution& execution) const = 0;

@@ -21,6 +21,7 @@
 
 namespace spillway::sql {
 
+class OperationList;
 class PartitionMap;
 class SystemCatalog;
 struct SystemRelation;
@@ -51,8 +52,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<std::unique_ptr<ReferentialAction>> referential_actions;
   Fingerprint fingerprint;
   std::unique_ptr<Command> command;
-  std::unique_ptr<PlanVariants> variants;  // If it has any, one of them runs in its place.
-  std::vector<Assumption> assumptions;     // Of a variant.
+  std::shared_ptr<const OperationList> operations;  // If it has them, they are tried before the command.
+  std::unique_ptr<PlanVariants> variants;           // If it has any, one of them runs in its place.
+  std::vector<Assumption> assumptions;              // Of a variant.
   std::vector<Type> parameter_types;
   size_t slots = 0;
   std::vector<TreeId> tables;            // To be locked before it runs.

@@ -28,6 +28,7 @@ class Query final : public Command {
   }
 
   void explain(Explanation& explanation) const override { explanation.root(*root_); }
+  bool flatten(OperationList& list) const override;
 
  private:
   OperatorPointer root_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/lists/operation_list.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/session_state.h"
@@ -86,12 +87,21 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
   const Plan& chosen = variant ? *variant : plan;
   execution_.borrow_scratch(chosen);
   execution_.start(chosen, parameters, literal_time_);
-  completion_ = chosen.command->run(execution_, sink);
+  const std::optional<Completion> listed =
+      chosen.operations ? chosen.operations->run(execution_, sink) : std::nullopt;
+  completion_ = listed ? *listed : chosen.command->run(execution_, sink);
   execution_.session().block.finish_statement(execution_);
   is_exhausted_ = true;
   // Asking for more rows is no error, and neither is running an empty statement again.
   if (plan.command->columns() || completion_.verb.empty()) state_ = State::open;
   return completion_;
+}
+
+void Run::end_like(const Run& other) {
+  CHECK(!plan_ && !other.plan_);
+  state_ = other.state_ == State::ready ? State::spent : other.state_;
+  completion_ = other.completion_;
+  is_exhausted_ = true;
 }
 
 void Run::open(const Plan& plan, const Command& command) {

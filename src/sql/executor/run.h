@@ -44,6 +44,8 @@ class Run {
   Completion run(const Plan& plan, RowSink& sink);
   // For a caller that has fetched the plan's hints, and has the parameters itself.
   Completion run_fetched(const Plan& plan, std::span<const Value> parameters, RowSink& sink);
+  // Leaves it as run_fetched() has left the other, for whoever asks it for more rows.
+  void end_like(const Run& other);
 
   // `command` returns rows, and belongs to the plan.
   void open(const Plan& plan, const Command& command);

@@ -285,6 +285,34 @@ std::vector<ValuePart> RowFormat::parts_of(Bytes value) const {
   return parts;
 }
 
+std::optional<RowPatch> RowPatch::of(const Table& table, std::span<const uint16_t> columns) {
+  const auto is_as_created = [&](const RowField& field) {
+    return !field.is_retired && field.backfill.empty() &&
+           std::ranges::count(table.fields, field.column, &RowField::column) == 1;
+  };
+  if (!std::ranges::all_of(table.fields, is_as_created)) return std::nullopt;
+  RowPatch patch;
+  size_t columns_left = columns.size();
+  for (const StoredField field : stored_fields(table)) {
+    const bool is_patched = std::ranges::count(columns, field.column) > 0;
+    // A wider value would point into the bytes that are overwritten, as in SET a = b, b = a.
+    if (is_patched && fixed_size_of(table.fields[patch.steps_.size()]).value_or(SIZE_MAX) > sizeof(int64_t))
+      return std::nullopt;
+    patch.steps_.push_back({field, is_patched});
+    if (is_patched && --columns_left == 0) return patch;
+  }
+  return std::nullopt;
+}
+
+void RowPatch::apply(const Value* row, std::string& value) const {
+  Bytes rest = value;
+  for (const auto [field, is_patched] : steps_) {
+    char* at = value.data() + (value.size() - rest.size());
+    take_field(rest, field);  // W4: it fails unless the whole field is there.
+    if (is_patched) put_field(at, field, row[field.column]);
+  }
+}
+
 PartSet parts_beyond(const Table& table, const std::vector<bool>& wanted) {
   PartSet parts = 0;
   for (const StoredField field : stored_fields(table)) {

@@ -80,6 +80,24 @@ class RowReader final : public ValueProjection {
   std::vector<StoredField> fields_;
 };
 
+// Overwrites some columns of a stored value in place (W1). The result is what encode_value() would give.
+class RowPatch {
+ public:
+  // Nothing unless those columns always take the same few bytes, and every row has all of the table's fields.
+  static std::optional<RowPatch> of(const Table& table, std::span<const uint16_t> columns);
+
+  // None of those columns is NULL in `row`.
+  void apply(const Value* row, std::string& value) const;
+
+ private:
+  struct Step {
+    StoredField field;
+    bool is_patched;
+  };
+
+  std::vector<Step> steps_;  // Up to the last field that is patched.
+};
+
 // The parts that can be left out by whoever needs only the `wanted` columns, and be written back unread.
 PartSet parts_beyond(const Table& table, const std::vector<bool>& wanted);
 

@@ -12,6 +12,7 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
+#include "sql/executor/lists/operation_list.h"
 #include "sql/planner/variables.h"
 #include "sql/planner/with.h"
 #include "sql/statements/calls.h"
@@ -268,6 +269,7 @@ struct PlanSource {
       if (!plan.writes_as.empty() && !writes_only_rows(*statement))
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }
+    plan.operations = OperationList::of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();
     inferred.check_all_known();

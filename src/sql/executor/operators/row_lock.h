@@ -86,6 +86,7 @@ class RowLock {
 struct LockRows final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  bool flatten(OperationList& list) const override;
   size_t depth() const override { return 1 + input->depth(); }
 
   OperatorPointer input;

@@ -18,11 +18,6 @@
 namespace spillway::sql {
 namespace {
 
-// Null if the statement may use whole rows.
-const ValueProjection* columns_shown(const Scan& scan, const Execution& execution) {
-  return execution.plan().writes_as.empty() && !execution.plan().calls_functions ? &scan.reader : nullptr;
-}
-
 // The entries of the scanned tree that the search selects.
 class Entries {
  public:
@@ -367,6 +362,10 @@ class ScanRows final : public Rows {
 
 PartSet parts_left_out(const Execution& execution, PartSet unwanted) {
   return execution.plan().calls_functions ? 0 : unwanted;
+}
+
+const ValueProjection* columns_shown(const Scan& scan, const Execution& execution) {
+  return execution.plan().writes_as.empty() && !execution.plan().calls_functions ? &scan.reader : nullptr;
 }
 
 std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {

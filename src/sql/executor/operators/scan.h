@@ -32,6 +32,7 @@ struct Scan final : Operator {
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
+  bool flatten(OperationList& list) const override;
   size_t depth() const override { return 1; }
   bool is_parallel_safe() const override;
 
@@ -61,5 +62,8 @@ struct Scan final : Operator {
   const Expression* searched = nullptr;  // The conditions that `search` stands for, for EXPLAIN.
   const Expression* filter = nullptr;
 };
+
+// Null if the statement may use whole rows.
+const ValueProjection* columns_shown(const Scan& scan, const Execution& execution);
 
 }  // namespace spillway::sql

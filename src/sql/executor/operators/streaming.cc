@@ -1,6 +1,7 @@
 #include "sql/executor/operators/streaming.h"
 
 #include "sql/executor/explanation.h"
+#include "sql/executor/lists/operation_list.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -68,6 +69,11 @@ struct Projection final : Operator {
     return std::make_unique<Running>(*this, execution);
   }
   void explain(Explanation& explanation) const override { input->explain(explanation); }
+  bool flatten(OperationList& list) const override {
+    if (!input->flatten(list)) return false;
+    list.add(operation::Compute{assignments});
+    return true;
+  }
   size_t depth() const override { return 1 + input->depth(); }
   bool is_parallel_safe() const override {
     return sql::is_parallel_safe(assignments) && input->is_parallel_safe();
@@ -176,6 +182,13 @@ struct Limit final : Operator {
   void explain(Explanation& explanation) const override {
     explanation.step("Limit");
     explanation.input(*input);
+  }
+  // ORMs add a LIMIT even to a lookup by key.
+  bool flatten(OperationList& list) const override {
+    const bool passes_one_row = window.offset == nullptr && window.count != nullptr &&
+                                window.count->kind == ExpressionKind::constant &&
+                                !window.count->constant.is_null() && window.count->constant.integer() > 0;
+    return passes_one_row && input->flatten(list);
   }
   size_t depth() const override { return 1 + input->depth(); }
 

@@ -42,6 +42,7 @@ class Insertion final : public Command {
 
   Completion run(Execution& execution, RowSink& sink) const override;
   void explain(Explanation& explanation) const override;
+  bool flatten(OperationList& list) const override;
 
  private:
   EntryQueue::Expected expected_entries() const;

@@ -87,16 +87,18 @@ uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& l
   }
   if (is_torn) return erase_unread(execution.transaction(), writer.table().tree, key) ? 1 : 0;
   if (!modify_locked(entries, evaluation, key, sink)) return 0;
-  // A client that heard of this only when the row's last change was durable would hold its lock that
-  // long, and a hot row would take one transaction for each write to the log
-  // (journal/hot-rows-over-round-trips.md).
-  if (parts_.is_decided_by_row && execution.client().awaits_answer() &&
-      execution.session().block.is_explicit() && !execution.session().block.is_in_function()) {
-    const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
-    execution.transaction().excuse_statement(writer.table().tree, key, std::cref(succeeds),
-                                             &execution.buffers().value);
-  }
+  if (parts_.is_decided_by_row) excuse(writer, lock, execution);
   return 1;
+}
+
+// A client that heard of this only when the row's last change was durable would hold its lock that long, and
+// a hot row would take one transaction for each write to the log (journal/hot-rows-over-round-trips.md).
+void Modification::excuse(const TableWriter& writer, const RowLock& lock, Execution& execution) const {
+  const TransactionBlock& block = execution.session().block;
+  if (!execution.client().awaits_answer() || !block.is_explicit() || block.is_in_function()) return;
+  const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
+  execution.transaction().excuse_statement(writer.table().tree, execution.buffers().locked_key,
+                                           std::cref(succeeds), &execution.buffers().value);
 }
 
 bool Modification::would_succeed(const TableWriter& writer, const RowLock& lock, Execution& execution,

@@ -51,12 +51,17 @@ class Modification final : public Command {
 
   Completion run(Execution& execution, RowSink& sink) const override;
   void explain(Explanation& explanation) const override;
+  bool flatten(OperationList& list) const override;
+
+  // After an UPDATE by key that is decided by its row. Its answer may then not have to wait for the log.
+  void excuse(Execution& execution) const { excuse(parts_.writer, parts_.lock, execution); }
 
  private:
   uint64_t modify_by_key(EntryQueue& entries, RowSink& sink) const;
   // The writer and the lock are those of the table, or of the row's partition. The key is in the buffers.
   uint64_t modify_at_key(const TableWriter& writer, const RowLock& lock, EntryQueue& entries,
                          Evaluation& evaluation, RowSink& sink) const;
+  void excuse(const TableWriter& writer, const RowLock& lock, Execution& execution) const;
   bool would_succeed(const TableWriter& writer, const RowLock& lock, Execution& execution, Bytes value) const;
   uint64_t modify_by_scan(EntryQueue& entries, RowSink& sink) const;
   bool modify_locked(EntryQueue& entries, Evaluation& evaluation, Bytes key, RowSink& sink) const;

@@ -84,6 +84,14 @@ class TableWriter {
   bool update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const;
   void erase(EntryQueue& entries, Bytes key, const Value* old_row) const;
 
+  // ---- Patches (patches.cc)
+
+  // Nothing unless a change of those columns concerns only the row's own bytes and its constraints.
+  std::optional<RowPatch> patch_for(std::span<const uint16_t> columns) const;
+  // In place of update(), for a statement that calls no function. `value` is that of the locked row.
+  void patch(Execution& execution, Bytes key, std::string& value, const RowPatch& patch,
+             const Value* new_row) const;
+
   // ---- Partitions (partition_writes.cc)
 
   // While the statement is planned. The writers are those of a partitioned table's partitions, by place.
