@@ -83,7 +83,8 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       authenticator_(options_),
       large_message_budget_(options_.large_message_budget_bytes),
       sessions_(options_.max_connections),
-      turnstiles_(workers.worker_count()) {
+      turnstiles_(workers.worker_count()),
+      acknowledgements_(workers.worker_count()) {
   while (stacks_.size() < workers.worker_count())
     stacks_.emplace_back(std::max(pooled_stacks / workers.worker_count(), fewest_stacks_of_a_worker));
 }
@@ -119,7 +120,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
     const MemoryAccount::Handle account = MemoryAccount::open(memory_of_strangers_);
     const ChargedTo stranger(account.get());
     MemoryReservation unseen_memory;
-    unseen_memory.resize(stack_bytes + (tls_ ? Link::tls_bytes : 0));
+    unseen_memory.resize(stack_bytes + (tls_ ? io::openssl_session_bytes : 0));
     make_room_among_strangers();
     link.emplace(workers_, std::move(socket), large_message_budget_, options_);
     const sql::Failure refusal = identify(*link, engine, login);
@@ -131,6 +132,10 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
   if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal, name);
+}
+
+void Reception::acknowledge_commits(sql::Engine& engine) {
+  acknowledgements_[io::worker_index()].run(engine.database());
 }
 
 // Turning the newcomer away instead would let strangers keep the administrator out.
@@ -228,7 +233,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
                        : fmt::format(R"(, and role "{}" {})", user.name, user.connection_limit));
   }
   logins_.add();
-  Connection connection(link, turnstiles_[io::worker_index()], engine, std::move(settings), *key);
+  Connection connection(link, turnstiles_[io::worker_index()], acknowledgements_[io::worker_index()], engine,
+                        std::move(settings), *key);
   sessions_.route_cancels(*key, connection);
   // Hanging up does not stop what has been received already.
   const sql::Revocations::Watch terminate(engine.revocations(), user.name, [&] { connection.terminate(); });
@@ -260,6 +266,10 @@ void Reception::report(MetricsVisitor& visitor) const {
   constexpr std::string_view help = "Clients that were turned away.";
   visitor.counter("client_refusals_total", help, wrong_passwords_.value(), {{"reason", "password"}});
   visitor.counter("client_refusals_total", help, other_refusals_.value(), {{"reason", "other"}});
+  uint64_t shortages = 0;
+  for (const io::StackPool& pool : stacks_) shortages += pool.shortages();
+  visitor.counter("stack_pool_shortages_total",
+                  "Requests that found no stack to borrow, which slows every worker.", shortages);
 }
 
 }  // namespace spillway::pgwire

@@ -19,6 +19,7 @@
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/login_pacer.h"
 #include "pgwire/login/startup.h"
+#include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/turnstile.h"
 #include "pgwire/sessions.h"
 
@@ -33,6 +34,8 @@ class Reception {
   bool wait_for_place(absl::FunctionRef<bool()> lacks_sockets);
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
+  // A task of each worker runs this for as long as that engine has clients, and is cancelled with them.
+  void acknowledge_commits(sql::Engine& engine);
 
   void report(MetricsVisitor& visitor) const;
 
@@ -62,8 +65,10 @@ class Reception {
   LoginPacer pacer_{lobby_};
   const MemoryAccount::Handle account_of_newcomer_ = MemoryAccount::open(memory_of_strangers_);
   Sessions sessions_;
-  std::vector<Turnstile> turnstiles_;  // One for each worker,
-  std::deque<io::StackPool> stacks_;   // and one of these.
+  // Each worker has one of each.
+  std::vector<Turnstile> turnstiles_;
+  std::vector<AcknowledgementQueue> acknowledgements_;
+  std::deque<io::StackPool> stacks_;
 
   Counter logins_;
   Counter wrong_passwords_;

@@ -161,8 +161,10 @@ Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Server::~Server() { stand_by(); }
 
 void Server::lead(sql::Engine& engine) {
-  CHECK(parts_->replace_term(std::unique_ptr<Term>(new Term{engine, io::TaskGroup(parts_->environment)})) ==
-        nullptr);
+  std::unique_ptr<Term> term(new Term{engine, io::TaskGroup(parts_->environment)});
+  for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker)
+    term->clients.spawn_on(worker, [this, &engine] { parts_->reception.acknowledge_commits(engine); });
+  CHECK(parts_->replace_term(std::move(term)) == nullptr);
 }
 
 void Server::stand_by(const std::function<void()>& before_waiting) {

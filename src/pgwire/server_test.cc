@@ -3,6 +3,8 @@
 #include <deque>
 
 #include "base/memory_budget.h"
+#include "base/readings.h"
+#include "pgwire/queries/turnstile.h"
 #include "pgwire/sessions.h"
 #include "pgwire/testing/test_server.h"
 
@@ -34,6 +36,24 @@ TEST(Server, AStandbyEndsItsSessionsAndTurnsClientsAwayUntilItLeadsAgain) {
     server.server->lead(*server.engine);
     EXPECT_EQ(server.log_in().query("SELECT count(*) FROM t"), "T D(0) C(SELECT 1) Z(I)");
   });
+}
+
+// A fixed number of stacks was once shared out among the workers, which left too few for each of many.
+TEST(Server, EveryRequestThatIsLetInFindsAStackToBorrowHoweverManyWorkersThereAre) {
+  constexpr size_t workers = 12;
+  const auto story = [](TestServer& server) {
+    std::vector<TestClient> clients;
+    const auto keep_busy = [&](size_t count, std::string_view statement) {
+      while (clients.size() < count) clients.push_back(server.log_in());
+      for (TestClient& client : clients) client.send(query_message(statement));
+      for (TestClient& client : clients) EXPECT_TRUE(client.replies().ends_with("C(SELECT 1) Z(I)"));
+      return metric_of(*server.server, "stack_pool_shortages_total");
+    };
+    EXPECT_EQ(keep_busy(workers * Turnstile::places * 3 / 2, "SELECT pg_sleep(0.05)"), 0);
+    // These outstay the turnstile's patience, so some have to do without (SP1).
+    EXPECT_GT(keep_busy(clients.size(), "SELECT pg_sleep(0.5)"), 0);
+  };
+  with_server({}, story, workers);
 }
 
 TEST(Server, RefusesToListenBeyondLoopbackWithoutAPassword) {

@@ -22,7 +22,10 @@ StackPool::~StackPool() = default;
 bool StackPool::try_run(absl::FunctionRef<void()> function) {
   Fiber& fiber = Worker::running_task()->fiber;
   if (spare_.empty()) [[unlikely]] {
-    if (unmade_ == 0) return false;
+    if (unmade_ == 0) {
+      ++shortages_;
+      return false;
+    }
     const ChargedTo nobody(nullptr);
     spare_.push_back(std::make_unique<Entry>());
     --unmade_;

@@ -10,6 +10,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -24,12 +25,15 @@ class alignas(cache_line_bytes) StackPool {
 
   // The function may wait, but neither throw nor borrow again. False if no stack is free.
   [[nodiscard]] bool try_run(absl::FunctionRef<void()> function);
+  // How often none was. Any thread may ask.
+  uint64_t shortages() const { return shortages_.load(std::memory_order_relaxed); }
 
  private:
   struct Entry;
 
   std::vector<std::unique_ptr<Entry>> spare_;  // The warmest last.
   size_t unmade_;
+  std::atomic<uint64_t> shortages_ = 0;
 };
 
 // For a task that will go no deeper than a wait takes, unless it borrows. It gives the rest of its stack back

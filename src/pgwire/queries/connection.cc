@@ -19,12 +19,13 @@ constexpr int32_t steps_of_a_message = 5;
 // until then, nor now() stand still.
 constexpr std::chrono::milliseconds patience_after_parse = std::chrono::seconds(1);
 
-Connection::Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings,
-                       CancelKey key)
+Connection::Connection(Link& link, Turnstile& turnstile, AcknowledgementQueue& acknowledgements,
+                       sql::Engine& engine, sql::Settings settings, CancelKey key)
     : link_(link),
       turnstile_(turnstile),
       key_(key),
       settings_(std::move(settings)),
+      acknowledgements_(acknowledgements),
       responder_(link, settings_, prepared_),
       session_(engine, responder_, settings_, key.backend_id, &link.socket()),
       extended_(session_, prepared_, responder_),
@@ -81,10 +82,14 @@ void Connection::serve_arrivals() {
   while (!responder_.has_ended() && !has_left_) {
     if (!skipping_to_sync_ && run_pipeline()) continue;
     const std::optional<Message> message = link_.inbox().take();
-    if (!message) return become_idle();
+    if (!message) {
+      session_.become_idle();
+      return become_idle();
+    }
     has_left_ = message->type == 'X';
     if (has_left_) return;
     handle(*message);
+    if (acknowledgement_.is_handed_over()) return;
     // A pipeline may be long, and many of its messages pass no other point.
     io::preemption_point(steps_of_a_message).ignore();
   }
@@ -93,7 +98,6 @@ void Connection::serve_arrivals() {
 void Connection::become_idle() {
   if (session_.status() == sql::TransactionStatus::idle) pass_.reset();
   if (pass_) pass_->set_waits_for_client(true);
-  session_.become_idle();
   if (link_.inbox().unread().empty()) session_.end_request();
   work_.reset();
   if (!session_.is_in_transaction() && MemoryAccount::bytes_of_process() > crowded_bytes) [[unlikely]] {
@@ -117,11 +121,21 @@ Status Connection::receive() {
     patience = patience_after_parse;
   }
   const bool begins_transaction = session_.status() == sql::TransactionStatus::idle;
-  RETURN_IF_ERROR(link_.receive(patience.count() == 0 ? io::no_deadline : io::after(patience)));
+  const io::Deadline deadline = acknowledgement_.is_handed_over()
+                                    ? io::recent_time() + AcknowledgementQueue::patience
+                                : patience.count() == 0 ? io::no_deadline
+                                                        : io::after(patience);
+  RETURN_IF_ERROR(link_.receive(deadline));
   // An open transaction never queues, since it may have locks for which those inside are waiting.
   if (begins_transaction) pass_.emplace(turnstile_);
   if (pass_) pass_->set_waits_for_client(false);
   preload();
+  // A pipeline needs the rest only after its pages have come.
+  if (link_.inbox().unread().starts_with('B')) {
+    session_.preload_for_fetch();
+  } else {
+    session_.preload();
+  }
   // Under overload many clients give up, and their work would keep the others waiting until those give up
   // too.
   if (begins_transaction && pass_->has_waited_long() && has_given_up()) [[unlikely]] {
@@ -137,14 +151,21 @@ bool Connection::has_given_up() {
 }
 
 void Connection::note_arrival(const Status& received) {
+  const bool was_acknowledging = acknowledgement_.is_handed_over();
+  if (was_acknowledging && !acknowledgements_.take_back(acknowledgement_)) responder_.finish_acknowledging();
   if (session_.activity().is_terminated()) [[unlikely]] {
     responder_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
   } else if (received.ok()) {
-    work_.emplace([this] { preload(); });
+    work_.emplace([this] {
+      preload();
+      session_.preload();
+    });
     prefetcher_.note_arrival();
     session_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
+  } else if (was_acknowledging) {
+    return;  // The deadline was that of AQ2.
   } else if (session_.has_only_prepared()) {
     session_.end_preparation();
   } else if (session_.is_in_transaction()) {
@@ -161,7 +182,6 @@ void Connection::preload() const {
   const Bytes unread = link_.inbox().unread();
   spillway::preload(unread.data(), std::min(unread.size(), 1 * KiB));
   spillway::preload(MemoryContext::current().account, cache_line_bytes);
-  session_.preload();
   prepared_.preload();
   link_.replies().preload();
 }
@@ -264,7 +284,17 @@ void Connection::finish_round_trip(sql::Failure failed) {
   // These two come before the wait for the log, while their memory is still in the processor's cache.
   prepared_.close_ended_portals();
   link_.inbox().shrink();
-  responder_.send_ready();
+  if (!hand_over_acknowledgement()) responder_.send_ready();
+}
+
+// A client's time to be idle would have to count from a moment that the connection sleeps through.
+bool Connection::hand_over_acknowledgement() {
+  if (!link_.inbox().unread().empty() || settings_.idle_session_timeout().count() != 0) return false;
+  const std::optional<LogPosition> position = responder_.prepare_acknowledgement();
+  if (!position) return false;
+  become_idle();
+  acknowledgements_.add(acknowledgement_, *position);
+  return true;
 }
 
 }  // namespace spillway::pgwire

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/stack_pool.h"
+#include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/extended_query.h"
 #include "pgwire/queries/pipeline_prefetcher.h"
 #include "pgwire/queries/prepared.h"
@@ -17,7 +18,8 @@ namespace spillway::pgwire {
 
 class Connection {
  public:
-  Connection(Link& link, Turnstile& turnstile, sql::Engine& engine, sql::Settings settings, CancelKey key);
+  Connection(Link& link, Turnstile& turnstile, AcknowledgementQueue& acknowledgements, sql::Engine& engine,
+             sql::Settings settings, CancelKey key);
   ~Connection();  // Rolls back what is open.
 
   void serve(io::StackPool& stacks);
@@ -44,7 +46,7 @@ class Connection {
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
   void finish_round_trip(sql::Failure failed);
-
+  bool hand_over_acknowledgement();
   Link& link_;
   Turnstile& turnstile_;
   std::optional<Turnstile::Pass> pass_;
@@ -52,6 +54,8 @@ class Connection {
   const CancelKey key_;
   sql::Settings settings_;
   Prepared prepared_;
+  AcknowledgementQueue& acknowledgements_;
+  AcknowledgementQueue::Entry acknowledgement_{responder_};  // It is preloaded together with what follows it.
   Responder responder_;
   sql::Session session_;
   ExtendedQuery extended_;

@@ -42,7 +42,7 @@ void PipelinePrefetcher::add(Bytes bind, Bytes last_parse, sql::Pipeline& pipeli
   if (statement == nullptr || statement->parameter_types().size() != request.parameters.size()) return;
   if (!pipeline.has_room_for(request.parameters.size())) {
     session_.fetch(pipeline);
-    pipeline = {};
+    pipeline.clear();
   }
   if (pipeline.has_room_for(request.parameters.size())) pipeline.add(*statement, request.parameters);
 }

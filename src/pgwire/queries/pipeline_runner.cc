@@ -56,7 +56,7 @@ bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
 }
 
 void PipelineRunner::fetch(sql::Session& session) {
-  if (!session.fetch(pipeline_)) return;
+  if (!session.fetch(pipeline_)) return session.preload();
   // Many others have run meanwhile.
   preload_object(*this);
   preload_stack(2 * KiB);  // What a statement takes.
@@ -64,33 +64,40 @@ void PipelineRunner::fetch(sql::Session& session) {
 }
 
 sql::Failure PipelineRunner::run(sql::Session& session, Responder& responder, Inbox& inbox) {
-  BoundPortal& portal = prepared_.portal_to_bind("");
-  for (size_t position = 0; position < steps_.size(); ++position) {
-    Step& step = steps_[position];
-    inbox.skip(step.message_bytes);
-    const auto answer_bind = [&] {
-      const sql::ResultColumns& columns = step.statement->columns();
-      responder.reply(dependency_of_planning(*step.statement)).empty_reply(EmptyReply::bind_complete);
-      if (step.is_described) responder.describe_rows(columns, step.result_formats);
-      if (!columns) return;
-      portal.result_formats = std::move(step.result_formats);
-      responder.expect_rows(*columns, portal.result_formats);
-    };
-    sql::Completion completion;
-    sql::Failure failed = session.run(pipeline_, position, portal.portal, answer_bind, completion);
-    if (failed || position + 1 == steps_.size()) portal.bound = portal.portal.is_live();
-    if (failed) return failed;
-    responder.complete(completion);
-    if (responder.client_encoding() != nullptr)
-        [[unlikely]] {  // The step has set it, and the rest need converting.
-      portal.bound = portal.portal.is_live();
-      return nullptr;
-    }
-    if (responder.is_full()) {
-      if (sql::Failure refusal = responder.flush()) return refusal;
-    }
-    io::preemption_point(steps_of_a_statement).ignore();
+  prepared_.close_portal("");
+  sql::Failure failed;
+  size_t steps_run = 0;
+  // Once a step has set an encoding, the rest need converting.
+  while (!failed && steps_run < steps_.size() && responder.client_encoding() == nullptr) {
+    inbox.skip(steps_[steps_run].message_bytes);
+    failed = run_step(steps_run++, session, responder);
   }
+  const bool ends_transaction =
+      inbox.unread().starts_with(sync) && session.status() == sql::TransactionStatus::idle;
+  if (pipeline_.has_live_portal() && !ends_transaction) {  // PR1.
+    BoundPortal& portal = prepared_.portal_to_bind("");
+    session.leave_portal(pipeline_, steps_run - 1, portal.portal);
+    portal.result_formats = std::move(steps_[steps_run - 1].result_formats);
+    portal.bound = true;
+  }
+  return failed;
+}
+
+sql::Failure PipelineRunner::run_step(size_t position, sql::Session& session, Responder& responder) {
+  const Step& step = steps_[position];
+  const auto answer_bind = [&] {
+    const sql::ResultColumns& columns = step.statement->columns();
+    responder.reply(dependency_of_planning(*step.statement)).empty_reply(EmptyReply::bind_complete);
+    if (step.is_described) responder.describe_rows(columns, step.result_formats);
+    if (columns) responder.expect_rows(*columns, step.result_formats);
+  };
+  sql::Completion completion;
+  if (sql::Failure failed = session.run(pipeline_, position, answer_bind, completion)) return failed;
+  responder.complete(completion);
+  if (responder.is_full()) {
+    if (sql::Failure refusal = responder.flush()) return refusal;
+  }
+  io::preemption_point(steps_of_a_statement).ignore();
   return nullptr;
 }
 

@@ -1,6 +1,6 @@
 // PipelineRunner is the short way for what drivers send for nearly every statement: a Bind of the unnamed
 // portal, perhaps a Describe of it, and an Execute of all its rows. It takes as many of those as follow one
-// another, decodes them once, and runs each in one step. It lives on its task's stack.
+// another, decodes them once, and runs each in one step, without a portal. It lives on its task's stack.
 //   PR1. The client gets the replies that ExtendedQuery would give, and finds the same portal afterwards.
 //   PR2. It leaves whatever is malformed or unusual to ExtendedQuery, so it has no errors of its own.
 #pragma once
@@ -35,6 +35,7 @@ class PipelineRunner {
   };
 
   bool take_step(Bytes& messages, BindRequest& bind);
+  sql::Failure run_step(size_t position, sql::Session& session, Responder& responder);
 
   Prepared& prepared_;
   bool has_taken_all_ = false;

@@ -19,7 +19,7 @@ void Prepared::preload() const {
     spillway::preload(entry, sizeof(decltype(statements_)::value_type));
     spillway::preload(statement, cache_line_bytes / 2);
   }
-  if (unnamed_portal_) unnamed_portal_->portal.preload();
+  if (has_used_unnamed_portal_) unnamed_portal_->portal.preload();
 }
 
 const std::shared_ptr<sql::Statement>* Prepared::statement(std::string_view name) const {
@@ -58,7 +58,8 @@ void Prepared::note_replies_sent() {
 }
 
 void Prepared::release_buffers() {
-  if (unnamed_portal_ && !unnamed_portal_->portal.is_live()) unnamed_portal_.reset();
+  close_ended_portals();
+  if (!has_used_unnamed_portal_) unnamed_portal_.reset();
   new_statements_.shrink_to_fit();
 }
 
@@ -98,26 +99,28 @@ BoundPortal& Prepared::portal_to_bind(std::string_view name) {
   std::unique_ptr<BoundPortal>& portal = name.empty() ? unnamed_portal_ : portals_[std::string(name)];
   if (!portal) portal = std::make_unique<BoundPortal>();
   portal->bound = false;
+  has_used_unnamed_portal_ |= name.empty();
   return *portal;
 }
 
 void Prepared::close_portal(std::string_view name) {
   if (!name.empty()) {
     portals_.erase(name);
-  } else if (unnamed_portal_) {
+  } else if (std::exchange(has_used_unnamed_portal_, false)) {
     unnamed_portal_->bound = false;
     unnamed_portal_->portal.close();
   }
 }
 
 void Prepared::close_ended_portals() {
-  if (unnamed_portal_ && !unnamed_portal_->portal.is_live()) unnamed_portal_->portal.close();
+  if (has_used_unnamed_portal_ && !unnamed_portal_->portal.is_live()) close_portal("");
   if (portals_.empty()) return;
   absl::erase_if(portals_,
                  [](const auto& entry) { return !entry.second->bound || !entry.second->portal.is_live(); });
 }
 
 void Prepared::clear() {
+  has_used_unnamed_portal_ = false;
   unnamed_portal_.reset();
   portals_.clear();
   statements_.clear();

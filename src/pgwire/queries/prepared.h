@@ -72,7 +72,8 @@ class Prepared {
   mutable size_t places_noted_ = 0;
   ByName<std::shared_ptr<sql::Statement>> statements_;
   ByName<std::unique_ptr<BoundPortal>> portals_;
-  std::unique_ptr<BoundPortal> unnamed_portal_;  // Never closed, so that its buffers are used again.
+  std::unique_ptr<BoundPortal> unnamed_portal_;  // It stays, so that its buffers are used again.
+  bool has_used_unnamed_portal_ = false;         // Since it was last closed. Otherwise it is left to go cold.
   std::vector<std::string> new_statements_;
   std::vector<std::string> closed_statements_;  // Since the last replies. The client may never hear of it.
   std::set<std::string> closed_unheard_;        // The client may go on using these names.

@@ -120,6 +120,42 @@ void Responder::send_ready() {
   replies_.shrink();
 }
 
+std::optional<LogPosition> Responder::prepare_acknowledgement() {
+  constexpr size_t most_bytes = 4 * KiB;  // More might not fit the socket's buffer.
+  if (refused_ || settings_.version() != reported_version_ || replies_.bytes().size() > most_bytes)
+    return std::nullopt;
+  const std::optional<LogPosition> position = session_->position_of_unconfirmed_commit();
+  if (!position) return std::nullopt;
+  reply(Dependency::log).ready_for_query(session_->status());
+  replies_.shrink();
+  session_->activity().show_wait(sql::WaitEvent::log);
+  return position;
+}
+
+void Responder::preload_for_sending() const {
+  preload_object(link_);
+  preload_object(prepared_);
+  session_->preload_for_confirm();
+}
+
+bool Responder::try_to_acknowledge() { return confirm_acknowledgement() && link_.try_to_send_replies(); }
+
+void Responder::finish_acknowledging() {
+  if (has_ended() || !confirm_acknowledgement()) return;
+  if (const Status sent = link_.send_replies(); !sent.ok()) end(link_failure(sent));
+}
+
+// After it has succeeded, another call waits for nothing. If it fails, the commit is in doubt (O2).
+bool Responder::confirm_acknowledgement() {
+  if (sql::Failure refusal = confirm()) {
+    end(std::move(refusal));
+    return false;
+  }
+  prepared_.note_replies_sent();
+  session_->become_idle();  // AC3.
+  return true;
+}
+
 void Responder::report_settings() {
   session_->activity().show_settings();
   size_t index = 0;

@@ -56,6 +56,13 @@ class Responder final : public sql::Client {
   void send_commit_error(sql::Failure error);
   // Ends a round trip: reports the settings that changed, and the transaction's status.
   void send_ready();
+  // In place of that, if the round trip ends with a commit: it writes the reply, sends nothing, and says how
+  // far the log must be durable. finish_acknowledging() must follow, unless try_to_acknowledge() succeeds.
+  std::optional<LogPosition> prepare_acknowledgement();
+  void preload_for_sending() const;
+  // From any task of the session's worker. It does not wait for the client.
+  bool try_to_acknowledge();
+  void finish_acknowledging();
 
   // The first reason counts. The connection should then call send_farewell(), and nothing else.
   void end(sql::Failure reason);
@@ -89,6 +96,7 @@ class Responder final : public sql::Client {
   };
 
   sql::Failure confirm();
+  bool confirm_acknowledgement();
   sql::Failure try_to_send(sql::Failure error);
   void await_copy_data(io::Duration patience);
   void flush_or_throw();

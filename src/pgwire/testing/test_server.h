@@ -36,9 +36,9 @@ struct TestServer {
 
 // Runs `story` with a new server. Its machine is called localhost, so that it needs no password.
 template <typename Story>
-void with_server(ServerOptions options, Story story) {
+void with_server(ServerOptions options, Story story, size_t workers = 2) {
   io::Simulation simulation(1);
-  io::Machine& machine = simulation.add_machine("localhost", 2);
+  io::Machine& machine = simulation.add_machine("localhost", workers);
   simulation.run([&] {
     machine.run([&] {
       TestServer server(machine, std::move(options));

@@ -15,8 +15,6 @@ namespace spillway::pgwire {
 
 class Link {
  public:
-  static constexpr size_t tls_bytes = 16 * KiB;  // OpenSSL's state.
-
   Link(io::WorkerSet& workers, std::unique_ptr<io::Socket> socket, MemoryBudget& budget,
        const ServerOptions& options)
       : workers_(workers),
@@ -30,14 +28,16 @@ class Link {
 
   bool is_encrypted() const { return is_encrypted_; }
   // What the heap does not see of it.
-  size_t unseen_bytes() const { return is_encrypted_ ? tls_bytes : 0; }
+  size_t unseen_bytes() const {
+    return is_encrypted_ ? tls_socket_bytes + io::bytes_kept_by_openssl(*socket_) : 0;
+  }
   Status encrypt(const io::TlsContext& tls, io::Deadline deadline) {
     // Bytes that came in plain text must never pass for encrypted ones.
     CHECK(inbox_.unread().empty());
     is_encrypted_ = true;
     // The new socket outlives the login and cannot be renewed. The reservation for TLS stands for it.
     const ChargedTo nobody(nullptr);
-    return tls.accept(socket_, deadline);
+    return tls.accept(socket_, deadline, io::TlsBuffers::transient);
   }
 
   // Afterwards all that it holds is charged to the running task's account. Only before a session exists.
@@ -58,12 +58,23 @@ class Link {
     replies_.clear();
     return write_failure_;
   }
-  // The same from within a statement, which must heed its timeout even if the client has stopped reading.
-  // After an interrupt the link is not broken: the write goes on, and later ones wait for it.
+  // The same without waiting. If it returns false, send_replies() has to do the rest.
+  bool try_to_send_replies() {
+    if (write_ || is_broken()) return false;
+    Bytes unsent = replies_.bytes();
+    const bool is_sent = socket().try_write(unsent);
+    replies_.keep_last(unsent.size());
+    return is_sent;
+  }
+  // As send_replies(), from within a statement, which must heed its timeout even if the client has stopped
+  // reading. After an interrupt the link is not broken: the write goes on, and later ones wait for it.
   Status send_replies_interruptibly();
   bool is_broken() const { return !write_failure_.ok(); }
 
  private:
+  // With the part of the stack that decrypting takes.
+  static constexpr size_t tls_socket_bytes = 1 * KiB;
+
   struct Write {
     explicit Write(io::WorkerSet& workers) : task(workers) {}
 

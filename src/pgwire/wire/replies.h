@@ -41,6 +41,7 @@ class Replies {
   void preload() const { preload_buffer(buffer_); }
   void clear() { buffer_.clear(); }
   void swap(Replies& other) noexcept { buffer_.swap(other.buffer_); }
+  void keep_last(size_t bytes) { buffer_.erase(0, buffer_.size() - bytes); }
   void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
   // For a client that may now be idle for long.
   void shrink();

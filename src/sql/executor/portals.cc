@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace spillway::sql {
 
 void Portals::Member::end() {
@@ -13,6 +15,13 @@ void Portals::add(Member& member) {
   member.portals_ = this;
   member.mark_ = Mark{++added_};
   live_.push_back(member);
+}
+
+void Portals::replace_youngest(Member& youngest, Member& successor) {
+  CHECK(live_.last() == &youngest);
+  youngest.end();
+  add(successor);
+  successor.mark_ = youngest.mark_;
 }
 
 void Portals::end_after(Mark mark) {

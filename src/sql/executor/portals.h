@@ -36,6 +36,7 @@ class Portals {
 
   // It becomes the youngest, whether or not it was live.
   void add(Member& member);
+  void replace_youngest(Member& youngest, Member& successor);
   Mark mark() const { return Mark{added_}; }
   void end_after(Mark mark);
   void end_all() { end_after(Mark{0}); }

@@ -148,6 +148,7 @@ class TransactionBlock {
   SealedChanges& sealed_changes() { return sealed_changes_; }
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
   Status note_confirmed();
+  bool awaits_witnesses() const { return awaits_witnesses_; }
   // Before a user asks for the lock of its own account. It lasts as long as that lock can.
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;

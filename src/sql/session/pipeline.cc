@@ -27,6 +27,13 @@ void Pipeline::add(Statement& statement, std::span<const RawParameter> parameter
   }
 }
 
+void Pipeline::clear() {
+  calls_.clear();
+  raw_.clear();
+  values_.clear();
+  has_hints_ = false;
+}
+
 void Pipeline::gather_keys(KeyBatch& keys, const TimeContext& time) {
   std::optional<io::Deadline> deadline;
   const auto check = [&] {

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "sql/executor/key_batch.h"
+#include "sql/executor/portals.h"
 #include "sql/session/parameters.h"
 #include "sql/session/statement.h"
 
@@ -25,6 +26,9 @@ class Pipeline {
   }
   // There are as many parameters as the statement has. It and their bytes must outlive the pipeline.
   void add(Statement& statement, std::span<const RawParameter> parameters);
+  void clear();
+  // Whether the statement that ran last would have left a live portal. See Session::leave_portal().
+  bool has_live_portal() const { return running_ && running_->is_live(); }
 
  private:
   friend class Session;
@@ -45,6 +49,7 @@ class Pipeline {
   absl::InlinedVector<RawParameter, usual_parameters> raw_;
   absl::InlinedVector<Value, usual_parameters> values_;  // NULL until it has been read for good.
   bool has_hints_ = false;
+  std::optional<Portals::Member> running_;  // In place of a portal, which would have gone cold.
 };
 
 }  // namespace spillway::sql

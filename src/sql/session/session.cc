@@ -233,25 +233,26 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
   });
 }
 
-Failure Session::run(Pipeline& pipeline, size_t position, Portal& portal, absl::FunctionRef<void()> on_bound,
+Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void()> on_bound,
                      Completion& completion) {
   const Pipeline::Call& call = pipeline.calls_[position];
   Statement& statement = *call.statement;
-  Failure failure = guarded([&] {
+  Portals::Member& member = pipeline.running_ ? *pipeline.running_ : pipeline.running_.emplace(*state_);
+  Run& run = member.run;
+  return guarded([&] {
     const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
-    portal.close();
+    member.end();
+    run.reset();
     begin_step_of(statement);
     absl::Cleanup note_failure = [&] { state_->note_query_in(statement.plan()); };
     const Plan& plan = plan_and_lock(statement);
 
-    if (!portal.member_) portal.member_ = std::make_unique<Portals::Member>(*state_);
-    Run& run = portal.member_->run;
     const TimeContext time = state_->time();
     charge_fetch_to(plan);
     const std::span<const Value> parameters = pipeline.read_parameters(call, time, run.parameter_arena());
     if (plan.has_time_literals) run.set_literal_time(statement.literal_time());
     run.take_view(plan);
-    state_->block.portals().add(*portal.member_);
+    state_->block.portals().add(member);
     std::move(note_failure).Cancel();
     {
       const auto refusal = MemoryRefusal::forbidden();
@@ -260,11 +261,15 @@ Failure Session::run(Pipeline& pipeline, size_t position, Portal& portal, absl::
     completion = run.run_fetched(plan, parameters, state_->client);
     state_->activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
   });
-  const bool is_last = failure || position + 1 == pipeline.size();
-  if (is_last && portal.is_live() && portal.statement_.get() != &statement) {
-    portal.statement_ = statement.shared_from_this();
-  }
-  return failure;
+}
+
+void Session::leave_portal(Pipeline& pipeline, size_t position, Portal& portal) {
+  CHECK(pipeline.has_live_portal() && !portal.is_live());
+  Statement& statement = *pipeline.calls_[position].statement;
+  if (portal.statement_.get() != &statement) portal.statement_ = statement.shared_from_this();
+  if (!portal.member_) portal.member_ = std::make_unique<Portals::Member>(*state_);
+  portal.member_->run.end_like(pipeline.running_->run);
+  state_->block.portals().replace_youngest(*pipeline.running_, *portal.member_);
 }
 
 Failure Session::sync() {
@@ -310,6 +315,17 @@ void Session::preload() const {
   state_->transaction.preload();
 }
 
+void Session::preload_for_fetch() const {
+  spillway::preload(state_.get(), 2 * cache_line_bytes);
+  state_->transaction.preload();
+}
+
+void Session::preload_for_confirm() const {
+  spillway::preload(state_.get(), cache_line_bytes);
+  spillway::preload(&state_->block, 2 * cache_line_bytes);
+  spillway::preload(&state_->activity, 2 * cache_line_bytes);
+}
+
 bool Session::fetch(Pipeline& pipeline) {
   if (!pipeline.has_hints_) return false;
   begin_request();
@@ -339,6 +355,13 @@ Failure Session::confirm(Dependency of_replies) {
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();
   return nullptr;
+}
+
+std::optional<LogPosition> Session::position_of_unconfirmed_commit() const {
+  if (is_in_transaction() || !state_->transaction.has_unconfirmed_commit() ||
+      state_->block.awaits_witnesses())
+    return std::nullopt;
+  return state_->transaction.visible_position();
 }
 
 void Session::cancel() { state_->activity.cancel(); }

@@ -91,10 +91,11 @@ class Session {
   // the portal is suspended. One that is not live fails with 34000.
   [[nodiscard]] Failure execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion);
   // As bind() and then execute() to the end, for one statement of the pipeline, whose plan needs no portal.
-  // It calls `on_bound` in between. The portal is left as they would leave it only if it is live, and only
-  // after the pipeline's last statement or a failure.
-  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, Portal& portal,
-                            absl::FunctionRef<void()> on_bound, Completion& completion);
+  // It calls `on_bound` in between.
+  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, absl::FunctionRef<void()> on_bound,
+                            Completion& completion);
+  // Makes the portal that the statement at `position`, which ran last, would have left.
+  void leave_portal(Pipeline& pipeline, size_t position, Portal& portal);
   // Commits the implicit transaction, if there is one.
   [[nodiscard]] Failure sync();
   // Drops its temporary tables, which may wait for the log. Without this, the next primary does.
@@ -112,6 +113,9 @@ class Session {
   void note_arrival();
   // Call it when a request has arrived (base/preload.h).
   void preload() const;
+  // The parts of that which fetch() needs, and confirm().
+  void preload_for_fetch() const;
+  void preload_for_confirm() const;
   // Fetches the pages that the statements will need, and waits a moment for them. Only a hint. False if they
   // were all there.
   bool fetch(Pipeline& pipeline);
@@ -123,6 +127,9 @@ class Session {
   // See S2. It may be called from within the Client's methods, and does not fail the transaction. Any reply
   // that follows a commit acknowledges it, so that is confirmed whatever the replies depend on.
   [[nodiscard]] Failure confirm(Dependency of_replies = Dependency::log);
+  // How far the log must be durable for that to succeed at once. Nothing unless the session has just
+  // committed, is in no transaction, and has nothing else to wait for.
+  std::optional<LogPosition> position_of_unconfirmed_commit() const;
 
   // Ends the request that is under way: a query, or the messages up to a sync(). Between requests it does
   // nothing.
