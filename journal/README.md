@@ -108,6 +108,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How is the primary's memory bounded?](memory-budget.md) | By one budget with three ceilings |
 | [How is one user kept from taking all memory?](counting-in-the-heap.md) | The heap charges each connection, and a share is a fraction of what others leave |
 | [Why were TLS, and payments that change a row's length, slow?](rows-that-change-length.md) | They no longer are. A buffer took the stack past 32 KiB, as did one of TLS, and giving that back is a system call |
+| [Why does Spillway seal its own TLS records?](tls-records.md) | OpenSSL's session was 16 KiB of cold memory for each client |
 | [How does `make` give a profile-guided program?](profile-guided-build.md) | From a committed profile, which `make profile` renews |
 | [What does a worker do in one turn?](turns.md) | Up to 1 ms of work, and its tasks pass a stage together |
 
