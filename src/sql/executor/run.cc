@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/lists/operation_list.h"
+#include "sql/executor/operation_list.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/session_state.h"

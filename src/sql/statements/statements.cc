@@ -12,7 +12,7 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
-#include "sql/executor/lists/operation_list.h"
+#include "sql/executor/operation_list.h"
 #include "sql/planner/variables.h"
 #include "sql/planner/with.h"
 #include "sql/statements/calls.h"

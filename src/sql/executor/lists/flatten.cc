@@ -1,5 +1,6 @@
 // Which commands and operators can be an OperationList, and of which operations.
-#include "sql/executor/lists/operation_list.h"
+#include "sql/executor/operation_list.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/writes/insert.h"
 
@@ -22,6 +23,12 @@ Operation flatten_change(const RowChange& change, const TableWriter& writer) {
 }
 
 }  // namespace
+
+std::unique_ptr<const OperationList> OperationList::of(const Plan& plan) {
+  OperationList list;
+  if (plan.calls_functions || !plan.partition_maps.empty() || !plan.command->flatten(list)) return nullptr;
+  return std::make_unique<const OperationList>(std::move(list));
+}
 
 bool Scan::flatten(OperationList& list) const {
   if (!has_whole_unique_key() || !search.any_of.empty() ||

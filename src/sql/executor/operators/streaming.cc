@@ -1,7 +1,7 @@
 #include "sql/executor/operators/streaming.h"
 
 #include "sql/executor/explanation.h"
-#include "sql/executor/lists/operation_list.h"
+#include "sql/executor/operation_list.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {

@@ -1,6 +1,6 @@
-#include "sql/executor/lists/operation_list.h"
-
+// Runs an OperationList.
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operation_list.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/writes/modify.h"
 
@@ -67,6 +67,7 @@ class ListInterpreter {
 
   Outcome operator()(const operation::Insert& insert) {
     return write(*insert.writer, EntryQueue::Expected::fetched, [&](EntryQueue& entries) {
+      if (!admits_new_row(*insert.writer, insert.row)) return false;
       insert.writer->insert(entries, frame_ + insert.row);
       return true;
     });
@@ -74,7 +75,8 @@ class ListInterpreter {
 
   Outcome operator()(const operation::InsertUnlessTaken& insert) {
     return write(*insert.writer, EntryQueue::Expected::fetched, [&](EntryQueue& entries) {
-      return insert.writer->try_insert(entries, frame_ + insert.row, insert.arbiters) == nullptr;
+      return admits_new_row(*insert.writer, insert.row) &&
+             insert.writer->try_insert(entries, frame_ + insert.row, insert.arbiters) == nullptr;
     });
   }
 
@@ -132,6 +134,10 @@ class ListInterpreter {
     return buffers_.old_index_key == entry ? Outcome::goes_on : Outcome::dropped;
   }
 
+  bool admits_new_row(const TableWriter& writer, Slot row) {
+    return writer.admits(execution_, TriggerEvent::insert, nullptr, frame_ + row, evaluation_.arena());
+  }
+
   template <typename Change>
   Outcome write(const TableWriter& writer, EntryQueue::Expected expected, Change change) {
     EntryQueue entries(execution_, writer.table(), expected);
@@ -148,12 +154,6 @@ class ListInterpreter {
 };
 
 }  // namespace
-
-std::unique_ptr<const OperationList> OperationList::of(const Plan& plan) {
-  OperationList list;
-  if (plan.calls_functions || !plan.partition_maps.empty() || !plan.command->flatten(list)) return nullptr;
-  return std::make_unique<const OperationList>(std::move(list));
-}
 
 std::optional<Completion> OperationList::run(Execution& execution, RowSink& sink) const {
   using enum ListInterpreter::Outcome;

@@ -1,5 +1,5 @@
 // OperationList is a statement that touches one row at most, as a flat list of operations. Running it opens
-// no operators and allocates nothing. It is a part of its plan, and immutable.
+// no operators. It is a part of its plan, and immutable. The folder lists/ makes and runs it.
 //   OL1. It has the effects, the answer and the errors of the plan's command. It owns no rule: locking,
 //        checking and the upkeep of indexes are left to the same RowLock and TableWriter.
 //   OL2. If it meets a case that it was not made for, it is dropped before it has had any effect, and the
@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "sql/executor/client.h"
-#include "sql/executor/lists/operations.h"
+#include "sql/executor/operations.h"
 
 namespace spillway::sql {
 
