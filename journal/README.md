@@ -122,6 +122,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What is a value, and how is the parser guarded?](sql-expressions.md) | 16 bytes without a type; by a bound on nesting |
 | [Who answers queries on pg_catalog?](catalog-queries.md) | The ordinary planner, over relations that are computed when they are read |
 | [What did stock clients need?](stock-clients.md) | The whole catalog, locks that belong to a session, and rules of case that belong to a database |
+| [What did the schemas of other ledgers lack?](what-other-schemas-lacked.md) | Notifications above all; none wanted row security |
 | [What is in the catalog, and how is a view stored?](catalog-of-objects.md) | Objects with ids and dependencies; as its text, with what each name meant |
 | [How are JSON, enums and domains held?](types-for-schemas.md) | As text; as a rank with its label; as checks on a column |
 | [How does a statement find its partition?](partitions.md) | It is planned once for the table, under one lock, and routed when it runs |

@@ -125,7 +125,7 @@ Status Connection::receive() {
                                     ? io::recent_time() + AcknowledgementQueue::patience
                                 : patience.count() == 0 ? io::no_deadline
                                                         : io::after(patience);
-  RETURN_IF_ERROR(link_.receive(deadline));
+  RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
   // An open transaction never queues, since it may have locks for which those inside are waiting.
   if (begins_transaction) pass_.emplace(turnstile_);
   if (pass_) pass_->set_waits_for_client(false);
@@ -144,6 +144,14 @@ Status Connection::receive() {
   return {};
 }
 
+// A listener looks for itself, so that no commit has to wake anybody.
+io::Deadline Connection::next_look_for_notifications(io::Deadline end_of_patience) {
+  constexpr auto interval = std::chrono::milliseconds(10);
+  if (session_.is_in_transaction()) return end_of_patience;
+  if (!listens_until_) listens_until_ = end_of_patience;
+  return std::min(*listens_until_, io::after(interval));
+}
+
 // One that has said goodbye after its statements expects them to run.
 bool Connection::has_given_up() {
   constexpr Bytes terminate("X\0\0\0\4", 5);
@@ -160,12 +168,15 @@ void Connection::note_arrival(const Status& received) {
       preload();
       session_.preload();
     });
+    listens_until_.reset();
     prefetcher_.note_arrival();
     session_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     responder_.end(link_failure(received));
   } else if (was_acknowledging) {
     return;  // The deadline was that of AQ2.
+  } else if (listens_until_ && io::now() < *listens_until_) {
+    responder_.send_notifications();
   } else if (session_.has_only_prepared()) {
     session_.end_preparation();
   } else if (session_.is_in_transaction()) {
@@ -290,6 +301,7 @@ void Connection::finish_round_trip(sql::Failure failed) {
 // A client's time to be idle would have to count from a moment that the connection sleeps through.
 bool Connection::hand_over_acknowledgement() {
   if (!link_.inbox().unread().empty() || settings_.idle_session_timeout().count() != 0) return false;
+  if (session_.is_listening()) return false;
   const std::optional<LogPosition> position = responder_.prepare_acknowledgement();
   if (!position) return false;
   become_idle();

@@ -37,6 +37,7 @@ class Connection {
   void become_idle();
   void release_buffers();
   Status receive();
+  io::Deadline next_look_for_notifications(io::Deadline end_of_patience);
   bool has_given_up();
   void note_arrival(const Status& received);
   void preload() const;
@@ -60,6 +61,7 @@ class Connection {
   sql::Session session_;
   ExtendedQuery extended_;
   PipelinePrefetcher prefetcher_;
+  std::optional<io::Deadline> listens_until_;
   bool skipping_to_sync_ = false;
   bool has_left_ = false;
   std::string query_text_;

@@ -107,9 +107,11 @@ void Responder::send_commit_error(sql::Failure error) {
 void Responder::send_ready() {
   const bool settings_changed = settings_.version() != reported_version_;
   if (settings_changed) report_settings();
+  const bool notifies = session_->may_have_notifications() && write_notifications();
   reply(Dependency::none).ready_for_query(session_->status());
   if (sql::Failure refusal = flush(Moment::end_of_round_trip)) {
-    if (settings_changed) {  // Their report was dropped with the rest.
+    if (notifies) return end(std::move(refusal));  // They were dropped with the rest (NO3).
+    if (settings_changed) {                        // Their report was dropped with the rest.
       reported_values_.clear();
       reported_version_ = 0;
     }
@@ -154,6 +156,27 @@ bool Responder::confirm_acknowledgement() {
   prepared_.note_replies_sent();
   session_->become_idle();  // AC3.
   return true;
+}
+
+void Responder::send_notifications() {
+  while (session_->may_have_notifications() && write_notifications()) {
+    if (sql::Failure refusal = flush(Moment::end_of_round_trip)) return end(std::move(refusal));
+  }
+}
+
+bool Responder::write_notifications() {
+  const std::optional<std::vector<sql::Notification>> due = session_->take_notifications();
+  if (!due) {
+    end(failure(sqlstate::program_limit_exceeded,
+                "terminating connection because it has fallen behind its notifications"));
+    return false;
+  }
+  const auto encoded = [encoding = client_encoding()](const std::string& text) {
+    return encoding == nullptr ? text : encoding->encode_leniently(text);
+  };
+  for (const sql::Notification& one : *due)
+    reply(Dependency::none).notification(one.sender, encoded(one.channel), encoded(one.payload));
+  return !due->empty();
 }
 
 void Responder::report_settings() {

@@ -63,6 +63,8 @@ class Responder final : public sql::Client {
   // From any task of the session's worker. It does not wait for the client.
   bool try_to_acknowledge();
   void finish_acknowledging();
+  // Those that are due, if the session is between transactions.
+  void send_notifications();
 
   // The first reason counts. The connection should then call send_farewell(), and nothing else.
   void end(sql::Failure reason);
@@ -101,6 +103,7 @@ class Responder final : public sql::Client {
   void await_copy_data(io::Duration patience);
   void flush_or_throw();
   void report_settings();
+  bool write_notifications();
   [[noreturn]] void end_and_throw(sql::Failure reason);
 
   Link& link_;

@@ -86,6 +86,10 @@ void Replies::parameter_status(std::string_view name, std::string_view value) {
   Frame(buffer_, 'S').string(name).string(value).end();
 }
 
+void Replies::notification(int32_t sender, std::string_view channel, std::string_view payload) {
+  Frame(buffer_, 'A').number<int32_t>(sender).string(channel).string(payload).end();
+}
+
 void Replies::cancel_key(CancelKey key) {
   Frame(buffer_, 'K').number<int32_t>(key.backend_id).number<int32_t>(key.secret).end();
 }

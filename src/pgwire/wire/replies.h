@@ -49,6 +49,7 @@ class Replies {
   void authentication(Authentication step, Bytes data = {});
   void negotiate_version(std::span<const std::string_view> unknown_options);
   void parameter_status(std::string_view name, std::string_view value);
+  void notification(int32_t sender, std::string_view channel, std::string_view payload);
   void cancel_key(CancelKey key);
 
   void empty_reply(EmptyReply reply);

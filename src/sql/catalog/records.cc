@@ -164,6 +164,22 @@ void fields(auto& io, MaybeConst<StoredView> auto& view) {
   io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets, view.is_mergeable);
 }
 
+void fields(auto& io, MaybeConst<Rule> auto& rule) { io(rule.id, rule.name, rule.event); }
+
+// These end a record, which may also stop short of them.
+void later_fields(auto& io, MaybeConst<Table> auto& table) {
+  for (auto& column : table.columns) io(column.is_generated);
+  for (auto& index : table.indexes) io(index.equates_nulls);
+  for (auto& key : table.foreign_keys) io(key.set_on_delete);
+  for (auto& trigger : table.triggers) io(trigger.old_table, trigger.new_table);
+  io(table.rules);
+}
+
+void later_fields(auto& io, MaybeConst<StoredFunction> auto& function) {
+  auto& aggregate = function.aggregate;
+  io(aggregate.step, aggregate.finish, aggregate.state, aggregate.has_initial, aggregate.initial);
+}
+
 struct Writer {
   void operator()(const auto&... values) { (put(values), ...); }
 
@@ -223,6 +239,9 @@ struct Reader {
     auto made = std::make_shared<Kind>();
     get<Object>(*made);
     if constexpr (requires { fields(*this, *made); }) get(*made);
+    if constexpr (requires { later_fields(*this, *made); }) {
+      if (!in.at_end()) later_fields(*this, *made);
+    }
     return made;
   }
 
@@ -265,9 +284,10 @@ bool is_sound(const Object& object) {
     const auto is_known = [](const DeclaredType& declared) {
       const Type type = declared.type;
       return is_sound_type(type) || type == TypeId::void_type || type.element() == TypeId::record ||
-             type.has_named_rows();
+             declared.is_polymorphic();
     };
     return function->parameters.size() <= max_function_parameters && is_known(function->result) &&
+           is_known(function->aggregate.state) &&
            std::ranges::all_of(function->parameters, is_known, &FunctionParameter::declared);
   }
   if (const auto* type = object.as<UserType>()) {
@@ -346,6 +366,8 @@ std::string encode_object(const Object& object) {
   if (const auto* type = object.as<UserType>()) write(*type);
   if (const auto* function = object.as<StoredFunction>()) write(*function);
   if (const auto* publication = object.as<Publication>()) write(*publication);
+  if (const auto* table = object.as<Table>()) later_fields(write, *table);
+  if (const auto* function = object.as<StoredFunction>()) later_fields(write, *function);
   return record;
 }
 

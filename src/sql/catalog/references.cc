@@ -69,6 +69,15 @@ std::optional<ObjectId> sequence_of_default(std::string_view text) {
   return std::nullopt;
 }
 
+bool mentions_column(const std::string& text, std::string_view column) {
+  bool is_found = false;
+  walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
+    is_found |= node.is<ast::ColumnRef>() && node.as<ast::ColumnRef>()->column == column;
+    return !is_found;
+  });
+  return is_found;
+}
+
 void for_each_type_name(const ast::Expr& expression, absl::FunctionRef<void(const ast::TypeName&)> visit) {
   walk(expression, [&](const ast::Expr& node) {
     if (const auto* cast = node.as<ast::TypeCast>()) visit(cast->type);
@@ -96,7 +105,7 @@ void record_dependencies(Table& table) {
   for (size_t position = 0; const Column& column : table.columns) {
     const ObjectAddress address{table.id, table.number_of_column(position++)};
     add_dependencies(address, column.default_text, found);
-    for (const ObjectId type : {column.domain, enum_id_of(column.type)}) {
+    for (const ObjectId type : {column.domain, DeclaredType{column.type}.definition()}) {
       if (type != ObjectId{}) found.insert({address, {type}});
     }
   }

@@ -42,6 +42,8 @@ std::optional<ObjectId> id_in(std::string_view text);
 std::string next_value_text(ObjectId sequence);
 std::optional<ObjectId> sequence_of_default(std::string_view text);
 
+bool mentions_column(const std::string& text, std::string_view column);
+
 // Calls `visit` for the type of each cast.
 void for_each_type_name(const ast::Expr& expression, absl::FunctionRef<void(const ast::TypeName&)> visit);
 

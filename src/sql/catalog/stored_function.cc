@@ -70,6 +70,25 @@ Type StoredFunction::type_of_call() const {
   return returns_outputs_as_row() ? Type(TypeId::record, -static_cast<int32_t>(id)) : result.type;
 }
 
+bool StoredFunction::is_polymorphic() const {
+  return std::ranges::any_of(parameters, [](const FunctionParameter& each) {
+    return each.is_input() && each.declared.is_polymorphic();
+  });
+}
+
+StoredFunction StoredFunction::instance_for(Type element_type) const {
+  StoredFunction instance = *this;
+  instance.element = element_type;
+  const auto settle = [&](DeclaredType& declared) {
+    if (declared.is_polymorphic())
+      declared.type = declared.type.is_array ? element_type.array() : element_type;
+  };
+  std::ranges::for_each(instance.parameters, settle, &FunctionParameter::declared);
+  settle(instance.result);
+  settle(instance.aggregate.state);
+  return instance;
+}
+
 Language language_named(std::string_view name) {
   if (name == "sql") return Language::sql;
   if (name == "plpgsql") return Language::plpgsql;

@@ -39,6 +39,15 @@ struct FunctionSetting {
   std::string value;
 };
 
+// Each of the two functions is given by its id, or by its name if it is built in.
+struct AggregateParts {
+  std::string step;
+  std::string finish;  // It may be empty.
+  DeclaredType state;
+  bool has_initial = false;
+  std::string initial;
+};
+
 struct StoredFunction final : ObjectOfKind<StoredFunction, ObjectKind::function> {
   std::vector<std::string_view> names() const override { return {key}; }
   size_t bytes() const override;
@@ -53,6 +62,10 @@ struct StoredFunction final : ObjectOfKind<StoredFunction, ObjectKind::function>
   bool returns_outputs_as_row() const { return outputs().size() > (is_procedure ? 0U : 1U); }
   // What a call gives. Unlike `result`, it tells the fields of such a row.
   Type type_of_call() const;
+  bool is_aggregate() const { return !aggregate.step.empty(); }
+  bool is_polymorphic() const;
+  // A copy in which anyelement is that type.
+  StoredFunction instance_for(Type element_type) const;
 
   // Overloads share a name, so this is the name, a zero byte, and the types of the inputs.
   std::string key;
@@ -72,6 +85,8 @@ struct StoredFunction final : ObjectOfKind<StoredFunction, ObjectKind::function>
   std::string parallel;
   std::string cost;
   std::string rows;
+  AggregateParts aggregate;
+  std::optional<Type> element;  // Only of an instance, so it is not stored.
 };
 
 // Fails with 0A000 or 42704.

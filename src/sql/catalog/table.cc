@@ -50,6 +50,7 @@ std::vector<ObjectId> Table::ids() const {
   for (const Check& check : checks) ids.push_back(check.id);
   for (const ForeignKey& key : foreign_keys) ids.push_back(key.id);
   for (const Trigger& trigger : triggers) ids.push_back(trigger.id);
+  for (const Rule& rule : rules) ids.push_back(rule.id);
   return ids;
 }
 
@@ -67,7 +68,7 @@ bool differ_only_in_names(const Table& one, const Table& other) {
                       column.identity_sequence, column.domain);
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
-         std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
+         one.rules == other.rules && std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
@@ -97,6 +98,7 @@ size_t Table::bytes() const {
              bytes_of_list(trigger.arguments);
     for (const std::string& argument : trigger.arguments) bytes += with_rounding(argument.size());
   }
+  bytes += rules.size() * (sizeof(Rule) + name_bytes + entry_bytes);
   for (const RowField& field : fields) bytes += with_rounding(field.backfill.size());
   for (const Index& index : indexes) {
     bytes += name_bytes + entry_bytes + bytes_of_list(index.columns) + bytes_of_list(index.included);

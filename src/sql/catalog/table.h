@@ -39,7 +39,8 @@ struct Column {
   std::string default_text;  // SQL; empty if there is no default, and for an identity column.
   Identity identity = Identity::none;
   ObjectId identity_sequence{};
-  ObjectId domain{};  // Zero unless it was declared with one.
+  ObjectId domain{};          // Zero unless it was declared with one.
+  bool is_generated = false;  // Then `default_text` computes it from the other columns.
 };
 
 // A place in the value of a stored row (sql/rows/row_format.h).
@@ -99,6 +100,7 @@ struct Index {
   // Otherwise it was found to disagree with its table. Until it is built anew no search uses it, and whatever
   // needs its word on a key fails.
   bool is_sound = true;
+  bool equates_nulls = false;  // NULLS NOT DISTINCT.
 };
 
 struct Check {
@@ -135,6 +137,17 @@ struct ForeignKey {
   bool is_initially_deferred = false;
   bool is_valid = true;       // As for a check.
   ObjectId inherited_from{};  // As for an index.
+  // The places in `columns` that ON DELETE SET NULL or SET DEFAULT has named. Empty for all.
+  std::vector<uint16_t> set_on_delete = {};
+};
+
+// DO INSTEAD NOTHING, the only kind that there is.
+struct Rule {
+  bool operator==(const Rule&) const = default;
+
+  ObjectId id{};
+  std::string name;
+  TriggerEvent event = TriggerEvent::update;
 };
 
 // The letters are those of pg_partitioned_table.
@@ -185,6 +198,7 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   }
   // Its own and those of its secondary indexes.
   std::vector<TreeId> trees() const;
+  bool ignores(TriggerEvent event) const { return std::ranges::count(rules, event, &Rule::event) > 0; }
   bool is_partitioned() const { return partition_key.strategy != PartitionStrategy::none; }
   bool is_partition() const { return partition_of.table != ObjectId{}; }
   TreeId lock_tree() const { return is_partition() ? partition_of.table_tree : tree; }
@@ -197,6 +211,7 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<Check> checks;   // By name, the order in which they are tried.
   std::vector<ForeignKey> foreign_keys;
   std::vector<Trigger> triggers;  // By name, the order in which they fire.
+  std::vector<Rule> rules;
   PartitionKey partition_key;
   PartitionBound partition_of;
   bool has_full_identity = false;                // REPLICA IDENTITY FULL.

@@ -36,6 +36,9 @@ bool is_sound(const Column& column) {
 
 bool is_sound(const Index& index, const Table& table) {
   const auto is_sound_part = [&](const IndexColumn& part) {
+    if ((part.is_computed() || part.column < table.columns.size()) &&
+        type_of(table, part).id == TypeId::record)
+      return false;
     if (part.is_computed())
       return part.column == IndexColumn::computed && part.is_nullable && is_storable(part.type);
     return part.column < table.columns.size() && (!index.is_primary() || table.columns[part.column].not_null);
@@ -91,6 +94,7 @@ bool has_sound_fields(const Table& table) {
 }
 
 bool is_sound_type(Type type) {
+  if (type.has_named_rows()) return true;
   if (type.id == TypeId::enumeration) return std::cmp_greater_equal(type.modifier, first_user_oid);
   return std::ranges::count(all_type_ids(), type.id) > 0 && type.id != TypeId::record &&
          type.id != TypeId::unknown && type.id != TypeId::void_type &&

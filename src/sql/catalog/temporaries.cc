@@ -56,7 +56,8 @@ void check_temporary_or_not(const Object& object) {
     return reject(object.name != temporary_namespace_name, "renaming pg_temp");
   reject(is_own != is_temporary(object.parent), "moving an object into or out of the temporary schema");
   const auto* table = object.as<Table>();
-  if (is_own && table == nullptr && object.kind() != ObjectKind::sequence)
+  if (is_own && table == nullptr && object.kind() != ObjectKind::sequence &&
+      object.kind() != ObjectKind::function)
     unsupported(fmt::format("a temporary {}", name_of(object.kind())));
   if (table != nullptr) {
     reject(is_own && (table->is_partitioned() || table->is_partition()),

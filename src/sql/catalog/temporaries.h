@@ -1,5 +1,5 @@
-// Temporary tables and sequences. Their definitions lie only in their session's CatalogView, so making one
-// outdates no other session's plans. Their rows lie in ordinary trees.
+// Temporary tables, sequences and functions. Their definitions lie only in their session's CatalogView, so
+// making one outdates no other session's plans. Their rows lie in ordinary trees.
 //   TE1. No permanent object depends on a temporary one, since that would outlive it. A temporary one may
 //        depend on a permanent one, which others can then drop without seeing it.
 //   TE2. Each committed tree of a temporary table has a record. So the next primary finds those that a

@@ -23,6 +23,7 @@ struct Trigger {
   bool is_for_rows() const { return (type & 1) != 0; }
   bool is_before() const { return (type & 2) != 0; }
   bool is_for(TriggerEvent event) const { return (type & static_cast<uint8_t>(event)) != 0; }
+  bool has_transition_tables() const { return !old_table.empty() || !new_table.empty(); }
   // No session is a replica.
   bool fires() const { return enabled == 'O' || enabled == 'A'; }
 
@@ -38,6 +39,8 @@ struct Trigger {
   bool is_constraint = false;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  std::string old_table;  // The names of its transition tables, or empty.
+  std::string new_table;
 };
 
 }  // namespace spillway::sql

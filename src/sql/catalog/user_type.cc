@@ -128,6 +128,7 @@ std::string name_of_user_type(const Schema& schema, const SearchPath& path, cons
 }
 
 std::string name_of_type(const Schema& schema, const SearchPath& path, const DeclaredType& declared) {
+  if (declared.is_polymorphic()) return declared.type.is_array ? "anyarray" : "anyelement";
   const Object* found = schema.holder_of(declared.definition());
   if (found == nullptr) return to_string_as_cast(declared.type);
   return name_of_user_type(schema, path, *found) +

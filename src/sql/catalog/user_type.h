@@ -16,7 +16,15 @@ inline constexpr size_t max_enum_labels = 10'000;
 // What the name of a type stands for.
 struct DeclaredType {
   bool operator==(const DeclaredType&) const = default;
-  uint32_t oid() const { return domain != ObjectId{} ? static_cast<uint32_t>(domain) : oid_of(type); }
+  static constexpr uint32_t any_element_oid = 2283;
+  static constexpr uint32_t any_array_oid = 2277;
+
+  // A function's anyelement or anyarray, which are spelled as for a Routine.
+  bool is_polymorphic() const { return type.id == TypeId::unknown; }
+  uint32_t oid() const {
+    if (is_polymorphic()) return type.is_array ? any_array_oid : any_element_oid;
+    return domain != ObjectId{} ? static_cast<uint32_t>(domain) : oid_of(type);
+  }
   // Zero if it is built in. The type of a table's rows is defined by the table.
   ObjectId definition() const {
     const bool is_defined = type.id == TypeId::enumeration || type.has_named_rows();

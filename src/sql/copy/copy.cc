@@ -187,6 +187,7 @@ class CopyTo final : public Command {
 std::vector<size_t> listed_columns(const ast::CopyStmt& statement, const Table& table) {
   std::vector<size_t> columns(statement.columns.empty() ? table.columns.size() : 0);
   std::iota(columns.begin(), columns.end(), 0);
+  std::erase_if(columns, [&](size_t column) { return table.columns[column].is_generated; });
   for (const std::string_view name : statement.columns) {
     const std::optional<size_t> column = table.find_column(name);
     if (!column) {
@@ -195,6 +196,8 @@ std::vector<size_t> listed_columns(const ast::CopyStmt& statement, const Table& 
     if (std::ranges::count(columns, *column) > 0) {
       fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
     }
+    if (table.columns[*column].is_generated)
+      fail(sqlstate::invalid_column_reference, R"(column "{}" is a generated column)", name);
     columns.push_back(*column);
   }
   return columns;

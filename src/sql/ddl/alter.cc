@@ -18,7 +18,7 @@ Pass pass_of(const ast::AlterAction& action) {
   const auto* const new_default = action.as<ast::SetColumnDefault>();
   const auto* const nullability = action.as<ast::SetColumnNotNull>();
   if (action.is<ast::DropColumn>() || action.is<ast::DropConstraint>() || action.is<ast::DropIdentity>() ||
-      (new_default != nullptr && new_default->value == nullptr) ||
+      action.is<ast::DropExpression>() || (new_default != nullptr && new_default->value == nullptr) ||
       (nullability != nullptr && !nullability->not_null)) {
     return Pass::drops;
   }
@@ -50,6 +50,8 @@ class Alterer {
 
   void operator()(const ast::AddConstraint& action) { draft_.add_constraint(action.constraint); }
   void operator()(const ast::ValidateConstraint& action) { draft_.validate_constraint(action.constraint); }
+  void operator()(const ast::SetDeferrable& action) { draft_.set_deferrable(action); }
+  void operator()(const ast::DropExpression& action) { draft_.drop_expression(action); }
   void operator()(const ast::AddIdentity& action) { draft_.add_identity(action); }
   void operator()(const ast::SetIdentity& action) { draft_.set_identity(action); }
   void operator()(const ast::DropIdentity& action) { draft_.drop_identity(action); }

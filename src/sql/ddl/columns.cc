@@ -39,6 +39,7 @@ bool is_serial(const ast::ColumnDef& definition) { return serial_type(definition
 Column read_column(const ast::ColumnDef& definition, SessionState& session) {
   Column column;
   column.name = definition.name;
+  column.is_generated = definition.is_generated;
   const std::optional<TypeId> serial = serial_type(definition.type);
   reject(serial && definition.type.is_array, "an array of serial");
   if (serial) {

@@ -21,6 +21,8 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
   for (const ast::TableElement& element : statement.elements) {
     if (const auto* constraint = element.as<ast::ConstraintDef>()) {
       draft.add_constraint(*constraint);
+    } else if (const auto* like = element.as<ast::LikeClause>()) {
+      draft.add_columns_like(*like);
     } else {
       draft.add_column(*element.as<ast::ColumnDef>());
     }

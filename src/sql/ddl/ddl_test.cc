@@ -166,7 +166,6 @@ TEST(Ddl, MistakesGetPostgresCodesAndMissingFeaturesGet0A000) {
       {"CREATE TABLE u (a int DEFAULT 'x')", "22P02"},
       {"CREATE TABLE u (a int CHECK (b > 0))", "42703"},
       {"CREATE TABLE u (a int UNIQUE DEFERRABLE)", "0A000"},
-      {"CREATE UNLOGGED TABLE u ()", "0A000"},
       {"DROP INDEX t_pkey", "2BP01"},
       {"DROP INDEX t", "42809"},
       {"DROP INDEX nothing", "42704"},

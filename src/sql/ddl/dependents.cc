@@ -27,7 +27,7 @@ std::vector<ObjectDependency> dependencies_on(ObjectAddress target, const Object
 }
 
 bool has_type_among(const Column& column, const std::set<ObjectId>& types) {
-  return types.contains(column.domain) || types.contains(enum_id_of(column.type));
+  return types.contains(column.domain) || types.contains(DeclaredType{column.type}.definition());
 }
 
 std::string describe(const Object& holder, ObjectAddress address, const std::set<ObjectId>& dropped) {
@@ -144,7 +144,9 @@ class Dropper {
 
   void drop_columns_of_dropped_types(ObjectId id) {
     const std::shared_ptr<const Table> table = schema().table(id);
-    const auto goes = [&](const Column& column) { return has_type_among(column, objects_); };
+    const auto goes = [&](const Column& column) {
+      return has_type_among(column, objects_) || (column.is_generated && column.default_text.empty());
+    };
     if (std::ranges::none_of(table->columns, goes)) return;
     require_no_open_query(session_, *table);
     const Plan plan;
@@ -152,7 +154,8 @@ class Dropper {
     execution.start(plan, {}, std::nullopt);
     TableDraft draft(execution, table);
     for (const Column& column : table->columns) {
-      if (goes(column)) draft.drop_column({.column = column.name, .cascade = true});
+      if (goes(column) && draft.table().find_column(column.name))
+        draft.drop_column({.column = column.name, .cascade = true});
     }
     draft.alter("DROP TYPE", LockMode::exclusive);
   }

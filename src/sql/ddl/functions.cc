@@ -13,8 +13,11 @@
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/parser/set_values.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/planner.h"
+#include "sql/planner/stored_aggregates.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {
@@ -35,8 +38,10 @@ bool names_pseudo_type(const ast::TypeSource& source, std::string_view name) {
 
 // As in PostgreSQL, a parameter or a result has no length or precision.
 DeclaredType parameter_type(const SessionState& session, const ast::TypeSource& source) {
-  for (const char* name : {"anyelement", "anyarray", "anynonarray", "anyenum", "anycompatible",
-                           "anycompatiblearray", "event_trigger", "trigger", "internal", "cstring"}) {
+  if (names_pseudo_type(source, "anyelement")) return {any_element};
+  if (names_pseudo_type(source, "anyarray")) return {any_array};
+  for (const char* name : {"anynonarray", "anyenum", "anycompatible", "anycompatiblearray", "event_trigger",
+                           "trigger", "internal", "cstring"}) {
     reject(names_pseudo_type(source, name), fmt::format("type {} in this place of a function", name));
   }
   DeclaredType declared = find_declared_type(session, source);
@@ -55,6 +60,7 @@ DeclaredType lock_parameter_type(SessionState& session, const ast::TypeSource& s
 std::string default_of_parameter(const ast::Expr& written, const FunctionParameter& parameter,
                                  Execution& execution) {
   if (!parameter.is_input()) fail_definition("only input parameters can have default values");
+  reject(parameter.declared.is_polymorphic(), "a default for a polymorphic parameter");
   DefinitionPlanner scratch(execution.session());
   const Column column{.name = parameter.name, .type = parameter.declared.type};
   return stored_text(written, *bind_default(written, column, scratch.planner), {}, execution);
@@ -101,6 +107,14 @@ void set_result(StoredFunction& function, const ast::TypeSource* written, Sessio
                       to_string(function.result.type));
     function.result = declared;
   }
+  if (function.result.is_polymorphic() && !function.is_polymorphic())
+    fail_definition("cannot determine result data type");
+  reject(function.returns_outputs_as_row() && std::ranges::any_of(function.parameters,
+                                                                  [](const FunctionParameter& each) {
+                                                                    return each.is_output() &&
+                                                                           each.declared.is_polymorphic();
+                                                                  }),
+         "a polymorphic output that is part of a row");
 }
 
 void set_property(StoredFunction& function, const ast::Option& option) {
@@ -156,9 +170,18 @@ void set_options(StoredFunction& function, const ast::FunctionOptions& options, 
   }
 }
 
+// IL1 in planner/inlined_calls.h. The lock keeps out an index that is being made.
+void require_same_entries(const StoredFunction& old, const StoredFunction& function, SessionState& session) {
+  if (!may_be_inlined(old) ||
+      (may_be_inlined(function) && old.body == function.body && old.is_strict == function.is_strict))
+    return;
+  session.catalog.lock(old.id, LockMode::exclusive);
+  reject(is_used_by_index(*session.catalog.schema(), old), "changing a function that an index uses");
+}
+
 // SF2.
 void take_place_of(const StoredFunction& old, StoredFunction& function) {
-  if (old.is_procedure != function.is_procedure)
+  if (old.is_procedure != function.is_procedure || old.is_aggregate() != function.is_aggregate())
     fail(sqlstate::wrong_object_type, "cannot change routine kind");
   const bool has_same_row = old.returns_outputs_as_row() == function.returns_outputs_as_row() &&
                             (!old.returns_outputs_as_row() || old.outputs() == function.outputs());
@@ -186,11 +209,41 @@ void record_dependencies(StoredFunction& function) {
       needed.insert(ObjectDependency{.from = {function.id}, .on = {declared.definition()}});
   };
   add(function.result);
+  add(function.aggregate.state);
+  for (const std::string& part : {function.aggregate.step, function.aggregate.finish}) {
+    if (const std::optional<ObjectId> id = id_in(part))
+      needed.insert(ObjectDependency{.from = {function.id}, .on = {*id}});
+  }
   for (const FunctionParameter& parameter : function.parameters) {
     add(parameter.declared);
     add_dependencies({function.id}, parameter.default_text, needed);
   }
   function.dependencies.assign(needed.begin(), needed.end());
+}
+
+std::shared_ptr<const StoredFunction> store_function(StoredFunction function, ObjectId name_space,
+                                                     bool or_replace, SessionState& session) {
+  function.make_key();
+  session.catalog.lock_name(name_space, function.key);
+  const auto find_old = [&] { return session.catalog.schema()->holder_of(name_space, function.key); };
+  if (const Object* old = find_old())
+    or_replace ? session.rights.require_owner(*old) : fail_duplicate_function(function);
+  if (const std::shared_ptr<const Object> old = session.catalog.lock(find_old, LockMode::alter)) {
+    take_place_of(*old->as<StoredFunction>(), function);
+    require_same_entries(*old->as<StoredFunction>(), function, session);
+  } else {
+    initialize(function, session, name_space, std::string(function.name));
+  }
+  record_dependencies(function);
+  const auto stored = std::make_shared<const StoredFunction>(std::move(function));
+  session.catalog.store(stored);
+  return stored;
+}
+
+void add_parameters(StoredFunction& function, ast::List<ast::ParameterDef> written, Execution& execution) {
+  if (written.size() > max_function_parameters)
+    fail(SqlState{"54023"}, "functions cannot have more than {} parameters", max_function_parameters);
+  for (const ast::ParameterDef& parameter : written) add_parameter(function, parameter, execution);
 }
 
 }  // namespace
@@ -262,26 +315,58 @@ void create_function(const ast::CreateFunctionStmt& statement, Execution& execut
   if (function.body.size() > max_body_bytes)
     fail(sqlstate::program_limit_exceeded, "the body of a function can have at most {} bytes",
          max_body_bytes);
-  if (statement.parameters.size() > max_function_parameters)
-    fail(SqlState{"54023"}, "functions cannot have more than {} parameters", max_function_parameters);
-  for (const ast::ParameterDef& parameter : statement.parameters)
-    add_parameter(function, parameter, execution);
+  add_parameters(function, statement.parameters, execution);
   set_result(function, statement.result, session);
-  function.make_key();
-
-  session.catalog.lock_name(name_space, function.key);
-  const auto find_old = [&] { return execution.schema().holder_of(name_space, function.key); };
-  if (const Object* old = find_old())
-    statement.or_replace ? session.rights.require_owner(*old) : fail_duplicate_function(function);
-  if (const std::shared_ptr<const Object> old = session.catalog.lock(find_old, LockMode::alter)) {
-    take_place_of(*old->as<StoredFunction>(), function);
-  } else {
-    initialize(function, session, name_space, statement.name.name);
-  }
-  record_dependencies(function);
-  const auto stored = std::make_shared<const StoredFunction>(std::move(function));
-  session.catalog.store(stored);  // First, since it may call itself.
+  // First, since it may call itself.
+  const auto stored = store_function(std::move(function), name_space, statement.or_replace, session);
   if (session.settings.show("check_function_bodies") == "on") session.functions().validate(*stored);
+}
+
+void create_aggregate(const ast::CreateAggregateStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  const ObjectId name_space = lock_target_namespace(session, statement.name.schema);
+  if (statement.state == nullptr || statement.step.name.empty())
+    fail_definition("aggregate sfunc and stype must be specified");
+  StoredFunction function;
+  function.name = statement.name.name;
+  function.volatility = Volatility::immutable;
+  if (!statement.parallel.empty()) set_property(function, {"parallel", statement.parallel});
+  add_parameters(function, statement.parameters, execution);
+  reject(std::ranges::count(function.parameters, ParameterMode::variadic, &FunctionParameter::mode) > 0,
+         "a VARIADIC aggregate");
+  AggregateParts& parts = function.aggregate = {.state = lock_parameter_type(session, *statement.state),
+                                                .has_initial = statement.initial.has_value(),
+                                                .initial = std::string(statement.initial.value_or(""))};
+  if (parts.state.is_polymorphic() && !function.is_polymorphic())
+    fail_definition("cannot determine transition data type");
+
+  // Its functions are chosen for a type that nothing converts to, so only a polymorphic parameter takes it.
+  constexpr Type stand_in = TypeId::pg_lsn;
+  const StoredFunction instance = function.instance_for(stand_in);
+  DefinitionPlanner scratch(session);
+  Type result;
+  const auto settle = [&](const ast::ObjectName& name, AggregatePart part) {
+    const Expression& call =
+        *bind_aggregate_part(instance, part, name, ParseTree::Origin::client, scratch.planner);
+    result = call.type.unmodified();
+    const StoredCall* stored = StoredCall::of(call);
+    if (stored == nullptr) return std::string(name.name);
+    session.rights.require(stored->function(), Privileges::execute);
+    if (!session.catalog.lock(stored->function().id, LockMode::shared))
+      fail(sqlstate::undefined_function, "function {} does not exist", name.name);
+    return text_of(stored->function().id);
+  };
+  parts.step = settle(statement.step, AggregatePart::step);
+  if (result != instance.aggregate.state.type)
+    fail(sqlstate::datatype_mismatch, "return type of transition function {} is not that of the state",
+         statement.step.name);
+  if (!statement.finish.name.empty()) parts.finish = settle(statement.finish, AggregatePart::finish);
+  if (parts.has_initial && !parts.state.is_polymorphic())
+    parse_text(parts.state.type, parts.initial, execution.time(), scratch.plan.arena);
+  function.result = {function.is_polymorphic() && result.element() == stand_in
+                         ? (result.is_array ? any_array : any_element)
+                         : result};
+  store_function(std::move(function), name_space, statement.or_replace, session);
 }
 
 void alter_function(const ast::AlterFunctionStmt& statement, Execution& execution) {
@@ -291,6 +376,7 @@ void alter_function(const ast::AlterFunctionStmt& statement, Execution& executio
   require_type(*holder, holder->name, statement.type);
   StoredFunction function = *holder->as<StoredFunction>();
   set_options(function, statement.options, session.settings);
+  require_same_entries(*holder->as<StoredFunction>(), function, session);
   session.catalog.store(std::move(function));
 }
 

@@ -9,13 +9,14 @@
 namespace spillway::sql {
 
 void create_function(const ast::CreateFunctionStmt& statement, Execution& execution);
+void create_aggregate(const ast::CreateAggregateStmt& statement, Execution& execution);
 void alter_function(const ast::AlterFunctionStmt& statement, Execution& execution);
 void create_trigger(const ast::CreateTriggerStmt& statement, Execution& execution);
 void alter_trigger(const ast::AlterTriggerStmt& statement, Execution& execution);
 
 inline bool is_function(ast::ObjectType type) {
   return type == ast::ObjectType::function || type == ast::ObjectType::procedure ||
-         type == ast::ObjectType::routine;
+         type == ast::ObjectType::routine || type == ast::ObjectType::aggregate;
 }
 
 // Null if there is none. A name without a signature fails with 42725 if several have it.

@@ -34,6 +34,9 @@ InheritedChanges::InheritedChanges(Execution& execution, TableDraft& draft, bool
 }
 
 void InheritedChanges::check(const ast::AlterAction& action) const {
+  reject((before_->is_partition() || before_->is_partitioned()) &&
+             (action.is<ast::SetDeferrable>() || action.is<ast::DropExpression>()),
+         "ALTER CONSTRAINT or DROP EXPRESSION with partitions");
   if (before_->is_partition()) return check_for_partition(action);
   const auto* added = action.as<ast::AddConstraint>();
   if (before_->is_partitioned() && added != nullptr && added->constraint.reference != nullptr &&

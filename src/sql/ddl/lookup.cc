@@ -173,6 +173,7 @@ ObjectType type_of(const Object& holder, std::string_view name) {
     case ObjectKind::type:
       return holder.as<UserType>()->is_domain ? ObjectType::domain : ObjectType::type;
     case ObjectKind::function:
+      if (holder.as<StoredFunction>()->is_aggregate()) return ObjectType::aggregate;
       return holder.as<StoredFunction>()->is_procedure ? ObjectType::procedure : ObjectType::function;
     case ObjectKind::publication:
       unsupported("this statement for a publication");
@@ -189,8 +190,9 @@ void require_type(const Object& holder, std::string_view name, ObjectType type) 
 }
 
 std::string_view name_of(ObjectType type) {
-  constexpr std::array names = {"table",  "index",    "sequence",  "view",    "schema", "database",  "type",
-                                "domain", "function", "procedure", "routine", "column", "constraint"};
+  constexpr std::array names = {"table",    "index",     "sequence", "view",      "schema",
+                                "database", "type",      "domain",   "function",  "procedure",
+                                "routine",  "aggregate", "column",   "constraint"};
   return names.at(static_cast<size_t>(type));
 }
 
@@ -286,10 +288,15 @@ std::shared_ptr<const Object> lock_type(SessionState& session, const ast::Object
   return session.catalog.lock(find, LockMode::shared);
 }
 
+void require_fixed_fields(Type type, const Schema& schema) {
+  reject(type.has_named_rows() && schema.find<UserType>(DeclaredType{type}.definition()) == nullptr,
+         "a column or a field of the row type of a table or a view");
+}
+
 void set_declared_type(Column& column, const ast::TypeName& written, SessionState& session) {
   const std::shared_ptr<const Object> found = lock_type(session, written.name);
   const DeclaredType declared = type_written_as(written, found.get());
-  reject(declared.type.has_named_rows(), "a column, field or domain of a composite type");
+  require_fixed_fields(declared.type, *session.catalog.schema());
   if (found) session.rights.require(*found, Privileges::usage);
   column.type = as_column_type(declared.type);
   column.domain = declared.domain;

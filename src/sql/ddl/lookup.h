@@ -88,6 +88,8 @@ void initialize(Object& object, SessionState& session, ObjectId parent, std::str
 void lock_type(SessionState& session, ObjectId id);
 std::shared_ptr<const Object> lock_type(SessionState& session, const ast::ObjectName& name);
 void set_declared_type(Column& column, const ast::TypeName& written, SessionState& session);
+// Fails with 0A000 for the row type of a table or a view, which may change under the values that are stored.
+void require_fixed_fields(Type type, const Schema& schema);
 
 // The id with which such a literal is stored (catalog/references.h). It locks the relation, since whoever
 // drops that cannot see the new dependent before it is committed (CO3).

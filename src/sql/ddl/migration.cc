@@ -125,7 +125,7 @@ class Migration {
     };
     return table_.tree == TreeId{} || primary_key_id(old()) != primary_key_id(table_) ||
            std::ranges::any_of(alteration_.origins, is_converted) ||
-           any_origin([](const Dependencies& uses) { return uses.is_volatile; }) ||
+           any_origin([](const Dependencies& uses) { return uses.is_volatile || uses.columns; }) ||
            old().fields.size() > most_fields;
   }
 

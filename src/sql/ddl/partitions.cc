@@ -36,6 +36,8 @@ void require_columns_of(const Table& table, const Table& partition) {
     if (own.type != column.type || own.domain != column.domain)
       fail(sqlstate::datatype_mismatch, R"(child table "{}" has different type for column "{}")",
            partition.name, column.name);
+    reject(column.is_generated != own.is_generated,
+           "a column that is generated in only one of a table and its partition");
     if (column.not_null && !own.not_null)
       fail(sqlstate::datatype_mismatch, R"(column "{}" in child table must be marked NOT NULL)", column.name);
   }

@@ -19,6 +19,8 @@ void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execut
 void create_view(const ast::CreateViewStmt& statement, Execution& execution);
 void create_enum(const ast::CreateEnumStmt& statement, Execution& execution);
 void create_composite(const ast::CreateCompositeStmt& statement, Execution& execution);
+void rename_label(const ast::RenameLabelStmt& statement, Execution& execution);
+void change_rule(const ast::RuleStmt& statement, Execution& execution);
 void create_domain(const ast::CreateDomainStmt& statement, Execution& execution);
 void create_database(const ast::CreateDatabaseStmt& statement, Execution& execution);
 void alter_table(const ast::AlterTableStmt& statement, Execution& execution);

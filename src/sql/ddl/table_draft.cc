@@ -71,6 +71,10 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
     if (definition.default_value != nullptr) defaults_.emplace_back(position, definition.default_value);
     return;
   }
+  if (column.is_generated) {
+    set_generation(position, *definition.default_value);
+    return origins_.push_back({.value = generated_from_old_row(position)});
+  }
   if (definition.default_value != nullptr)
     column.default_text = text_of_default(*definition.default_value, column);
   origins_.push_back({.value = plan_default(column, planner_)});
@@ -78,7 +82,9 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
 
 void TableDraft::add_plain_column(std::string_view name, Type type, ObjectId domain) {
   require_room_for(name);
-  if (type.id == TypeId::enumeration) lock_type(execution_.session(), enum_id_of(type));
+  require_fixed_fields(type, execution_.schema());
+  if (const ObjectId definition = DeclaredType{type}.definition(); definition != ObjectId{})
+    lock_type(execution_.session(), definition);
   if (domain != ObjectId{}) lock_type(execution_.session(), domain);
   table_.columns.push_back({.name = std::string(name), .type = as_column_type(type), .domain = domain});
 }
@@ -102,8 +108,13 @@ void TableDraft::set_on_commit(std::optional<ast::OnCommit> action) {
 
 void TableDraft::create() {
   for (const auto& [position, value] : defaults_) {
-    table_.columns[position].default_text = text_of_default(*value, table_.columns[position]);
+    if (Column& column = table_.columns[position]; column.is_generated) {
+      set_generation(position, *value);
+    } else {
+      column.default_text = text_of_default(*value, column);
+    }
   }
+  copy_parts_of_models();
   add_constraints();
   create_storage(execution_, table_);
   store();
@@ -186,17 +197,20 @@ void TableDraft::add_key(const ast::ConstraintDef& constraint) {
   check_storage_options(constraint.storage_options);
   const bool is_primary = constraint.kind == ast::ConstraintDef::Kind::primary_key;
   if (is_primary) require_no_primary_key();
+  if (!constraint.index.empty()) return adopt_index(constraint);
   std::vector<IndexColumn> columns = key_columns(constraint);
   // CREATE TABLE makes one index of constraints that say the same.
   const bool is_repeated = std::ranges::any_of(table_.indexes, [&](const Index& index) {
     return std::ranges::equal(index.columns, columns, {}, &IndexColumn::column, &IndexColumn::column) &&
-           index.included == positions_of(constraint.included);
+           index.included == positions_of(constraint.included) &&
+           index.equates_nulls == constraint.equates_nulls && index.is_constraint();
   });
   if (is_repeated && !old_ && constraint.name.empty()) return;
   insert_index({.name = std::string(constraint.name),
                 .kind = is_primary ? IndexKind::primary_key : IndexKind::unique_constraint,
                 .columns = std::move(columns),
-                .included = positions_of(constraint.included)},
+                .included = positions_of(constraint.included),
+                .equates_nulls = constraint.equates_nulls},
                {constraint.columns.begin(), constraint.columns.end()});
 }
 

@@ -28,6 +28,7 @@ class TableDraft {
 
   void add_column(const ast::ColumnDef& definition);
   void add_plain_column(std::string_view name, Type type, ObjectId domain);  // To a new table.
+  void add_columns_like(const ast::LikeClause& like);                        // table_draft_like.cc
   // It takes effect at the end, since it may name columns that come later.
   void add_constraint(const ast::ConstraintDef& constraint) { constraints_.push_back(&constraint); }
   // False if its name is taken, and it may be (table_draft_indexes.cc).
@@ -49,6 +50,17 @@ class TableDraft {
   void rebuild_indexes(std::string_view name);
   void rename_table(std::string_view name);
   void rename_index(std::string_view old_name, std::string_view new_name);
+
+  void set_deferrable(const ast::SetDeferrable& change);
+  // `value` is over the old row, and has the column's type.
+  void convert_values(size_t position, const Expression* value) { origins_[position].value = value; }
+  // Calls `respell` with each stored text, and the way to bind it.
+  using TextBinder = absl::FunctionRef<void(const ast::Expr&, Planner&)>;
+  void respell_texts(absl::FunctionRef<void(std::string&, TextBinder)> respell);
+
+  // ---- Generated columns (table_draft_generated.cc)
+
+  void drop_expression(const ast::DropExpression& change);
 
   // ---- Identity columns (table_draft_sequences.cc)
 
@@ -102,6 +114,13 @@ class TableDraft {
   void settle_key_types(Index& index);
   void add_key(const ast::ConstraintDef& constraint);
   void require_no_primary_key() const;
+  void adopt_index(const ast::ConstraintDef& constraint);
+  void copy_index(Index copy, const Table& original);
+  void copy_parts_of_models();
+  // table_draft_generated.cc
+  void set_generation(size_t position, const ast::Expr& written);
+  const Expression* generated_from_old_row(size_t position);
+  std::vector<std::string> columns_generated_from(std::string_view column);
   // table_draft_partitions.cc
   void require_partition_key_in(const Index& index) const;
   void require_outside_partition_key(size_t position, std::string_view verb) const;
@@ -135,6 +154,7 @@ class TableDraft {
   // Those of a new table, by column. They are read at the end, since one may name a later column's sequence.
   std::vector<std::pair<size_t, const ast::Expr*>> defaults_;
   std::vector<std::string_view> validations_;
+  std::vector<std::pair<const ast::LikeClause*, std::shared_ptr<const Table>>> models_;
   bool are_new_indexes_valid_ = true;
   // These take effect on other objects only at the end, once the table is locked exclusively.
   struct Dropped {

@@ -18,19 +18,10 @@ bool has_part(const Index& index, size_t column) {
   return std::ranges::count(index.columns, column, &IndexColumn::column) > 0;
 }
 
-bool mentions(const std::string& text, std::string_view column) {
-  bool is_found = false;
-  walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
-    is_found |= node.is<ast::ColumnRef>() && node.as<ast::ColumnRef>()->column == column;
-    return !is_found;
-  });
-  return is_found;
-}
-
 // In an expression or the predicate.
 bool mentions(const Index& index, std::string_view column) {
   bool is_found = false;
-  for_each_text_of(index, [&](const std::string& text) { is_found |= mentions(text, column); });
+  for_each_text_of(index, [&](const std::string& text) { is_found |= mentions_column(text, column); });
   return is_found;
 }
 
@@ -59,6 +50,13 @@ void refuse_identity(const Column& column, const Table& table) {
 }  // namespace
 
 void TableDraft::drop_column(const ast::DropColumn& drop) {
+  for (const std::string& generated : columns_generated_from(drop.column)) {
+    if (!drop.cascade)
+      fail(sqlstate::dependent_objects_still_exist,
+           "cannot drop column {} of table {} because column {} depends on it", drop.column, table_.name,
+           generated);
+    drop_column({.column = generated, .cascade = true});
+  }
   const size_t position = target_column(table_, drop.column);
   require_outside_partition_key(position, "drop");
   const std::string what = fmt::format("column {} of table {}", drop.column, table_.name);
@@ -70,7 +68,7 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
   for (const Index& index : table_.indexes) {
     if (goes(index)) dropped_.push_back({{index.id}, drop.cascade, what});
   }
-  std::erase_if(table_.checks, [&](const Check& check) { return mentions(check.text, drop.column); });
+  std::erase_if(table_.checks, [&](const Check& check) { return mentions_column(check.text, drop.column); });
   std::erase_if(table_.indexes, goes);
   for (Index& index : table_.indexes) {
     for (IndexColumn& part : index.columns)
@@ -97,6 +95,9 @@ void TableDraft::rename_in_expressions(std::string_view old_name, std::string_vi
     text = deparse_renaming_column(StoredExpression(text).node(), old_name, new_name);
   };
   std::ranges::for_each(table_.checks, rename, &Check::text);
+  for (Column& column : table_.columns) {
+    if (column.is_generated) rename(column.default_text);
+  }
   for (Index& index : table_.indexes) for_each_text_of(index, rename);
   for (Trigger& trigger : table_.triggers) {
     if (trigger.condition.empty()) continue;
@@ -112,7 +113,7 @@ void TableDraft::rename_in_expressions(std::string_view old_name, std::string_vi
 void TableDraft::spell_out_types(size_t position) {
   const DefinitionWriter writer(execution_, *old_, Brackets::all, DefinitionWriter::IfUnreadable::fail);
   const auto spell_out = [&](std::string& text) {
-    if (!mentions(text, table_.columns[position].name)) return;
+    if (!mentions_column(text, table_.columns[position].name)) return;
     const StoredExpression shown(writer.expression(text), ParseTree::Origin::client);
     text = stored_text(shown.node(), *bind_over_row(shown.node(), *old_, planner_), table_, execution_);
   };
@@ -128,8 +129,28 @@ void TableDraft::spell_out_types(size_t position) {
   }
 }
 
+void TableDraft::respell_texts(absl::FunctionRef<void(std::string&, TextBinder)> respell) {
+  const auto over_row = [&](std::string& text) {
+    respell(text, [&](const ast::Expr& node, Planner& planner) { bind_over_row(node, table_, planner); });
+  };
+  std::ranges::for_each(table_.checks, over_row, &Check::text);
+  for (Index& index : table_.indexes) for_each_text_of(index, over_row);
+  for (Column& column : table_.columns) {
+    if (column.default_text.empty()) continue;
+    respell(column.default_text,
+            [&](const ast::Expr& node, Planner& planner) { bind_conversion(node, table_, column, planner); });
+  }
+  for (Trigger& trigger : table_.triggers) {
+    if (trigger.condition.empty()) continue;
+    respell(trigger.condition,
+            [&](const ast::Expr& node, Planner& planner) { bind_trigger_condition(node, table_, planner); });
+  }
+}
+
 void TableDraft::set_type(const ast::SetColumnType& change) {
   const size_t position = target_column(table_, change.column);
+  reject(table_.columns[position].is_generated || !columns_generated_from(change.column).empty(),
+         "changing the type of a generated column, or of one that it uses");
   require_outside_partition_key(position, "alter");
   Column& column = table_.columns[position];
   ColumnOrigin& origin = origins_[position];
@@ -187,6 +208,9 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
 void TableDraft::set_default(const ast::SetColumnDefault& change) {
   Column& column = table_.columns[target_column(table_, change.column)];
   refuse_identity(column, table_);
+  if (column.is_generated)
+    fail(sqlstate::syntax_error, R"(column "{}" of relation "{}" is a generated column)", column.name,
+         table_.name);
   column.default_text = change.value == nullptr ? "" : text_of_default(*change.value, column);
 }
 

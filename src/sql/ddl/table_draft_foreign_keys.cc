@@ -91,9 +91,29 @@ void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
       .is_deferrable = constraint.is_deferrable,
       .is_initially_deferred = constraint.is_initially_deferred,
       .is_valid = !constraint.not_valid || !old_};
+  for (const uint16_t column : positions_of(written.set_on_delete)) {
+    const auto place = std::ranges::find(columns, column);
+    if (place == columns.end())
+      fail(sqlstate::invalid_column_reference,
+           R"(column "{}" referenced in ON DELETE SET action must be part of foreign key)",
+           table_.columns[column].name);
+    key.set_on_delete.push_back(static_cast<uint16_t>(place - columns.begin()));
+  }
   require_comparable(table_, key, parent);
   if (key.is_valid && old_) unchecked_keys_.push_back(key.id);
   table_.foreign_keys.push_back(std::move(key));
+}
+
+// The parent's writers have to leave, since their plans hold the old timing.
+void TableDraft::set_deferrable(const ast::SetDeferrable& change) {
+  if (!has_constraint(change.constraint)) fail_undefined_constraint(change.constraint);
+  const auto key = std::ranges::find(table_.foreign_keys, change.constraint, &ForeignKey::name);
+  if (key == table_.foreign_keys.end())
+    fail(sqlstate::wrong_object_type, R"(constraint "{}" of relation "{}" is not a foreign key constraint)",
+         change.constraint, table_.name);
+  execution_.session().catalog.lock(key->parent, LockMode::sole_writer);
+  key->is_deferrable = change.is_deferrable;
+  key->is_initially_deferred = change.is_initially_deferred;
 }
 
 // Null if it is this table. Its writers have to leave, since their plans do not know of the new child.

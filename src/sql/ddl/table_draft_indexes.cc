@@ -38,7 +38,8 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   Index index{.name = std::string(statement.name),
               .kind = statement.unique ? IndexKind::unique : IndexKind::plain,
               .included = positions_of(statement.included),
-              .method = std::string(statement.method)};
+              .method = std::string(statement.method),
+              .equates_nulls = statement.equates_nulls};
   if (index.is_built()) check_storage_options(statement.storage_options);
   if (const ast::Expr* written = statement.predicate) {
     const Expression& bound = *bind_check(*written, table_, planner_);
@@ -64,6 +65,33 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
             added.name, added.method));
   }
   return true;
+}
+
+void TableDraft::adopt_index(const ast::ConstraintDef& constraint) {
+  reject(!old_ || table_.is_partitioned(), "USING INDEX in CREATE TABLE or for a partitioned table");
+  const auto index = std::ranges::find(table_.indexes, constraint.index, &Index::name);
+  if (index == table_.indexes.end())
+    fail(sqlstate::undefined_object, R"(table "{}" has no index "{}")", table_.name, constraint.index);
+  if (index->is_constraint())
+    fail(sqlstate::object_not_in_prerequisite_state, R"(index "{}" is already associated with a constraint)",
+         index->name);
+  const auto is_plain = [](const IndexColumn& part) {
+    return !part.descending && !part.nulls_first && part.operator_class.empty();
+  };
+  if (!index->is_unique() || !index->is_simple() || !std::ranges::all_of(index->columns, is_plain))
+    fail(sqlstate::wrong_object_type, R"("{}" is not a unique index of plain columns in their default order)",
+         index->name);
+  const std::string name(constraint.name.empty() ? constraint.index : constraint.name);
+  if (name != index->name) claim(name);
+  if (has_constraint(name)) fail_duplicate_constraint(name);
+  index->name = name;
+  index->kind = IndexKind::unique_constraint;
+  if (constraint.kind != ast::ConstraintDef::Kind::primary_key) return;
+  reject(index->inherited_from != ObjectId{}, "making a primary key of a partition of an index");
+  index->kind = IndexKind::primary_key;
+  index->equates_nulls = false;
+  for (const IndexColumn& part : index->columns) table_.columns[part.column].not_null = true;
+  std::rotate(table_.indexes.begin(), index, index + 1);
 }
 
 void TableDraft::rebuild_indexes(std::string_view name) {
@@ -106,6 +134,7 @@ void TableDraft::settle_key_types(Index& index) {
   for (IndexColumn& part : index.columns) {
     if (part.is_computed())
       part.type = as_column_type(plan_index_expression(part.expression, table_, scratch_)->type);
+    reject(type_of(table_, part).id == TypeId::record, "a key of a composite type");
     if (type_of(table_, part).id == TypeId::json) {
       fail(sqlstate::undefined_object,
            R"(data type json has no default operator class for access method "{}")", index.method);

@@ -71,12 +71,16 @@ void TableDraft::inherit_column(const Column& column) {
   Column& copy = table_.columns.emplace_back(column);
   copy.identity = Identity::none;
   copy.identity_sequence = {};
-  if (old_) origins_.push_back({.value = plan_default(copy, planner_)});
+  if (old_)
+    origins_.push_back({.value = copy.is_generated ? generated_from_old_row(origins_.size())
+                                                   : plan_default(copy, planner_)});
 }
 
 void TableDraft::add_column_options(const ast::ColumnDef& options) {
   reject(options.identity != nullptr, "an identity column in a partition");
   const size_t position = target_column(table_, options.name);
+  reject(options.is_generated || (options.default_value != nullptr && table_.columns[position].is_generated),
+         "a partition's own expression for a generated column");
   table_.columns[position].not_null |= options.not_null.value_or(false);
   if (options.default_value != nullptr) defaults_.emplace_back(position, options.default_value);
   for (const ast::ConstraintDef& constraint : options.constraints) add_constraint(constraint);
@@ -84,6 +88,11 @@ void TableDraft::add_column_options(const ast::ColumnDef& options) {
 
 void TableDraft::attach_to(const Table& whole, const PartitionBound& bound) {
   table_.partition_of = bound;
+  const auto is_generated_alike = [&](const Column& own, const Column& column) {
+    return !own.is_generated || mean_the_same(own.default_text, column.default_text);
+  };
+  reject(!std::ranges::equal(table_.columns, whole.columns, is_generated_alike),
+         "a partition's own expression for a generated column");
   for (const Check& check : old_ ? whole.checks : std::vector<Check>()) {
     const auto own = std::ranges::find(table_.checks, check.name, &Check::name);
     if (own == table_.checks.end())
@@ -150,11 +159,22 @@ void TableDraft::inherit_index(const Index& index) {
     own.inherited_from = index.id;
     return;
   }
-  if (index.is_primary()) require_no_primary_key();
   Index copy = index;
+  copy.inherited_from = index.id;
+  copy_index(std::move(copy), table_);
+}
+
+// Its columns are given by their positions in `original`.
+void TableDraft::copy_index(Index copy, const Table& original) {
+  if (copy.is_primary()) require_no_primary_key();
+  const auto move_over = [&](uint16_t& position) {
+    if (position != IndexColumn::computed)
+      position = static_cast<uint16_t>(target_column(table_, original.columns[position].name));
+  };
+  std::ranges::for_each(copy.columns, move_over, &IndexColumn::column);
+  std::ranges::for_each(copy.included, move_over);
   copy.name.clear();
   copy.tree = {};
-  copy.inherited_from = index.id;
   for_each_text_of(copy, drop_qualifiers);
   std::vector<std::string> names;
   for (const IndexColumn& part : copy.columns)
@@ -215,7 +235,8 @@ bool TableDraft::can_stand_for(const Index& own, const Index& index) {
   };
   const bool fits_kind =
       own.kind == index.kind || (index.kind == IndexKind::unique && own.kind == IndexKind::unique_constraint);
-  return fits_kind && own.is_sound && own.method == index.method && own.included == index.included &&
+  return fits_kind && own.is_sound && own.method == index.method &&
+         own.equates_nulls == index.equates_nulls && own.included == index.included &&
          std::ranges::equal(own.columns, index.columns, is_same_part) &&
          mean_the_same(own.predicate, index.predicate);
 }

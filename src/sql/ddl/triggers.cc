@@ -49,13 +49,33 @@ void set_trigger_condition(Trigger& trigger, const ast::Expr& written, const Tab
   });
 }
 
+void check_transition_tables(const Trigger& trigger, const ast::CreateTriggerStmt& statement,
+                             const Table& table) {
+  using enum TriggerEvent;
+  reject(table.is_partitioned() || (table.is_partition() && trigger.is_for_rows()),
+         "a transition table with partitions");
+  if (trigger.is_before())
+    fail(sqlstate::invalid_object_definition,
+         "transition table name can only be specified for an AFTER trigger");
+  reject(trigger.is_for(truncate) ||
+             trigger.is_for(insert) + trigger.is_for(update) + trigger.is_for(erase) > 1 ||
+             !statement.columns.empty(),
+         "a transition table with TRUNCATE, several events or a list of columns");
+  if ((trigger.is_for(erase) && !trigger.new_table.empty()) ||
+      (trigger.is_for(insert) && !trigger.old_table.empty()))
+    fail(sqlstate::invalid_object_definition, "an INSERT has no OLD TABLE, and a DELETE no NEW TABLE");
+}
+
 Trigger define_trigger(const ast::CreateTriggerStmt& statement, const Table& table, Execution& execution) {
   Trigger trigger{.name = std::string(statement.name),
                   .type = statement.type,
                   .arguments = {statement.arguments.begin(), statement.arguments.end()},
                   .is_constraint = statement.is_constraint,
                   .is_deferrable = statement.is_deferrable,
-                  .is_initially_deferred = statement.is_initially_deferred};
+                  .is_initially_deferred = statement.is_initially_deferred,
+                  .old_table = std::string(statement.old_table),
+                  .new_table = std::string(statement.new_table)};
+  if (trigger.has_transition_tables()) check_transition_tables(trigger, statement, table);
   reject(trigger.is_for_rows() && trigger.is_for(TriggerEvent::truncate), "TRUNCATE FOR EACH ROW");
   if (statement.condition != nullptr) set_trigger_condition(trigger, *statement.condition, table, execution);
   trigger.function = lock_trigger_function(execution.session(), statement.function);

@@ -52,6 +52,20 @@ UserType new_type(SessionState& session, const ast::ObjectName& name) {
   return made;
 }
 
+// Reading a value recurses into its fields.
+void require_shallow(const UserType& composite, const Schema& schema) {
+  constexpr int most_levels = 16;
+  std::set<const Object*> level{&composite};
+  for (int depth = 0; !level.empty(); ++depth) {
+    if (depth == most_levels)
+      fail(sqlstate::program_limit_exceeded, "composite types can be nested {} deep", most_levels);
+    for (const Object* outer : std::exchange(level, {})) {
+      for (const ObjectDependency& inner : outer->dependencies) level.insert(schema.holder_of(inner.on.id));
+    }
+    level.erase(nullptr);
+  }
+}
+
 std::string name_of_domain_check(const UserType& domain, size_t inherited, std::string_view given) {
   const auto is_taken = [&](std::string_view name) {
     return std::ranges::count(std::span(domain.checks).subspan(inherited), name, &Check::name) > 0;
@@ -100,10 +114,11 @@ void create_composite(const ast::CreateCompositeStmt& statement, Execution& exec
     set_declared_type(column, field.type, session);
     reject(column.domain != ObjectId{}, "a domain in a composite type");
     made.fields.push_back({std::string(field.name), column.type});
-    if (enum_id_of(column.type) != ObjectId{})
-      needed.insert(ObjectDependency{.from = {made.id}, .on = {enum_id_of(column.type)}});
+    if (const ObjectId type = DeclaredType{column.type}.definition(); type != ObjectId{})
+      needed.insert(ObjectDependency{.from = {made.id}, .on = {type}});
   }
   made.dependencies.assign(needed.begin(), needed.end());
+  require_shallow(made, execution.schema());
   session.catalog.store(std::move(made));
 }
 
@@ -135,8 +150,9 @@ void create_domain(const ast::CreateDomainStmt& statement, Execution& execution)
   UserType made = new_type(session, statement.domain);
   Column value{.name = made.name};
   set_declared_type(value, definition.type, session);
-  if (definition.identity != nullptr)
-    fail(sqlstate::syntax_error, "identity columns are not possible for domains");
+  reject(value.type.has_named_rows(), "a domain over a composite type");
+  if (definition.identity != nullptr || definition.is_generated)
+    fail(sqlstate::syntax_error, "identity and generated columns are not possible for domains");
   made.is_domain = true;
   made.type = value.type;
   if (const auto* base = execution.schema().find<UserType>(value.domain)) {

@@ -50,7 +50,7 @@ std::unique_ptr<Analysis> analyze(const ast::SelectStmt& query, SessionState& se
   const auto is_still_there = [&](const auto& sequence) {
     return session.catalog.use_sequence(ObjectId{sequence->oid}) != nullptr;
   };
-  while (!std::ranges::all_of(session.plan_and_lock(plan).sequence_relations, is_still_there))
+  while (!std::ranges::all_of(session.plan_and_lock(plan).computed_relations, is_still_there))
     check_for_interrupts();
   return analysis;
 } catch (SqlError& error) {
@@ -148,7 +148,8 @@ void require_unused_name(const StoredView& view, std::string_view name) {
   fail(sqlstate::duplicate_column, R"(column "{}" specified more than once)", name);
 }
 
-void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::Identifiers names) {
+void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::Identifiers names,
+                 const Schema& schema) {
   if (names.size() > outputs.size())
     fail(sqlstate::syntax_error, "CREATE VIEW specifies more column names than columns");
   if (outputs.size() > max_columns)
@@ -156,7 +157,7 @@ void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::I
   for (size_t i = 0; i < outputs.size(); ++i) {
     const std::string_view name = i < names.size() ? names[i] : outputs[i].name;
     require_unused_name(view, name);
-    reject(outputs[i].type.has_named_rows(), "a column of a composite type");
+    require_fixed_fields(outputs[i].type, schema);
     if (!is_sound_type(outputs[i].type)) {
       fail(sqlstate::invalid_table_definition, R"(column "{}" has pseudo-type {})", name,
            to_string(outputs[i].type));
@@ -196,7 +197,7 @@ void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
   }
   view.is_mergeable = is_mergeable(select_in(tree), session);
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
-  add_columns(view, analysis->columns, statement.columns);
+  add_columns(view, analysis->columns, statement.columns, execution.schema());
 
   const std::string_view name = statement.view.name;
   const ObjectId name_space = lock_target_namespace(session, statement.view.schema);

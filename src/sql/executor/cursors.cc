@@ -1,5 +1,7 @@
 #include "sql/executor/cursors.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/executor/plan.h"
@@ -44,7 +46,15 @@ const ResultColumns* Cursors::columns_of(std::string_view name) const {
   return found == open_.end() ? nullptr : found->held ? &found->held_columns : &found->run->columns();
 }
 
+Completion Cursors::while_fetching(std::string_view name, absl::FunctionRef<Completion()> fetch) {
+  fetching_.push_back(name);
+  const absl::Cleanup done = [this] { fetching_.pop_back(); };
+  return fetch();
+}
+
 void Cursors::close(std::string_view name) {
+  if (std::ranges::count(fetching_, name) > 0)
+    fail(SqlState{"24000"}, R"(cannot drop active portal "{}")", name);
   if (std::erase_if(open_, [&](const Open& cursor) { return cursor.name == name; }) == 0)
     fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", name);
 }

@@ -27,6 +27,8 @@ class Cursors {
 
   void close_all() { open_.clear(); }
 
+  // A function that its query calls must not close it meanwhile.
+  Completion while_fetching(std::string_view name, absl::FunctionRef<Completion()> fetch);
   HeldCursor* find_held(std::string_view name) const;
   void add(std::string_view name, std::shared_ptr<HeldCursor> held, ResultColumns columns);
   // Of a cursor of either kind. Null if there is none.
@@ -52,6 +54,7 @@ class Cursors {
   };
 
   std::vector<Open> open_;
+  std::vector<std::string_view> fetching_;
   uint64_t declared_ = 0;
   Mark committed_{};
 };

@@ -13,11 +13,18 @@ namespace spillway::sql {
 
 class Execution;
 
+// All that one statement has changed in a table by one kind of event, as the bytes of records.
+struct TransitionRows {
+  std::vector<std::string> old_rows;
+  std::vector<std::string> new_rows;
+};
+
 // What a trigger's function is told. Its two arguments are NEW and OLD.
 struct TriggerFiring {
   const Trigger& trigger;
   const Table& table;
   TriggerEvent event;
+  const TransitionRows& transition;  // Empty unless a trigger asks for them.
 };
 
 struct Invocation {
@@ -38,6 +45,8 @@ class FunctionRunner {
   virtual Value call(const Invocation& invocation, Arena& arena) = 0;
   // How many triggers are running, one inside the other.
   virtual int trigger_depth() const = 0;
+  // That of the innermost running function. Null if that is no trigger's.
+  virtual const TriggerFiring* firing() const = 0;
   // For CREATE FUNCTION: it fails on the mistakes that PostgreSQL finds without running the body.
   virtual void validate(const StoredFunction& function) = 0;
 };

@@ -44,7 +44,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   size_t bytes = 0;  // What making it took, by which the plan cache limits its size.
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::vector<std::unique_ptr<External>> externals;
-  std::vector<std::shared_ptr<const SystemRelation>> sequence_relations;
+  std::vector<std::shared_ptr<const SystemRelation>> computed_relations;  // Sequences and transition tables.
+  std::vector<std::shared_ptr<const Object>> function_instances;
 
   std::string text;
   std::map<const Index*, IndexFormat> index_formats;  // Of those that are not simple.

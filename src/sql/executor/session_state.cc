@@ -59,6 +59,14 @@ void SessionState::require_usage_of(std::string_view name_space) const {
   if (const Namespace* space = namespace_named(name_space)) rights.require(*space, Privileges::usage);
 }
 
+Notifier& SessionState::notifier() {
+  if (standby) fail(sqlstate::read_only_sql_transaction, "cannot LISTEN or NOTIFY on a standby");
+  std::optional<Notifier>& own = block.place_of_notifier();
+  return own ? *own
+             : own.emplace(workspace.notifications(), search_path().database().value_or(cluster_id),
+                           backend_id());
+}
+
 void SessionState::audit_refusal(const SqlError& error) const {
   if (error.state == sqlstate::insufficient_privilege ||
       (error.state == sqlstate::read_only_sql_transaction && settings.user().may_only_read()))
@@ -145,6 +153,12 @@ void SessionState::begin_chained_transaction() {
   activity.begin_statement();
   activity.begin_transaction();
   block.begin(statement_start_);
+}
+
+void SessionState::begin_transaction_in_procedure() {
+  rights.follow(/*begins_transaction=*/true);
+  block.begin(clock_timestamp());
+  if (activity.has_cancel_request()) fail(Status(Code::cancelled, "the statement was cancelled"));
 }
 
 void SessionState::set_context_of(Plan& plan) const {

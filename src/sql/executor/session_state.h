@@ -44,6 +44,8 @@ class SessionState final : public FunctionHost {
   void begin_statement(Message message = Message::next);
   // For AND CHAIN. It does not fail, not even in a session that has been terminated.
   void begin_chained_transaction();
+  // The statement goes on, and so does its timeout.
+  void begin_transaction_in_procedure();
   TimeContext time() const {
     return {.zone = settings.time_zone(),
             .transaction_start = block.start_time(),
@@ -93,6 +95,11 @@ class SessionState final : public FunctionHost {
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));
   }
+
+  // Fails with 25006 on a standby.
+  Notifier& notifier();
+  // Null unless the running function is that of a trigger.
+  const TriggerFiring* firing() const { return functions_ ? functions_->firing() : nullptr; }
 
   // Only a client's session has one.
   void set_functions(std::unique_ptr<FunctionRunner> runner) { functions_ = std::move(runner); }

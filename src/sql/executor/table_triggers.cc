@@ -60,18 +60,29 @@ bool TableTriggers::before_row(Execution& execution, TriggerEvent event, const V
 void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Value* old_row,
                               const Value* new_row) const {
   Arena arena;
+  const auto is_wanted_as = [&](const std::string Trigger::* table) {
+    return std::ranges::any_of(triggers_, [&](const BoundTrigger& bound) {
+      return !(bound.trigger.*table).empty() && bound.trigger.is_for(event);
+    });
+  };
+  TriggerQueue& queue = execution.session().block.triggers();
+  if (is_wanted_as(&Trigger::old_table))
+    queue.transition_of(table_.id, event).old_rows.emplace_back(pack(old_row, arena).bytes());
+  if (is_wanted_as(&Trigger::new_table))
+    queue.transition_of(table_.id, event).new_rows.emplace_back(pack(new_row, arena).bytes());
   for (const BoundTrigger& bound : triggers_) {
     if (!bound.trigger.is_for_rows() || bound.trigger.is_before() ||
         !applies(bound, execution, event, old_row, new_row))
       continue;
-    execution.session().block.triggers().add({this, &bound, event, std::string(pack(new_row, arena).bytes()),
-                                              std::string(pack(old_row, arena).bytes())});
+    queue.add({this, &bound, event, std::string(pack(new_row, arena).bytes()),
+               std::string(pack(old_row, arena).bytes())});
   }
 }
 
 Value TableTriggers::fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,
-                          SessionState& session, Execution* caller, Arena& arena) const {
-  const TriggerFiring firing{bound.trigger, table_, event};
+                          SessionState& session, Execution* caller, Arena& arena,
+                          const TransitionRows& transition) const {
+  const TriggerFiring firing{bound.trigger, table_, event, transition};
   return session.functions().call(
       {.function = bound.function, .arguments = rows, .caller = caller, .firing = &firing}, arena);
 }

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/table.h"
+#include "sql/executor/function_runner.h"
 #include "sql/expression/expression.h"
 
 namespace spillway::sql {
@@ -38,7 +39,8 @@ class TableTriggers {
 
   // The rows are NEW and OLD, as records.
   Value fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,
-             SessionState& session, Execution* caller, Arena& arena) const;
+             SessionState& session, Execution* caller, Arena& arena,
+             const TransitionRows& transition = {}) const;
 
  private:
   bool applies(const BoundTrigger& bound, Execution& execution, TriggerEvent event, const Value* old_row,

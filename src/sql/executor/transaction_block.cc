@@ -59,7 +59,9 @@ void TransactionBlock::commit() {
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
   cursors_.close_unheld();
-  const Status committed = sealed_changes_.size() == 0 ? catalog_.commit() : commit_sealed();
+  const Status committed = notifier() != nullptr && notifier()->requests() > 0
+                               ? commit_and_notify(*notifier())
+                               : commit_writes({});
   if (captured_) captured_->end(committed.ok());
   if (sharing_) sharing_->audited.end_transaction(committed);
   if (committed.ok()) {
@@ -98,9 +100,25 @@ void TransactionBlock::end_sharing() {
   sharing_->triggers.roll_back_to({});
   sharing_->shares.end();
   sharing_->audited.keep_first(0);
+  if (sharing_->notifier) sharing_->notifier->keep_first(0);
 }
 
-Status TransactionBlock::commit_sealed() {
+Status TransactionBlock::commit_and_notify(Notifier& notifier) {
+  // A transaction without writes gets no place in the log, but its payloads may tell what it has read.
+  const LogPosition seen = transaction_.visible_position();
+  bool is_published = false;
+  const auto publish = [&](LogPosition position) {
+    position = std::max(position, seen);
+    notifier.publish(position);
+    transaction_.depend_on(position);
+    is_published = true;
+  };
+  RETURN_IF_ERROR(commit_writes(publish));
+  if (!is_published) publish(seen);
+  return {};
+}
+
+Status TransactionBlock::commit_sealed(const OnPlaced& on_placed) {
   const Result<std::function<void(LogPosition)>> publish =
       catalog_.catalog().seal().sign(transaction_, sealed_changes_);
   Status checked = publish.ok()
@@ -110,7 +128,10 @@ Status TransactionBlock::commit_sealed() {
     undo_all();
     return checked;
   }
-  RETURN_IF_ERROR(catalog_.commit(*publish));
+  RETURN_IF_ERROR(catalog_.commit([&](LogPosition position) {
+    if (*publish) (*publish)(position);
+    if (on_placed) on_placed(position);
+  }));
   awaits_witnesses_ |= sealed_changes_.has_revocation();
   return {};
 }
@@ -160,13 +181,13 @@ Status TransactionBlock::roll_back_subtransaction() {
 }
 
 void TransactionBlock::add_mark(std::string_view name) {
-  marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(),
-                    settings_.mark(), cursors_.mark(), portals_.mark(), advisory_locks_.mark(),
-                    revoked_users_.size(), sealed_changes_.size(), options_.read_only,
-                    sharing_ ? sharing_->shares.size() : 0,
-                    sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
-                    sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(),
-                    captured_ ? captured_->bytes() : 0, sharing_ ? sharing_->audited.size() : 0});
+  marks_.push_back(
+      {std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), settings_.mark(),
+       cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
+       sealed_changes_.size(), options_.read_only, sharing_ ? sharing_->shares.size() : 0,
+       sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
+       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(), captured_ ? captured_->bytes() : 0,
+       sharing_ ? sharing_->audited.size() : 0, notifier() != nullptr ? notifier()->requests() : 0});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -281,6 +302,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
     sharing_->triggers.roll_back_to(mark.triggers);
     sharing_->shares.keep_first(mark.row_shares);
     sharing_->audited.keep_first(mark.audited_changes);
+    if (sharing_->notifier) sharing_->notifier->keep_first(mark.channel_requests);
   }
   if (captured_) captured_->keep_first(mark.captured_bytes);
   advisory_locks_.release_since(mark.advisory_locks);

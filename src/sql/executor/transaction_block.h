@@ -21,6 +21,7 @@
 #include "sql/executor/cursors.h"
 #include "sql/executor/exported_snapshots.h"
 #include "sql/executor/foreign_key_checks.h"
+#include "sql/executor/notifications.h"
 #include "sql/executor/portals.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/settings/settings.h"
@@ -78,6 +79,8 @@ class TransactionBlock {
   bool has_failed() const { return state_ == State::failed; }
   // Whether other statements may share the transaction: after BEGIN, or within one simple query or function.
   bool is_block() const { return is_explicit() || state_ == State::implicit_block || is_in_function(); }
+  // Whether the running statement has the transaction to itself, so that a procedure may end it.
+  bool belongs_to_statement() const { return state_ == State::implicit && marks_.empty(); }
   bool is_under_way() const { return has_queried_ || !marks_.empty(); }
   bool is_in_function() const { return innermost_use_ != nullptr; }
   // By a statement that is waiting for the running function.
@@ -93,6 +96,9 @@ class TransactionBlock {
   RowShares& row_shares() { return sharing().shares; }
   ForeignKeyChecks& foreign_keys() { return sharing().checks; }
   TriggerQueue& triggers() { return sharing().triggers; }
+  // The second is empty, and the first null, until the session has used a channel.
+  Notifier* notifier() const { return sharing_ && sharing_->notifier ? &*sharing_->notifier : nullptr; }
+  std::optional<Notifier>& place_of_notifier() { return sharing().notifier; }
   AuditedChanges& audited_changes() { return sharing().audited; }
   CapturedChanges& captured_changes(SessionState& session) {
     if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
@@ -174,9 +180,10 @@ class TransactionBlock {
     TriggerQueue::Mark triggers = {};
     uint64_t captured_bytes = 0;
     size_t audited_changes = 0;
+    size_t channel_requests = 0;
   };
 
-  // A session that uses no foreign key, trigger, FOR SHARE or DDL goes without.
+  // A session that uses no foreign key, trigger, FOR SHARE, channel or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.share_table_, block.transaction_),
@@ -187,6 +194,7 @@ class TransactionBlock {
     TriggerQueue triggers{checks.modes()};
     std::function<void()> last_step;
     AuditedChanges audited;
+    std::optional<Notifier> notifier;
   };
 
   Sharing& sharing() {
@@ -197,7 +205,12 @@ class TransactionBlock {
   void prepare_commit();
   void end_sharing();
 
-  Status commit_sealed();
+  using OnPlaced = std::function<void(LogPosition)>;
+  Status commit_writes(const OnPlaced& on_placed) {
+    return sealed_changes_.size() == 0 ? catalog_.commit(on_placed) : commit_sealed(on_placed);
+  }
+  Status commit_sealed(const OnPlaced& on_placed);
+  Status commit_and_notify(Notifier& notifier);
   void require_explicit(std::string_view statement) const;
   size_t find_mark(std::string_view name) const;
   Status undo_to(const Mark& mark);

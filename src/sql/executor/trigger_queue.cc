@@ -10,13 +10,14 @@
 namespace spillway::sql {
 namespace {
 
-void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execution* caller) {
+void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execution* caller,
+                const TransitionRows& transition = {}) {
   const auto row = [](const std::string& bytes) {
     return bytes.empty() ? Value::null() : Value::of_bytes(bytes);
   };
   Arena arena;
   queued.source->fire(*queued.bound, queued.event, std::array{row(queued.new_row), row(queued.old_row)},
-                      session, caller, arena);
+                      session, caller, arena, transition);
 }
 
 }  // namespace
@@ -28,7 +29,7 @@ bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
 }
 
 void TriggerQueue::fire_statement(Execution& execution) {
-  std::vector<Event> events = std::exchange(statement_, {}).events;
+  auto [events, fired, transitions] = std::exchange(statement_, {});
   std::vector<Event*> immediate;
   for (Event& event : events) {
     if (is_deferred(event)) {
@@ -43,7 +44,9 @@ void TriggerQueue::fire_statement(Execution& execution) {
   };
   for (const int stage : {0, 1, 2}) {
     for (const Event* event : immediate) {
-      if (stage_of(*event) == stage) fire_event(*event, execution.session(), &execution);
+      if (stage_of(*event) == stage)
+        fire_event(*event, execution.session(), &execution,
+                   transitions[{event->source->table().id, event->event}]);
     }
   }
 }

@@ -5,6 +5,7 @@
 //        change that queued it, it fires again.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <utility>
@@ -29,6 +30,7 @@ class TriggerQueue {
   struct OfStatement {
     std::vector<Event> events;
     std::vector<std::pair<ObjectId, TriggerEvent>> fired;
+    std::map<std::pair<ObjectId, TriggerEvent>, TransitionRows> transitions;  // By table.
   };
 
   struct Mark {
@@ -40,9 +42,13 @@ class TriggerQueue {
 
   // ---- While a statement writes
   bool is_first_firing(ObjectId trigger, TriggerEvent event);
+  TransitionRows& transition_of(ObjectId table, TriggerEvent event) {
+    return statement_.transitions[{table, event}];
+  }
   void add(Event event) { statement_.events.push_back(std::move(event)); }
   void finish_statement(Execution& execution) {
-    if (!statement_.events.empty() || !statement_.fired.empty()) fire_statement(execution);
+    if (!statement_.events.empty() || !statement_.fired.empty() || !statement_.transitions.empty())
+      fire_statement(execution);
   }
   void swap_statement(OfStatement& other) { std::swap(statement_, other); }
 

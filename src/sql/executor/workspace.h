@@ -14,6 +14,7 @@
 #include "io/environment.h"
 #include "io/tasks/task.h"
 #include "sql/executor/exported_snapshots.h"
+#include "sql/executor/notifications.h"
 #include "sql/executor/row_shares.h"
 #include "sql/executor/scan_queue.h"
 #include "sql/executor/scratch.h"
@@ -40,6 +41,7 @@ class Workspace {
   std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
   ExportedSnapshots& exported_snapshots() { return exported_snapshots_; }
   ReplicationSlots& replication_slots() { return replication_slots_; }
+  NotificationQueue& notifications() { return notifications_; }
   RowShareTable& row_shares() { return row_shares_; }
   StatisticsCache& statistics() { return statistics_; }
   // What all the variants of plans take (plan_variants.h). Some may outlive this.
@@ -55,6 +57,7 @@ class Workspace {
   ScanQueue scan_queue_;
   std::atomic<size_t> scan_helper_count_ = 0;
   RowShareTable row_shares_;
+  NotificationQueue notifications_;
   ExportedSnapshots exported_snapshots_;
   ReplicationSlots replication_slots_;
   StatisticsCache statistics_;

@@ -15,6 +15,15 @@ Value element_at(Value array, int64_t subscript) {
   return index < elements.size() ? elements[index] : Value::null();
 }
 
+Value slice_of(Call call, Value array, int64_t first, int64_t last) {
+  const Array whole(array);
+  std::vector<Value> elements;
+  for (int64_t place = std::max<int64_t>(first - whole.lower_bound(), 0);
+       place <= last - whole.lower_bound() && place < std::ssize(whole); ++place)
+    elements.push_back(whole[place]);
+  return Array::pack(elements, call.arena());
+}
+
 Value build_array(const Expression& node, EvaluationContext& context) {
   std::vector<Value> elements;
   elements.reserve(node.arguments.size());
@@ -55,6 +64,16 @@ const Expression* make_array_cast(const Expression* array, const Expression* con
                     .evaluator = built_once_if_possible<convert_array>,
                     .element = conversion},
                    {&array, 1}, arena);
+}
+
+const Expression* make_slice(const Expression* array, const Expression* first, const Expression* last,
+                             Arena& arena) {
+  return make_node({.kind = ExpressionKind::function,
+                    .is_strict = true,
+                    .type = element_type(array->type).array(),
+                    .evaluator = strict<slice_of>,
+                    .name = "SLICE"},
+                   std::array{array, first, last}, arena);
 }
 
 const Expression* make_subscript(const Expression* array, const Expression* subscript, Arena& arena) {

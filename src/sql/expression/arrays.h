@@ -12,6 +12,8 @@ const Expression* make_array(Type element, Expressions elements, Arena& arena);
 // `conversion` reads an element as column 0.
 const Expression* make_array_cast(const Expression* array, const Expression* conversion, Arena& arena);
 // NULL if the subscript is out of bounds.
+const Expression* make_slice(const Expression* array, const Expression* first, const Expression* last,
+                             Arena& arena);
 const Expression* make_subscript(const Expression* array, const Expression* subscript, Arena& arena);
 
 std::vector<Value> elements_of(Array array);

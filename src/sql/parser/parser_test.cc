@@ -118,7 +118,7 @@ std::string refusal_of(std::string_view text) {
 
 TEST(Parser, WhatTheTreeLacksIsRefusedByItsNameInSql) {
   const std::pair<std::string_view, std::string_view> features[] = {
-      {"SELECT 1; CREATE RULE g AS ON INSERT TO t DO NOTHING", "CREATE RULE"},
+      {"SELECT 1; CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER"},
       {"CREATE POLICY p ON t", "CREATE POLICY"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"DROP RULE r ON t", "DROP RULE"},

@@ -14,6 +14,7 @@
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/set_calls.h"
+#include "sql/planner/stored_aggregates.h"
 #include "sql/planner/stored_calls.h"
 #include "sql/planner/table_rules.h"
 #include "sql/planner/variables.h"
@@ -302,6 +303,11 @@ const Expression* Clause::function(std::string_view name, Expressions arguments)
   if (aggregates_ == nullptr)
     fail(sqlstate::grouping_error, "grouping operations are not allowed in {}", title_);
   return make_grouping_call(arguments, planner_.arena());
+}
+
+const Expression* Clause::stored_aggregate(const ast::FunctionCall& call,
+                                           absl::FunctionRef<const Expression*(const ast::Expr&)> bind) {
+  return bind_stored_aggregate(call, bind, planner_);
 }
 
 bool Clause::has_stored_functions(const ast::FunctionCall& call) {

@@ -52,6 +52,8 @@ class Clause : public Scope {
   const Expression* window_call(const WindowCall& call) override;
   std::span<const Routine> system_routines(const ast::ObjectName& name) override;
   const Expression* function(std::string_view name, Expressions arguments) override;
+  const Expression* stored_aggregate(const ast::FunctionCall& call,
+                                     absl::FunctionRef<const Expression*(const ast::Expr&)> bind) override;
   bool has_stored_functions(const ast::FunctionCall& call) override;
   const Expression* stored_call(const ast::FunctionCall& call, Expressions arguments,
                                 std::span<const Routine> rivals) override;

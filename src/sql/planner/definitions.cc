@@ -22,7 +22,7 @@ std::optional<std::string> DefinitionWriter::default_of(const Column& column) co
     return fmt::format("nextval({}::regclass)", quote_literal(relation_name(text_of(*sequence))));
   }
   const TermPointer term = analyze(column.default_text, column.type);
-  if (term->kind == TermKind::null) return std::nullopt;
+  if (term->kind == TermKind::null && !column.is_generated) return std::nullopt;
   return print_term(*term, brackets_);
 }
 
@@ -61,7 +61,11 @@ std::string DefinitionWriter::constraint(const Check& check) const {
 }
 
 std::string DefinitionWriter::constraint(const Index& index) const {
-  return fmt::format("{} {}", index.is_primary() ? "PRIMARY KEY" : "UNIQUE", key_of(index));
+  return fmt::format("{} {}",
+                     index.is_primary()    ? "PRIMARY KEY"
+                     : index.equates_nulls ? "UNIQUE NULLS NOT DISTINCT"
+                                           : "UNIQUE",
+                     key_of(index));
 }
 
 std::string DefinitionWriter::constraint(const ForeignKey& key) const {
@@ -81,10 +85,15 @@ std::string DefinitionWriter::constraint(const ForeignKey& key) const {
                        : given == set_null ? "SET NULL"
                                            : "SET DEFAULT");
   };
+  std::vector<uint16_t> set;
+  for (const uint16_t place : key.set_on_delete) {
+    if (place < key.columns.size()) set.push_back(reference.child_columns[place]);
+  }
   return fmt::format("FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}{}{}", names(table_, reference.child_columns),
                      relation_name(text_of(key.parent)), names(reference.parent, reference.parent_columns),
                      key.matches_full ? " MATCH FULL" : "", rule("UPDATE", key.on_update),
-                     rule("DELETE", key.on_delete), key.is_deferrable ? " DEFERRABLE" : "",
+                     rule("DELETE", key.on_delete) + (set.empty() ? "" : " (" + names(table_, set) + ")"),
+                     key.is_deferrable ? " DEFERRABLE" : "",
                      key.is_initially_deferred ? " INITIALLY DEFERRED" : "",
                      key.is_valid ? "" : " NOT VALID");
 }
@@ -92,8 +101,13 @@ std::string DefinitionWriter::constraint(const ForeignKey& key) const {
 std::string DefinitionWriter::create_index(const Index& index) const {
   return fmt::format("CREATE {}INDEX {} ON {}{} USING {} {}{}", index.is_unique() ? "UNIQUE " : "",
                      quote_identifier(index.name), table_.is_partitioned() ? "ONLY " : "", table_name(),
-                     index.method, key_of(index),
+                     index.method, key_of(index) + (index.equates_nulls ? " NULLS NOT DISTINCT" : ""),
                      index.predicate.empty() ? "" : " WHERE " + expression(index.predicate));
+}
+
+std::string DefinitionWriter::create_rule(const Rule& rule) const {
+  return fmt::format("CREATE RULE {} AS\n    ON {} TO {} DO INSTEAD NOTHING;", quote_identifier(rule.name),
+                     keyword_of(rule.event), table_name());
 }
 
 std::string DefinitionWriter::create_trigger(const Trigger& trigger) const {
@@ -112,12 +126,15 @@ std::string DefinitionWriter::create_trigger(const Trigger& trigger) const {
   }
   const std::string timing = fmt::format(" {}DEFERRABLE INITIALLY {}", trigger.is_deferrable ? "" : "NOT ",
                                          trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
-  return fmt::format("CREATE {}TRIGGER {} {} {} ON {}{} FOR EACH {}{} EXECUTE FUNCTION {}",
-                     trigger.is_constraint ? "CONSTRAINT " : "", quote_identifier(trigger.name),
-                     trigger.is_before() ? "BEFORE" : "AFTER", fmt::join(events, " OR "), table_name(),
-                     trigger.is_constraint ? timing : "", trigger.is_for_rows() ? "ROW" : "STATEMENT",
-                     trigger.condition.empty() ? "" : " WHEN (" + condition_of(trigger) + ")",
-                     action_of(trigger));
+  std::string referencing = trigger.has_transition_tables() ? " REFERENCING" : "";
+  if (!trigger.old_table.empty()) referencing += " OLD TABLE AS " + quote_identifier(trigger.old_table);
+  if (!trigger.new_table.empty()) referencing += " NEW TABLE AS " + quote_identifier(trigger.new_table);
+  return fmt::format(
+      "CREATE {}TRIGGER {} {} {} ON {}{} FOR EACH {}{} EXECUTE FUNCTION {}",
+      trigger.is_constraint ? "CONSTRAINT " : "", quote_identifier(trigger.name),
+      trigger.is_before() ? "BEFORE" : "AFTER", fmt::join(events, " OR "), table_name(),
+      trigger.is_constraint ? timing : referencing, trigger.is_for_rows() ? "ROW" : "STATEMENT",
+      trigger.condition.empty() ? "" : " WHEN (" + condition_of(trigger) + ")", action_of(trigger));
 }
 
 std::string DefinitionWriter::condition_of(const Trigger& trigger) const {

@@ -36,6 +36,7 @@ class DefinitionWriter {
   std::string constraint(const Index& index) const;
   std::string constraint(const ForeignKey& key) const;
   std::string create_index(const Index& index) const;
+  std::string create_rule(const Rule& rule) const;
   std::string create_trigger(const Trigger& trigger) const;
   std::string condition_of(const Trigger& trigger) const;
   // What follows EXECUTE FUNCTION.

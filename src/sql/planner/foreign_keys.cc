@@ -22,6 +22,7 @@ class ForeignKeyPlanner {
       check_for_interrupts();
       auto [next, its_writes] = std::move(unplanned_.back());
       unplanned_.pop_back();
+      add_generated_columns(*next, its_writes.updated_columns);
       add_triggers(*next, its_writes);
       next->set_references(references_of(next->table(), its_writes));
       if (next->is_partitioned()) add_partitions_of(*next, its_writes);
@@ -39,6 +40,13 @@ class ForeignKeyPlanner {
         writes.inserts = writes.deletes = true;
     }
     for (TableWriter& partition : writer.partitions()) unplanned_.emplace_back(&partition, writes);
+  }
+
+  static void add_generated_columns(const TableWriter& writer, std::vector<uint16_t>& updated) {
+    for (const auto& [position, value] : writer.generated_columns()) {
+      if (reads_column(*value, [&](uint32_t column) { return std::ranges::count(updated, column) > 0; }))
+        updated.push_back(static_cast<uint16_t>(position));
+    }
   }
 
   void add_triggers(TableWriter& writer, RowWrites& writes) {
@@ -99,8 +107,12 @@ class ForeignKeyPlanner {
     const TableSlots slots{&child, planner_.add_slots(TableSlots::count(child))};
     auto change = std::make_unique<ChildChange>(reference, lock_for_write(slots, deletes, planner_),
                                                 plan_writer(child, planner_));
+    const std::vector<uint16_t>& named = reference.key.set_on_delete;
     for (uint32_t place = 0; !deletes && place < reference.child_columns.size(); ++place)
-      change->values.push_back(new_value(reference, rule, place));
+      change->values.push_back(is_update || named.empty() || std::ranges::count(named, place) > 0
+                                   ? new_value(reference, rule, place)
+                                   : nullptr);
+    planner_.plan().calls_functions |= !child.rules.empty();  // Like a trigger, a rule may leave an orphan.
     unplanned_.emplace_back(&change->writer, deletes ? RowWrites{.deletes = true}
                                                      : RowWrites{.updated_columns = reference.child_columns});
     return planner_.plan().referential_actions.emplace_back(std::move(change)).get();

@@ -7,6 +7,7 @@
 #include "sql/expression/casts.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/table_rules.h"
 #include "sql/types/compare.h"
 
@@ -115,12 +116,16 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   ParameterTypes none{.may_grow = false};
   Planner planner(plan, none);
   planner.binder().set_case_rules(case_rules_of(*plan.schema, table.parent));
-  const Expression* value = planner.fold(bind_over_row(StoredExpression(text).node(), table, planner));
+  const bool called_functions = plan.calls_functions;
+  const Expression* value =
+      planner.fold(inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner), planner,
+                                [](const StoredFunction&) { return true; }));
+  plan.calls_functions = called_functions;
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {
     const StoredCall* call = StoredCall::of(node);
     reject(call != nullptr && call->function().volatility == Volatility::immutable,
-           "a user's function in an index");
+           "a user's function in an index, other than one expression in SQL of built-in parts,");
     return true;
   });
   fail(sqlstate::invalid_object_definition, "functions in an index must be marked IMMUTABLE");

@@ -183,6 +183,7 @@ class InsertPlanner {
 
   OnConflict plan_on_conflict(const ast::OnConflictClause& clause) {
     if (clause.update.empty()) return {find_arbiters(target_, clause, planner_)};
+    reject(table_.ignores(TriggerEvent::update), "ON CONFLICT DO UPDATE on a table with a rule for UPDATE");
     if (!clause.has_target()) {
       fail(sqlstate::syntax_error,
            "ON CONFLICT DO UPDATE requires inference specification or constraint name");

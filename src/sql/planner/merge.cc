@@ -28,6 +28,7 @@ std::unique_ptr<Command> plan_merge(const ast::MergeStmt& merge, Planner& planne
   using Kind = ast::MergeAction::Kind;
   require_reachable(merge.actions);
   const TargetTable target(merge.target, planner);
+  reject(!target.table.rules.empty(), "MERGE into a table with rules");
   FromClause from(planner);
   from.add(merge.source);
   const Names of_source = from.names();

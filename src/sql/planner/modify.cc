@@ -42,6 +42,15 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
          std::ranges::none_of(writer.checks(), is_volatile) && !is_any_volatile(change.assignments);
 }
 
+class IgnoredWrite final : public Command {
+ public:
+  explicit IgnoredWrite(std::string_view verb) : verb_(verb) {}
+  Completion run(Execution& /*execution*/, RowSink& /*rows*/) const override { return {verb_, 0}; }
+
+ private:
+  const std::string_view verb_;
+};
+
 // UPDATE and DELETE. The clauses are bound in the order of the calls.
 class ModificationPlanner {
  public:
@@ -69,6 +78,12 @@ class ModificationPlanner {
 
     where_ = where_clause_->split(WhereClause::Joins::rechecked, others_);
     with.close();
+    if (target_.table.ignores(change_ ? TriggerEvent::update : TriggerEvent::erase)) {
+      reject(results.columns || !planner_.plan().writes_as.empty(),
+             "RETURNING or another write beside a rule that does nothing");
+      planner_.plan().writes_as = change_ ? "UPDATE" : "DELETE";
+      return std::make_unique<IgnoredWrite>(planner_.plan().writes_as);
+    }
     Conditions rechecks = where_.conditions;
     rechecks.insert(rechecks.end(), where_.rechecks.begin(), where_.rechecks.end());
     Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
@@ -221,7 +236,7 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     if (std::ranges::count(change.assignments, slot, &Assignment::slot) > 0) {
       fail(sqlstate::syntax_error, R"(multiple assignments to same column "{}")", column.name);
     }
-    if (column.identity == Identity::always && values[i] != nullptr) {
+    if ((column.identity == Identity::always || column.is_generated) && values[i] != nullptr) {
       fail(sqlstate::generated_always, R"(column "{}" can only be updated to DEFAULT)", column.name);
     }
     change.assignments.push_back({slot, value});

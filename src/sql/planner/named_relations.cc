@@ -39,6 +39,8 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
     return add_query(std::move(rows), std::string(name.name), alias);
   }
 
+  if (std::optional<PlannedQuery> rows = plan_transition_table(name, planner_))
+    return add_query(*std::move(rows), std::string(name.name), alias);
   const size_t first_relation = relations_.size();
   const SystemRelation* system = planner_.find_system_relation(name);
   const Object* relation = system == nullptr ? &planner_.find_relation(name) : nullptr;

@@ -87,10 +87,11 @@ std::vector<Assignment> NewRows::plan(Expressions values) {
 }
 
 bool NewRows::takes_given_value(const Column& column) const {
-  if (column.identity == Identity::none) return true;
-  if (overriding_ == ast::InsertStmt::Overriding::user_value) return false;
-  if (column.identity == Identity::by_default || overriding_ == ast::InsertStmt::Overriding::system_value) {
-    return true;
+  if (!column.is_generated) {
+    if (column.identity == Identity::none) return true;
+    if (overriding_ == ast::InsertStmt::Overriding::user_value) return false;
+    if (column.identity == Identity::by_default || overriding_ == ast::InsertStmt::Overriding::system_value)
+      return true;
   }
   fail(sqlstate::generated_always, R"(cannot insert a non-DEFAULT value into column "{}")", column.name);
 }

@@ -7,6 +7,7 @@
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/views.h"
 
 namespace spillway::sql {
@@ -154,6 +155,12 @@ void Planner::forget_subquery(const Subquery& subquery) {
 
 const Expression* Planner::fold(const Expression* expression) {
   if (expression == nullptr) return nullptr;
+  if (plan_.calls_functions) {
+    expression = inline_calls(*expression, *this, [&](const StoredFunction& function) {
+      return is_used_by_index(schema(), function) &&
+             require(function, Privileges::execute) != RequirementId::none;
+    });
+  }
   const Expression* folded = fold_constants(*expression, arena());
   note_if_volatile(folded);
   sql::visit(*folded, [&](const Expression& node) {

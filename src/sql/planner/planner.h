@@ -20,6 +20,7 @@ enum class RequirementId : uint32_t;
 struct NamedValue;
 struct CommonQuery;
 struct SystemRelation;
+struct TriggerFiring;
 class Variables;
 struct ViewUses;
 
@@ -80,6 +81,9 @@ class Planner final : public EnumCatalog {
   // Null unless the statement stands in a function.
   Variables* variables() const { return variables_; }
   void set_variables(Variables* variables) { variables_ = variables; }
+  // Null unless that function is a trigger's.
+  const TriggerFiring* firing() const { return firing_; }
+  void set_firing(const TriggerFiring* firing) { firing_ = firing; }
   NamedType find_type(const ast::TypeName& written);
   // Null unless the name stands in the query of a stored view.
   const RelationBinding* binding_of(const ast::ObjectName& name) const;
@@ -160,6 +164,7 @@ class Planner final : public EnumCatalog {
   Binder binder_;
   ViewContext view_context_;
   Variables* variables_ = nullptr;
+  const TriggerFiring* firing_ = nullptr;
   size_t row_locks_ = 0;
   std::vector<Reading> readings_;
   size_t volatile_values_ = 0;

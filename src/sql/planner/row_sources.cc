@@ -8,10 +8,12 @@
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/arrays.h"
 #include "sql/expression/records.h"
+#include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/set_calls.h"
+#include "sql/types/json/json.h"
 
 namespace spillway::sql {
 namespace {
@@ -26,6 +28,65 @@ std::string_view name_of_sole_output(const Expression& call) {
   const std::vector<FunctionParameter>& parameters = stored->function().parameters;
   const auto output = std::ranges::find_if(parameters, &FunctionParameter::is_output);
   return output == parameters.end() ? std::string_view() : output->name;
+}
+
+// json_to_record and its kin are read as the object, or the set of objects, whose members become the columns.
+const Expression* bind_json_objects(const ast::Expr& written, Clause& clause, Planner& planner) {
+  const auto* call = written.as<ast::FunctionCall>();
+  if (call == nullptr || call->arguments.size() != 1 ||
+      !(call->name.schema.empty() || call->name.schema == "pg_catalog"))
+    return nullptr;
+  const std::string_view name = call->name.name;
+  const bool is_binary = name.starts_with("jsonb");
+  if (name == "json_to_record" || name == "jsonb_to_record")
+    return planner.binder().require(clause.bind(call->arguments.front()),
+                                    is_binary ? TypeId::jsonb : TypeId::json, name);
+  if (name != "json_to_recordset" && name != "jsonb_to_recordset") return nullptr;
+  ast::FunctionCall elements = *call;
+  elements.name = {"pg_catalog", is_binary ? "jsonb_array_elements" : "json_array_elements"};
+  return clause.bind_value(ast::Expr{{&elements}});
+}
+
+// Its JSON, or else its text. A null has neither.
+template <bool as_json>
+Value member_of_object(Call call, std::string_view object, std::string_view key) {
+  if (Json(object).kind() != Json::Kind::object)
+    fail(sqlstate::invalid_parameter_value, "only a JSON object can become a record");
+  const std::optional<Json> member = Json(object).member(key);
+  if (!member || member->kind() == Json::Kind::null) return Value::null();
+  return Value::of_bytes(as_json || member->kind() != Json::Kind::string
+                             ? member->text()
+                             : call.arena().copy(member->unquoted()));
+}
+
+// `row` is a record, or a JSON object.
+NamedValues defined_columns(const ast::FunctionRef& function, const Expression* row, Clause& clause,
+                            Planner& planner) {
+  limit_list(function.column_types.size(), "a column definition list");
+  NamedValues columns;
+  for (const ast::TypeName& written : function.column_types) {
+    const NamedType declared = planner.find_type(written);
+    const Type type = declared.type;
+    const std::string_view name = function.alias.columns[columns.size()];
+    reject(is_json(row->type) && (type.is_array || type.is(TypeId::record)),
+           "reading an array or a row from JSON");
+    const Expression* value =
+        !is_json(row->type)
+            ? make_field(row, columns.size(), type.unmodified(), planner.arena())
+            : make_node({.kind = ExpressionKind::function,
+                         .is_strict = true,
+                         .type = TypeId::text,
+                         .evaluator =
+                             is_json(type) ? strict<member_of_object<true>> : strict<member_of_object<false>>,
+                         .name = "MEMBER"},
+                        std::array{row, make_constant(TypeId::text, Value::of_bytes(name), planner.arena())},
+                        planner.arena());
+    value = planner.binder().assign(
+        planner.binder().coerce(value, type.unmodified(), Coercion::explicit_cast), type, name);
+    columns.push_back(
+        {std::string(name), declared.domain == 0 ? value : clause.constrain(value, declared.domain)});
+  }
+  return columns;
 }
 
 // In FROM alone, unnest(a, b) stands for unnest(a) beside unnest(b).
@@ -169,7 +230,13 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
   SetCalls sets(planner);
   Clause clause(planner, none, "functions in FROM");
   clause.allow(sets);
-  const std::vector<const Expression*> values = bind_calls(*function.call, clause);
+  const bool is_defined = !function.column_types.empty();
+  const Expression* objects = is_defined ? bind_json_objects(*function.call, clause, planner) : nullptr;
+  const std::vector<const Expression*> values =
+      objects != nullptr ? std::vector{objects} : bind_calls(*function.call, clause);
+  if (is_defined && objects == nullptr && (values.size() > 1 || values.front()->type != TypeId::record))
+    fail(sqlstate::syntax_error,
+         R"(a column definition list is only allowed for functions returning "record")");
 
   NamedValues outputs;
   const bool takes_alias = values.size() == 1 && !function.alias.name.empty();
@@ -178,10 +245,16 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
     if (!sets.empty() && value->kind != ExpressionKind::column) {
       fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
     }
-    const std::string_view output = name_of_sole_output(sets.empty() ? *value : sets.first_call());
-    if (sets.empty() && value->type.is(TypeId::record)) {  // It must be called once, not once for each field.
+    const std::string_view output =
+        is_defined ? "" : name_of_sole_output(sets.empty() ? *value : sets.first_call());
+    // It must be called once, not once for each field.
+    if (sets.empty() && (is_defined || value->type.is(TypeId::record))) {
       assignments.push_back({planner.add_slots(1), planner.fold(value)});
       value = make_column(assignments.back().slot, value->type, value->name, planner.arena());
+    }
+    if (is_defined) {
+      outputs = defined_columns(function, value, clause, planner);
+      break;
     }
     const std::vector<CompositeField> fields =
         value->type.is(TypeId::record) ? planner.binder().fields_in(*value) : std::vector<CompositeField>();

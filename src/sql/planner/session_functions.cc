@@ -25,6 +25,18 @@ const SequenceCall set_value(SequenceCall::Function::set_value);
 const SequenceCall sequence_of_column(SequenceCall::Function::sequence_of_column);
 const Sleep sleep_call;
 
+const struct NotifyCall final : External {
+  Value evaluate(const Expression& call, EvaluationContext& context) const override {
+    const auto text = [&](size_t place) {
+      const Value value = call.argument(place).evaluate(context);
+      return value.is_null() ? "" : value.bytes();
+    };
+    const std::string_view channel = text(0);
+    Execution::of(context).session().notifier().request(Notifier::Verb::notify, channel, text(1));
+    return Value::of_bytes("");
+  }
+} notify_call;
+
 const Signature signatures[] = {
     {"nextval", next_value, 1, {TypeId::text}, TypeId::int8},
     {"currval", current_value, 1, {TypeId::text}, TypeId::int8},
@@ -32,6 +44,7 @@ const Signature signatures[] = {
     {"setval", set_value, 2, {TypeId::text, TypeId::int8}, TypeId::int8},
     {"setval", set_value, 3, {TypeId::text, TypeId::int8, TypeId::boolean}, TypeId::int8},
     {"pg_get_serial_sequence", sequence_of_column, 2, {TypeId::text, TypeId::text}, TypeId::text},
+    {"pg_notify", notify_call, 2, {TypeId::text, TypeId::text}, TypeId::void_type},
     {"pg_sleep", sleep_call, 1, {TypeId::float8}, TypeId::void_type},
 };
 

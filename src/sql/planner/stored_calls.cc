@@ -19,19 +19,42 @@ struct Overload {
 };
 
 // Of those that take the same types, the first on the search path hides the others. Within one schema, a
-// plain one hides a variadic one.
+// plain one hides a variadic or polymorphic one.
 bool is_hidden_among(const Overload& overload, std::span<const Overload> all,
                      std::span<const Routine> rivals) {
   const auto hides = [&](const Overload& other) {
     if (other.match.types != overload.match.types) return false;
     if (other.function->parent != overload.function->parent) return &other < &overload;
-    return overload.match.is_spread && !other.match.is_spread;
+    return std::pair(overload.function->is_polymorphic(), overload.match.is_spread) >
+           std::pair(other.function->is_polymorphic(), other.match.is_spread);
   };
   return std::ranges::any_of(all, hides) ||
          std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0;
 }
 
+// What anyelement stands for. Unlike for built-in routines, the arguments must agree exactly, and it may be
+// an array.
+std::optional<Type> element_among(std::span<const Type> parameters, Expressions arguments) {
+  std::optional<Type> element;
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    const Type given = arguments[i]->type.unmodified();
+    if (parameters[i].id != TypeId::unknown || given.is(TypeId::unknown)) continue;
+    const Type own = parameters[i].is_array ? given.element() : given;
+    if ((parameters[i].is_array && !given.is_array) || element.value_or(own) != own) return std::nullopt;
+    element = own;
+  }
+  return element && element->is_array && std::ranges::count(parameters, any_array) > 0 ? std::nullopt
+                                                                                       : element;
+}
+
 }  // namespace
+
+StoredFunction instance_for_call(const StoredFunction& function, const ast::FunctionCall& call,
+                                 Expressions arguments) {
+  if (!function.is_polymorphic()) return function;
+  return function.instance_for(
+      element_among(ArgumentMatch::of(function, call).value().types, arguments).value());
+}
 
 std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& call, Planner& planner) {
   if (call.is_in_stored_text && !stored_type_id(call.name)) return {};
@@ -58,8 +81,12 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   if (arguments.size() > max_function_parameters) return nullptr;
   std::vector<Overload> overloads;
   for (const StoredFunction* function : stored_candidates(call, planner)) {
-    if (std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call))
-      overloads.push_back({function, *std::move(match)});
+    std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call);
+    if (match && function->is_polymorphic()) {
+      const std::optional<Type> element = element_among(match->types, arguments);
+      match = element ? ArgumentMatch::of(function->instance_for(*element), call) : std::nullopt;
+    }
+    if (match) overloads.push_back({function, *std::move(match)});
   }
   Routines candidates(rivals.begin(), rivals.end());
   for (const Overload& overload : overloads) {
@@ -75,6 +102,13 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
 
 const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
                                    Expressions arguments, Scope& scope, Planner& planner) {
+  reject(function.is_aggregate(), "a named argument of an aggregate");
+  if (function.is_polymorphic()) {
+    const auto instance =
+        std::make_shared<const StoredFunction>(instance_for_call(function, call, arguments));
+    planner.plan().function_instances.push_back(instance);
+    return make_stored_call(*instance, call, arguments, scope, planner);
+  }
   const ArgumentMatch match = ArgumentMatch::of(function, call).value();
   std::vector<const Expression*> inputs;
   for (size_t place = 0; const FunctionParameter* parameter : function.arguments()) {

@@ -21,4 +21,8 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
 const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
                                    Expressions arguments, Scope& scope, Planner& planner);
 
+// The function with the types that these arguments give it, if it is polymorphic.
+StoredFunction instance_for_call(const StoredFunction& function, const ast::FunctionCall& call,
+                                 Expressions arguments);
+
 }  // namespace spillway::sql

@@ -58,6 +58,33 @@ std::map<std::string, int16_t, std::less<>> column_numbers_of(const Object& rela
   return numbers;
 }
 
+std::optional<PlannedQuery> plan_transition_table(const ast::ObjectName& name, Planner& planner) {
+  const TriggerFiring* firing = planner.firing();
+  const ViewContext& view = planner.view_context();
+  if (firing == nullptr || !name.schema.empty() || view.outer != nullptr || view.uses != nullptr)
+    return std::nullopt;
+  const bool is_new = name.name == firing->trigger.new_table;
+  if (!is_new && name.name != firing->trigger.old_table) return std::nullopt;
+  std::vector<ResultColumn> columns;
+  for (const Column& column : firing->table.columns) columns.push_back({column.name, column.type});
+  const auto fill = [is_new, columns, trigger = firing->trigger.id](Execution& execution, RowSink& sink) {
+    const TriggerFiring* running = execution.session().firing();
+    reject(running == nullptr || running->trigger.id != trigger,
+           "reading a transition table outside its trigger");
+    std::vector<Value> row(columns.size());
+    for (const std::string& packed : is_new ? running->transition.new_rows : running->transition.old_rows) {
+      check_for_interrupts();
+      for (size_t i = 0; i < row.size(); ++i)
+        row[i] = Composite(Value::of_bytes(packed)).field_as(i, columns[i].type);
+      sink.row(row);
+    }
+  };
+  const auto relation = std::make_shared<SystemRelation>(
+      SystemRelation{firing->table.parent, planner.arena().copy(name.name), 0, {}, columns, fill});
+  planner.plan().computed_relations.push_back(relation);
+  return scan_computed(*relation, planner);
+}
+
 PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   const auto fill = [&sequence](Execution& execution, RowSink& sink) {
     const Sequence* latest = execution.session().catalog.use_sequence(sequence.id);
@@ -67,7 +94,7 @@ PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   };
   const auto relation = std::make_shared<SystemRelation>(SystemRelation{
       sequence.parent, sequence.name, static_cast<uint32_t>(sequence.id), {}, sequence_columns(), fill});
-  planner.plan().sequence_relations.push_back(relation);
+  planner.plan().computed_relations.push_back(relation);
   return scan_computed(*relation, planner);
 }
 

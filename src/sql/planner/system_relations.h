@@ -16,6 +16,8 @@ std::vector<ResultColumn> describe_view(const SystemRelation& view, const Sessio
 std::vector<ResultColumn> sequence_columns();
 // Those of a table, a view or a sequence, by name.
 std::map<std::string, int16_t, std::less<>> column_numbers_of(const Object& relation);
+// Nothing unless the statement stands in a trigger that has one of this name.
+std::optional<PlannedQuery> plan_transition_table(const ast::ObjectName& name, Planner& planner);
 PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner);
 
 }  // namespace spillway::sql

@@ -92,6 +92,11 @@ TableWriter writer_with(const Table& table, std::vector<const Expression*> check
   indexes.reserve(table.indexes.size());
   for (const Index& index : table.indexes) indexes.push_back(use_index_format(table, index, planner.plan()));
   TableWriter writer(table, std::move(checks), std::move(indexes));
+  for (Slot position = 0; position < table.columns.size(); ++position) {
+    if (!table.columns[position].is_generated) continue;
+    writer.generate({position, plan_generation(table, position, planner)});
+    planner.plan().calls_functions = true;  // Like a trigger, it needs whole rows and changes them.
+  }
   writer.publish_as(PublishedTable::of(*planner.plan().schema, table));
   if (!table.is_partitioned() && !table.is_partition()) return writer;
 
@@ -135,6 +140,10 @@ const Expression* bind_over_row(const ast::Expr& expression, const Table& table,
   return CheckClause(planner, names, "index expressions").bind_value(expression);
 }
 
+const Expression* bind_over_names(const ast::Expr& expression, const Names& names, Planner& planner) {
+  return CheckClause(planner, names, "index expressions").bind(expression);
+}
+
 const Expression* bind_trigger_condition(const ast::Expr& expression, const Table& table, Planner& planner) {
   Names names("old", columns_of(table, 0, planner.arena()));
   names.add({"new", columns_of(table, static_cast<Slot>(table.columns.size()), planner.arena())});
@@ -160,7 +169,14 @@ void respell_time_literals(const Expression& bound, const TimeContext& time, Res
   });
 }
 
+const Expression* plan_generation(const Table& table, size_t position, Planner& planner) {
+  const Column& column = table.columns[position];
+  return planner.fold(bind_conversion(StoredExpression(column.default_text).node(), table, column, planner));
+}
+
 const Expression* plan_default(const Column& column, Planner& planner) {
+  if (column.is_generated)
+    return make_constant(column.type, Value::null(), planner.arena());  // Until admits().
   const std::optional<ObjectId> sequence =
       column.identity != Identity::none ? column.identity_sequence : sequence_of_default(column.default_text);
   if (sequence && is_integer(column.type)) {

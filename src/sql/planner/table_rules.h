@@ -5,6 +5,7 @@
 #include "sql/executor/writes/table_writer.h"
 #include "sql/parser/deparse.h"
 #include "sql/parser/parser.h"
+#include "sql/planner/names.h"
 #include "sql/planner/planner.h"
 
 namespace spillway::sql {
@@ -21,6 +22,8 @@ const Expression* bind_check(const StoredExpression& stored, const Table& table,
 const Expression* bind_trigger_condition(const ast::Expr& expression, const Table& table, Planner& planner);
 // For an index, over the frame of a check.
 const Expression* bind_over_row(const ast::Expr& expression, const Table& table, Planner& planner);
+// Its type may be unknown.
+const Expression* bind_over_names(const ast::Expr& expression, const Names& names, Planner& planner);
 // What ALTER COLUMN ... TYPE gives `column`, over a frame that is just the old table's row.
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,
                                   Planner& planner);
@@ -31,6 +34,8 @@ void respell_time_literals(const Expression& bound, const TimeContext& time, Res
 
 // What the column gets when a statement gives it no value.
 const Expression* plan_default(const Column& column, Planner& planner);
+// These two are over a frame that is just the table's row.
+const Expression* plan_generation(const Table& table, size_t position, Planner& planner);
 const Expression* plan_check(const Check& check, const Table& table, Planner& planner);
 // A condition that is true, or fails as the first of the domain's constraints that the value breaks. Null if
 // it has none.

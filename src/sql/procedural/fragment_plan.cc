@@ -13,24 +13,12 @@
 namespace spillway::sql::procedural {
 namespace {
 
-// The one expression of a SELECT that has nothing else, or null.
-const ast::Expr* sole_expression(const ast::Stmt& statement) {
-  const auto* select = statement.as<ast::SelectStmt>();
-  if (select == nullptr || select->targets.size() != 1 || !select->from.empty() || select->with != nullptr ||
-      select->where != nullptr || select->having != nullptr || select->limit != nullptr ||
-      select->offset != nullptr || select->distinct || select->has_group_by() || !select->order_by.empty()) {
-    return nullptr;
-  }
-  const ast::Expr* value = select->targets.front().value;
-  return value->is<ast::Star>() ? nullptr : value;
-}
-
 // The others would end the transaction, close a portal or talk to the client while their caller is running.
 void require_allowed_in_function(const ast::Stmt& statement) {
   reject(statement.is<ast::TransactionStmt>(), "controlling the transaction in a function");
   reject(statement.is<ast::CopyStmt>(), "COPY in a function");
-  reject(statement.is<ast::DeclareStmt>() || statement.is<ast::FetchStmt>() || statement.is<ast::CloseStmt>(),
-         "a cursor in a function");
+  reject(statement.is<ast::CloseStmt>() && statement.as<ast::CloseStmt>()->cursor.empty(),
+         "CLOSE ALL in a function");
   reject(statement.is<ast::PrepareStmt>() || statement.is<ast::ExecuteStmt>() ||
              statement.is<ast::DeallocateStmt>() || statement.is<ast::DiscardStmt>(),
          "PREPARE, DEALLOCATE or DISCARD in a function");
@@ -66,7 +54,11 @@ class FragmentPlanner final : public Variables {
     if (tree->statements().size() > 1) fail(sqlstate::syntax_error, "only one statement can stand here");
     const ast::Stmt& statement = tree->statements().front();
     require_allowed_in_function(statement);
-    if (dynamic == nullptr && sole_expression(statement) != nullptr && try_expression(statement, parameters))
+    if (const auto* fetch = statement.as<ast::FetchStmt>();
+        fetch != nullptr && session_.cursors.columns_of(fetch->cursor) == nullptr)
+      fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", fetch->cursor);
+    if (dynamic == nullptr && fragment_.use != Fragment::Use::cursor &&
+        sole_expression(statement) != nullptr && try_expression(statement, parameters))
       return;
 
     made_.plan =
@@ -98,7 +90,7 @@ class FragmentPlanner final : public Variables {
     } else if (fragment_.use == into) {
       if (!columns_) fail(sqlstate::syntax_error, "INTO used with a command that cannot return data");
       assign_row();
-    } else if (fragment_.use != discard) {
+    } else if (fragment_.use != discard && fragment_.use != cursor) {
       if (row_.size() != 1) fail(sqlstate::syntax_error, "query returned {} columns", row_.size());
       plan_value();
     }

@@ -185,11 +185,23 @@ std::optional<uint64_t> Frame::run(const Prepared& prepared, Consumer consume) {
   return run_in(execution, prepared, consume);
 }
 
-uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume) {
+void Frame::open_cursor(std::string_view name, const Prepared& prepared) {
+  const Plan& plan = *prepared.planned.plan;
+  reject(prepared.planned.query == nullptr, "a cursor for anything but a query");
+  if (session_.client.has_portal(name))
+    fail(sqlstate::duplicate_cursor, R"(cursor "{}" already in use)", name);
+  auto run = std::make_unique<Run>(session_);
+  for (const Value parameter : prepared.parameters)
+    run->add_parameter(parameter.copy_to(run->parameter_arena()));
+  run->open(plan, *plan.command);
+  session_.cursors.add(name, std::move(run));
+}
+
+uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction) {
   const FragmentPlan& planned = prepared.planned;
   const Retained retained = retain_plans();
-  if (planned.query == nullptr) {
-    // A write must be complete before other statements run.
+  if (planned.query == nullptr || may_end_transaction) {
+    // A write must be complete before other statements run, and a query before its transaction ends.
     std::vector<Value> row(planned.expression != nullptr ? 1 : planned.plan->command->columns()->size());
     TupleStore rows(expressions_, row.size());
     run(prepared, [&](std::span<const Value> values) {

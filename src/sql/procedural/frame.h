@@ -46,6 +46,8 @@ class Frame {
   bool has_written() const { return has_written_ || expressions_.has_nested_writes(); }
 
   void begin_step();
+  // After the transaction may have given way to another, which has its own now().
+  void follow_transaction() { expressions_.start(parsed_.blank, values_, std::nullopt); }
   Retained retain_plans() const;
 
   Value operator[](VariableId variable) const { return values_[variable]; }
@@ -73,7 +75,8 @@ class Frame {
   // These give the number of rows that it has passed on or changed, if it is of a kind that has one.
   std::optional<uint64_t> run(const Prepared& prepared, Consumer consume);
   // For a consumer that runs further statements.
-  uint64_t run_loop(const Prepared& prepared, Consumer consume);
+  uint64_t run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction);
+  void open_cursor(std::string_view name, const Prepared& prepared);
 
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);

@@ -5,9 +5,10 @@
 namespace spillway::sql::procedural {
 
 ParsedFunction::ParsedFunction(const StoredFunction& its_function, const Table* table,
-                               const SessionState& session)
-    : function(its_function),
-      program(Parser::parse(its_function, table, session)),
+                               const SessionState& session, std::optional<Type> element)
+    : instance(element ? std::make_unique<StoredFunction>(its_function.instance_for(*element)) : nullptr),
+      function(instance ? *instance : its_function),
+      program(Parser::parse(function, table, session)),
       signature(function.id == ObjectId{}
                     ? function.name
                     : signature_of(*session.catalog.schema(), session.search_path(), function)) {

@@ -17,9 +17,11 @@ namespace spillway::sql::procedural {
 
 struct ParsedFunction {
   // The function belongs to the session's schema, or else outlives this.
-  ParsedFunction(const StoredFunction& its_function, const Table* table, const SessionState& session);
+  ParsedFunction(const StoredFunction& its_function, const Table* table, const SessionState& session,
+                 std::optional<Type> element = {});
 
   Plan blank;  // It keeps the schema, and stands for the running statement while an expression is evaluated.
+  const std::unique_ptr<const StoredFunction> instance;  // Null unless it is polymorphic.
   const StoredFunction& function;
   const Program program;
   const std::string signature;  // For the context of an error.
@@ -57,7 +59,8 @@ class FunctionPlans {
 // Like the PlanCache, it is for the newest schema that it has seen, and starts afresh when it is full.
 class FunctionCache {
  public:
-  // A function, and the table of the trigger that calls it or zero.
+  // A function, and what else its plans depend on, or zero: the table of its trigger, the trigger itself if
+  // that has transition tables, or the type of anyelement.
   using Key = std::pair<ObjectId, ObjectId>;
 
   std::shared_ptr<FunctionPlans> find(Key key, const SearchPath& path) const;

@@ -25,7 +25,7 @@ Value Interpreter::run() try {
 
 void Interpreter::describe_firing(const TriggerFiring& firing) {
   using enum TriggerVariable;
-  const auto& [trigger, table, event] = firing;
+  const auto& [trigger, table, event, transition] = firing;
   const auto lend = [&](TriggerVariable variable, std::string_view text) {
     frame_.lend(static_cast<VariableId>(variable), Value::of_bytes(text));
   };
@@ -81,6 +81,7 @@ Interpreter::Flow Interpreter::run(const Choice& choice) {
 }
 
 Interpreter::Flow Interpreter::run(const Loop& loop) {
+  for (const FragmentId argument : loop.arguments) frame_.assign(argument);
   Flow flow;
   std::visit([&](const auto& control) { repeat(loop, control, flow); }, loop.control);
   return flow;
@@ -127,7 +128,7 @@ void Interpreter::repeat(const Loop& loop, const Source& source, Flow& flow) {
     frame_.store(planned, frame_.keep_outputs(planned, row));
     return run_round(loop, flow);
   };
-  const bool has_rows = frame_.run_loop(prepared, run_for) > 0;
+  const bool has_rows = frame_.run_loop(prepared, run_for, may_end_transaction_) > 0;
   if (!has_rows) frame_.store_nulls(planned);
   set_found(has_rows);
 }
@@ -222,8 +223,38 @@ Interpreter::Flow Interpreter::run(const RunSql& statement) {
     }
     count = frame_.run(prepared, [](std::span<const Value>) { return true; });
   }
+  if (may_end_transaction_) frame_.follow_transaction();
   row_count_ = count.value_or(0);
-  if (count && (!is_dynamic || statement.kind == return_query)) set_found(row_count_ > 0);
+  if (count && (!is_dynamic || statement.kind == return_query || statement.kind == fetch))
+    set_found(row_count_ > 0);
+  return {};
+}
+
+Interpreter::Flow Interpreter::run(const OpenCursor& statement) {
+  for (const FragmentId argument : statement.arguments) frame_.assign(argument);
+  const Frame::Prepared prepared = prepare(statement.source);
+  const Value given = frame_[statement.cursor];
+  const std::string name =
+      given.is_null()
+          ? fmt::format("<unnamed portal {}>", static_cast<uint64_t>(frame_.session().cursors.mark()) + 1)
+          : std::string(given.bytes());
+  frame_.open_cursor(name, prepared);
+  frame_.set(statement.cursor, Value::of_bytes(name));
+  return {};
+}
+
+Interpreter::Flow Interpreter::run(const EndTransaction& statement) {
+  SessionState& session = frame_.session();
+  if (!may_end_transaction_ || !session.block.belongs_to_statement())
+    fail(SqlState{"2D000"}, "invalid transaction termination");
+  reject(session.standby != nullptr, "ending the transaction of a procedure on a standby");
+  constexpr std::array modes = {"transaction_isolation", "transaction_read_only"};
+  const std::array before = {session.settings.show(modes[0]), session.settings.show(modes[1])};
+  statement.commits ? session.block.commit() : session.block.rollback();
+  session.begin_transaction_in_procedure();
+  for (size_t i = 0; statement.chains && i < modes.size(); ++i)
+    session.set_setting(modes.at(i), before.at(i), /*local=*/true);
+  frame_.follow_transaction();
   return {};
 }
 

@@ -11,12 +11,13 @@ namespace spillway::sql::procedural {
 class Interpreter {
  public:
   // The result will lie in the arena.
-  Interpreter(Frame& frame, const Invocation& invocation, Arena& arena)
+  Interpreter(Frame& frame, const Invocation& invocation, Arena& arena, bool may_end_transaction)
       : frame_(frame),
         function_(frame.parsed().function),
         program_(frame.parsed().program),
         invocation_(invocation),
-        result_arena_(arena) {}
+        result_arena_(arena),
+        may_end_transaction_(may_end_transaction) {}
 
   Value run();
 
@@ -38,6 +39,8 @@ class Interpreter {
   Flow run(const Jump& jump);
   Flow run(const Return& statement);
   Flow run(const RunSql& statement);
+  Flow run(const OpenCursor& statement);
+  Flow run(const EndTransaction& statement);
   // Each leaves in `flow` how the loop has ended.
   void repeat(const Loop& loop, const Loop::While& control, Flow& flow);
   void repeat(const Loop& loop, const Loop::Range& range, Flow& flow);
@@ -67,6 +70,7 @@ class Interpreter {
   const Program& program_;
   const Invocation& invocation_;
   Arena& result_arena_;
+  const bool may_end_transaction_;
   std::optional<Value> result_;
   const Step* step_ = nullptr;
   uint64_t row_count_ = 0;

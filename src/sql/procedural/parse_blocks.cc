@@ -42,6 +42,7 @@ void Parser::declare_parameters(const Table* table) {
         {"tg_nargs", int4},      {"tg_argv", Type(text).array()}};
     for (const auto& [variable, type] : others) declare(variable, {type});
   }
+  if (function_.element || function_.is_polymorphic()) declare("$0", program_.result);
   const Type result = program_.result.type;
   if (result.is(TypeId::record) && result != TypeId::record)
     program_.result_shape = RowShape::encode(session_.catalog.row_fields(result));
@@ -110,7 +111,7 @@ void Parser::declaration(Block& block) {
     if (program_.names[place].text == name)
       fail(sqlstate::syntax_error, R"(duplicate declaration at or near "{}")", name);
   }
-  reject(tokens_.is_at_any({"cursor", "scroll", "no"}), "a cursor in a function");
+  if (tokens_.is_at_any({"cursor", "scroll", "no"})) return cursor_declaration(std::move(name), block);
   if (tokens_.skip("alias")) {
     tokens_.expect("for");
     const std::vector<std::string> other = tokens_.dotted_name();
@@ -146,7 +147,7 @@ DeclaredType Parser::declared_type() {
   if (tokens_.skip("%")) return type_copied_from(name);
   tokens_.go_back_to(start);
   const StoredExpression cast(
-      fmt::format("CAST(NULL AS {})", tokens_.text_until({"collate", "not", "default", ":", "="})));
+      fmt::format("CAST(NULL AS {})", tokens_.text_until({"collate", "not", "default", ":", "=", ",", ")"})));
   return find_declared_type(session_, {cast.node().as<ast::TypeCast>()->type});
 }
 

@@ -92,8 +92,17 @@ Step::Action Parser::simple_action(std::string_view& title) {
     title = its_title;
     return tokens_.skip(word);
   };
-  reject(tokens_.is_at_any({"open", "fetch", "move", "close"}), "a cursor in a function");
-  reject(tokens_.is_at_any({"commit", "rollback"}), "COMMIT or ROLLBACK in a function, a procedure or DO");
+  program_.may_end_transaction |= tokens_.is_at_any({"commit", "rollback", "call", "do"});
+  if (const bool commits = begins("commit", "COMMIT"); commits || begins("rollback", "ROLLBACK")) {
+    if (!tokens_.skip("and")) return EndTransaction{commits, false};
+    const bool chains = !tokens_.skip("no");
+    tokens_.expect("chain");
+    return EndTransaction{commits, chains};
+  }
+  if (begins("open", "OPEN")) return open_statement();
+  if (begins("fetch", "FETCH") || begins("move", "MOVE")) return fetch_statement(title);
+  if (begins("close", "CLOSE"))
+    return RunSql{RunSql::Kind::plain, command_for_cursor("'CLOSE '", cursor_variable(), {})};
   if (begins("if", "IF")) return if_statement();
   if (begins("case", "CASE")) return case_statement();
   if (begins("return", "RETURN")) return return_statement(title);
@@ -163,7 +172,8 @@ Loop Parser::loop(const std::string& label, std::string_view& title) {
     title = "WHILE";
     made.control = Loop::While{expression(TypeId::boolean, {"loop"})};
   } else if (tokens_.skip("for")) {
-    made.control = for_control(title);
+    title = "FOR over cursor";
+    if (!try_cursor_loop(made)) made.control = for_control(title);
   } else if (tokens_.skip("foreach")) {
     title = "FOREACH over array";
     std::vector<Target> assigned = targets();

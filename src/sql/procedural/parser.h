@@ -3,6 +3,7 @@
 // valid bodies (journal/functions-and-triggers.md).
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,13 @@ class Parser {
     bool is_loop;
   };
 
+  // A variable that was declared with its query.
+  struct BoundCursor {
+    std::vector<VariableId> parameters;
+    std::string query;
+    int32_t names = Name::none;
+  };
+
   Parser(const StoredFunction& function, const SessionState& session)
       : function_(function), session_(session), tokens_(function.body) {}
 
@@ -48,6 +56,17 @@ class Parser {
   VariableId declare_hidden(Type type);
   void add_name(std::string text, std::optional<VariableId> variable);
   std::optional<std::pair<VariableId, size_t>> find(std::span<const std::string> name) const;
+
+  // parse_cursors.cc
+  void cursor_declaration(std::string name, Block& block);
+  void skip_scroll_option();
+  VariableId cursor_variable();
+  std::vector<FragmentId> cursor_arguments(const BoundCursor& cursor);
+  Source query_of(const BoundCursor& cursor, Fragment fragment);
+  bool try_cursor_loop(Loop& loop);
+  OpenCursor open_statement();
+  RunSql fetch_statement(std::string_view verb);
+  Source command_for_cursor(const std::string& beginning, VariableId cursor, Fragment fragment);
 
   // parse_steps.cc
   Steps steps(Stops stops);
@@ -80,6 +99,7 @@ class Parser {
   Program program_;
   int32_t names_ = Name::none;
   std::vector<Enclosing> enclosing_;
+  std::map<VariableId, BoundCursor> bound_cursors_;
   uint32_t labels_ = 0;
   size_t conditions_ = 0;  // Those around the statement that is being read.
 };

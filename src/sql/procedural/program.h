@@ -57,6 +57,7 @@ struct Fragment {
     assign,    // Its one column goes to the one target.
     elements,  // Each element of its one column does.
     result,    // Its columns make a result of the function.
+    cursor,    // They are fetched later.
   };
 
   std::string text;  // An expression follows SELECT. It is empty for EXECUTE, which computes its text.
@@ -127,6 +128,7 @@ struct Loop {
 
   LabelId label{};
   std::variant<While, Range, Source, Elements> control = {};
+  std::vector<FragmentId> arguments = {};  // For a loop over a cursor. They assign to its parameters.
   Steps steps;
 };
 
@@ -151,10 +153,23 @@ struct RunSql {
     into_strict,
     return_query,
     return_first,  // The last statement of an SQL function.
+    fetch,         // FETCH or MOVE. Their text is computed, since a variable holds the cursor's name.
   };
 
   Kind kind;
   Source source;
+};
+
+struct OpenCursor {
+  VariableId cursor;
+  std::vector<FragmentId> arguments;  // As in Loop.
+  Source source;
+};
+
+// COMMIT and ROLLBACK.
+struct EndTransaction {
+  bool commits;
+  bool chains;
 };
 
 // The fields of an error, and what else GET DIAGNOSTICS can ask for.
@@ -200,7 +215,8 @@ struct Diagnostics {
 };
 
 struct Step {
-  using Action = std::variant<Block, Assign, Choice, Loop, Jump, Return, RunSql, Raise, Assert, Diagnostics>;
+  using Action = std::variant<Block, Assign, Choice, Loop, Jump, Return, RunSql, Raise, Assert, Diagnostics,
+                              OpenCursor, EndTransaction>;
 
   Action action;
   int line = 0;
@@ -240,6 +256,7 @@ struct Program {
   std::vector<Fragment> fragments;
   FragmentId discarded{};  // For the statements of an EXECUTE that come before its last.
   Steps steps;
+  bool may_end_transaction = false;  // It has a COMMIT, a ROLLBACK, a CALL or a DO.
   DeclaredType result;
   std::string result_shape;  // If the result is a row whose fields are known.
 };

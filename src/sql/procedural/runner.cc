@@ -74,9 +74,16 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (session_.rights.runs_as_owner(function))
     definer.emplace(session_.settings, session_.rights.owner_of(function));
   SettingScope settings(function, session_);
-  Frame frame(plans_of(function, invocation.firing == nullptr ? nullptr : &invocation.firing->table),
-              invocation, session_);
-  const Value result = Interpreter(frame, invocation, arena).run();
+  Frame frame(plans_of(function, invocation), invocation, session_);
+  const bool may_end_transaction = innermost_.may_end_transaction &&
+                                   frame.parsed().program.may_end_transaction &&
+                                   (function.is_procedure || function.id == ObjectId{}) && !definer &&
+                                   function.settings.empty() && session_.block.belongs_to_statement();
+  const absl::Cleanup back = [this,
+                              outer = std::exchange(innermost_, {invocation.firing, may_end_transaction})] {
+    innermost_ = outer;
+  };
+  const Value result = Interpreter(frame, invocation, arena, may_end_transaction).run();
   if (caller != nullptr && frame.has_written()) caller->note_nested_writes();
   settings.end();
   return result;
@@ -89,13 +96,20 @@ const StoredFunction& Runner::current_version_of(const StoredFunction& function)
   fail(sqlstate::undefined_function, "function {} has been dropped", function.name);
 }
 
-std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function, const Table* table) {
+std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function,
+                                                const Invocation& invocation) {
+  const TriggerFiring* const firing = invocation.firing;
+  const Table* const table = firing == nullptr ? nullptr : &firing->table;
+  const std::optional<Type>& element = invocation.function.element;
   const auto parse = [&] {
-    return std::make_shared<FunctionPlans>(std::make_shared<ParsedFunction>(function, table, session_),
-                                           session_);
+    return std::make_shared<FunctionPlans>(
+        std::make_shared<ParsedFunction>(function, table, session_, element), session_);
   };
   if (function.id == ObjectId{}) return parse();
-  const FunctionCache::Key key{function.id, table == nullptr ? ObjectId{} : table->id};
+  const FunctionCache::Key key{function.id, element             ? ObjectId{oid_of(*element)}
+                                            : firing == nullptr ? ObjectId{}
+                                            : firing->trigger.has_transition_tables() ? firing->trigger.id
+                                                                                      : table->id};
   if (const auto own = recent_.find(key); own != recent_.end() && own->second->is_current(session_))
     return own->second;
   std::shared_ptr<FunctionPlans> plans = shared_.find(key, session_.search_path());
@@ -116,7 +130,7 @@ void Runner::validate(const StoredFunction& function) try {
   const ParsedFunction parsed(function, nullptr, session_);
   const std::vector<Value> variables(parsed.program.variables.size());
   for (const Fragment& fragment : parsed.program.fragments) {
-    if (function.language == Language::sql) {
+    if (function.language == Language::sql && !function.is_polymorphic()) {
       plan_fragment(function, parsed.program, fragment, variables, nullptr, session_);
     } else {
       const ParseTree checked(fragment.text);

@@ -17,6 +17,7 @@ class Runner final : public FunctionRunner {
 
   Value call(const Invocation& invocation, Arena& arena) override;
   int trigger_depth() const override { return trigger_depth_; }
+  const TriggerFiring* firing() const override { return innermost_.firing; }
   void validate(const StoredFunction& function) override;
 
  private:
@@ -26,16 +27,22 @@ class Runner final : public FunctionRunner {
     std::string bytes;
   };
 
+  struct RunningCall {
+    const TriggerFiring* firing = nullptr;
+    bool may_end_transaction = true;  // It is a procedure or a DO, and so are all its callers.
+  };
+
   uint64_t version() const { return session_.settings.version() + session_.rights.version(); }
   Value run(const Invocation& invocation, Arena& arena);
   const StoredFunction& current_version_of(const StoredFunction& function) const;
-  std::shared_ptr<FunctionPlans> plans_of(const StoredFunction& function, const Table* table);
+  std::shared_ptr<FunctionPlans> plans_of(const StoredFunction& function, const Invocation& invocation);
 
   SessionState& session_;
   FunctionCache& shared_;
   HashMap<FunctionCache::Key, std::shared_ptr<FunctionPlans>> recent_;
   HashMap<uint64_t, ConstantResult> constants_;
   int trigger_depth_ = 0;
+  RunningCall innermost_;
 };
 
 }  // namespace spillway::sql::procedural

@@ -40,17 +40,18 @@ void IndexFormat::encode(const Value* row, Bytes row_key, std::string& key) cons
     if (values.empty()) return;
     for (size_t i = 0; i < values.size(); ++i) append(index_->columns[i], values[i]);
   }
-  if (has_null || !index_->is_unique()) key.append(row_key);
+  if ((has_null && !index_->equates_nulls) || !index_->is_unique()) key.append(row_key);
   check_key_size(*index_, key);
 }
 
 bool IndexFormat::can_conflict(const Value* row) const {
   if (keys_.empty())
-    return std::ranges::none_of(index_->columns,
-                                [&](const IndexColumn& part) { return row[part.column].is_null(); });
+    return index_->equates_nulls || std::ranges::none_of(index_->columns, [&](const IndexColumn& part) {
+             return row[part.column].is_null();
+           });
   Arena arena;
   const std::vector<Value> values = values_of(row, arena);
-  return !values.empty() && std::ranges::none_of(values, &Value::is_null);
+  return !values.empty() && (index_->equates_nulls || std::ranges::none_of(values, &Value::is_null));
 }
 
 std::vector<Value> IndexFormat::values_of(const Value* row, Arena& arena) const {

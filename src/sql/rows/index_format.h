@@ -32,7 +32,7 @@ class IndexFormat {
   // Replaces the content of `key`, and leaves it empty if the row has no entry. Fails with 54000 if it is too
   // long for the engine.
   void encode(const Value* row, Bytes row_key, std::string& key) const;
-  // Whether the row has an entry without a NULL, which alone can be in the way of another.
+  // Whether the row has an entry that can be in the way of another. One with a NULL usually cannot.
   bool can_conflict(const Value* row) const;
   // Of the parts of its key. Empty if it has no entry.
   std::vector<Value> values_of(const Value* row, Arena& arena) const;

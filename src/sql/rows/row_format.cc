@@ -29,7 +29,9 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "sql/catalog/table_check.h"
 #include "sql/types/array.h"
+#include "sql/types/composite.h"
 #include "sql/types/datetime.h"
 #include "sql/types/integer_key.h"
 
@@ -81,11 +83,15 @@ bool is_possible(TypeId type, int64_t number) {
 }
 
 StoredField stored_field(const RowField& field) {
-  return {field.column, storage_of(field.type), field.is_nullable,
-          field.is_retired ? blank_bytes_of(field) : uint8_t{0},
-          field.type.is_array && field.column != RowField::no_column
-              ? std::optional(storage_of(field.type.element()))
-              : std::nullopt};
+  StoredField stored{
+      field.column, storage_of(field.type), field.is_nullable,
+      field.is_retired ? blank_bytes_of(field) : uint8_t{0},
+      (field.type.is_array || field.type.id == TypeId::record) && field.column != RowField::no_column
+          ? std::optional(storage_of(field.type.element()))
+          : std::nullopt};
+  stored.has_rows = field.type.id == TypeId::record;
+  stored.is_array = field.type.is_array;
+  return stored;
 }
 
 std::vector<StoredField> stored_fields(const Table& table) {
@@ -198,6 +204,27 @@ bool is_valid_element(Value element, Storage storage) {
   return value;
 }
 
+// So is a row of a composite type, which says itself what types its fields have.
+[[gnu::noinline]] Value checked_rows(Value value, bool is_array) {
+  if (value.bytes().empty()) return Value::null();
+  const Array parts(value);
+  if (!parts.is_within_its_bytes() ||
+      (!is_array && (parts.size() == 0 || !parts[0].has_bytes() ||
+                     !RowShape(parts[0].bytes()).describes(parts.size() - 1))))
+    fail_damaged_row();
+  for (size_t i = is_array ? 0 : 1; i < parts.size(); ++i) {
+    const Type type = is_array ? TypeId::record : Composite::to_recurse_into(value).type_of(i - 1);
+    if ((!is_array && !is_sound_type(type)) || !is_valid_element(parts[i], storage_of(type)))
+      fail_damaged_row();
+    if (parts[i].is_null()) continue;
+    const bool is_sound = type.id == TypeId::record ? !checked_rows(parts[i], type.is_array).is_null()
+                          : type.is_array ? !checked_array(parts[i], storage_of(type.element())).is_null()
+                                          : parts[i].has_bytes() || is_possible(type.id, parts[i].integer());
+    if (!is_sound) fail_damaged_row();
+  }
+  return value;
+}
+
 void put_field(char*& at, StoredField field, Value value) {
   if (field.nullable) put<uint8_t>(at, value.is_null() ? 0 : 1);
   if (value.is_null()) return;
@@ -237,7 +264,9 @@ void put_field(char*& at, StoredField field, Value value) {
     case Storage::sixteen_bytes:
       return take_bytes(rest, wide_bytes);
     case Storage::sized:
-      return field.element ? checked_array(take_sized(rest), *field.element) : take_sized(rest);
+      if (!field.element) return take_sized(rest);
+      return field.has_rows ? checked_rows(take_sized(rest), field.is_array)
+                            : checked_array(take_sized(rest), *field.element);
     case Storage::numeric:
       return take_numeric(rest);
   }

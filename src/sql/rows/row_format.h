@@ -35,6 +35,8 @@ struct StoredField {
   std::optional<Storage> element = {};  // Of an array that is read.
   bool is_first_of_column = false;  // For a reader: neither the key nor an earlier field gives the column.
   bool is_timestamp = false;
+  bool has_rows = false;  // It is of a composite type, or an array of one.
+  bool is_array = false;
   bool is_wanted = false;          // By a reader.
   uint8_t part = max_value_parts;  // Its number, if it is one.
 };

@@ -291,6 +291,20 @@ void Session::close() {
 
 bool Session::has_temporary_tables() const { return state_->catalog.has_temporaries(); }
 
+bool Session::is_listening() const {
+  return state_->block.notifier() != nullptr && state_->block.notifier()->is_listening();
+}
+
+bool Session::may_have_notifications() const {
+  return state_->block.notifier() != nullptr && state_->block.notifier()->may_have_news() &&
+         !is_in_transaction();
+}
+
+std::optional<std::vector<Notification>> Session::take_notifications() {
+  return state_->block.notifier()->take(
+      [this](LogPosition commit) { return state_->catalog.catalog().seal().is_durable(commit); });
+}
+
 void Session::fail() { state_->block.fail(); }
 
 void Session::end_preparation() {

@@ -24,6 +24,7 @@
 #include "sql/activity/activity.h"
 #include "sql/executor/client.h"
 #include "sql/executor/command.h"
+#include "sql/executor/notifications.h"
 #include "sql/executor/portals.h"
 #include "sql/session/engine.h"
 #include "sql/session/pipeline.h"
@@ -101,6 +102,10 @@ class Session {
   // Drops its temporary tables, which may wait for the log. Without this, the next primary does.
   void close();
   bool has_temporary_tables() const;
+  bool is_listening() const;
+  bool may_have_notifications() const;
+  // Between transactions. Nothing if the session has missed some, and must end.
+  std::optional<std::vector<Notification>> take_notifications();
   // For an error that arose outside the session, such as a malformed message.
   void fail();
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()

@@ -23,9 +23,11 @@ class Fetch final : public Command {
 
   Completion run(Execution& execution, RowSink& rows) const override {
     reject_portal(execution.session(), statement_.cursor);
-    const Cursors& cursors = execution.session().cursors;
+    Cursors& cursors = execution.session().cursors;
     HeldCursor* const held = cursors.find_held(statement_.cursor);
-    return held != nullptr ? fetch_from(*held, rows) : fetch_from(cursors.get(statement_.cursor), rows);
+    return cursors.while_fetching(statement_.cursor, [&] {
+      return held != nullptr ? fetch_from(*held, rows) : fetch_from(cursors.get(statement_.cursor), rows);
+    });
   }
 
  private:

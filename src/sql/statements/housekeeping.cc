@@ -23,6 +23,8 @@ void discard_all(Execution& execution) {
   execution.client().deallocate({});
   execution.session().cursors.close_all();
   execution.session().prepared_queries.clear();
+  if (Notifier* notifier = execution.session().block.notifier())
+    notifier->request(Notifier::Verb::unlisten, {});
   execution.session().block.advisory_locks().unlock_all();
   forget_sequence_values(execution);
   discard_temporaries(execution.session());
@@ -59,6 +61,16 @@ std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement) {
   });
 }
 
+std::unique_ptr<Command> plan_channel_statement(const ast::ChannelStmt& statement) {
+  constexpr std::array tags = {"LISTEN", "UNLISTEN", "NOTIFY"};
+  return make_action(tags.at(static_cast<size_t>(statement.kind)), [&statement](Execution& execution) {
+    const auto verb = static_cast<Notifier::Verb>(statement.kind);
+    // Connection pools send UNLISTEN, also to a standby.
+    if (verb != Notifier::Verb::unlisten || execution.session().block.notifier() != nullptr)
+      execution.session().notifier().request(verb, statement.channel, statement.payload);
+  });
+}
+
 std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
   switch (statement.kind) {
     case ast::DiscardStmt::Kind::all:
@@ -76,9 +88,10 @@ std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
 
 std::unique_ptr<Command> plan_create_extension(const ast::CreateExtensionStmt& statement, Planner& planner) {
   // All that they offer here is built in, so there is nothing to add or remove.
-  constexpr std::array<std::string_view, 4> built_in = {"pg_stat_statements", "pgcrypto", "plpgsql",
-                                                        "uuid-ossp"};
-  if (std::ranges::count(built_in, statement.name) == 0)
+  // The last three are for kinds of index that are only recorded.
+  constexpr std::array<std::string_view, 7> built_in = {
+      "pg_stat_statements", "pgcrypto", "plpgsql", "uuid-ossp", "btree_gin", "btree_gist", "pg_trgm"};
+  if (!statement.if_exists && std::ranges::count(built_in, statement.name) == 0)
     unsupported(fmt::format(R"(the extension "{}")", statement.name));
   planner.plan().writes_as = statement.tag;
   return make_action(statement.tag, do_nothing);

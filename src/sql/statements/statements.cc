@@ -47,7 +47,8 @@ Tags tags_of(ast::ObjectType type) {
                                              {"ALTER DOMAIN", "DROP DOMAIN"},
                                              {"ALTER FUNCTION", "DROP FUNCTION"},
                                              {"ALTER PROCEDURE", "DROP PROCEDURE"},
-                                             {"ALTER ROUTINE", "DROP ROUTINE"}});
+                                             {"ALTER ROUTINE", "DROP ROUTINE"},
+                                             {"ALTER AGGREGATE", "DROP AGGREGATE"}});
   return tags.at(static_cast<size_t>(type));
 }
 
@@ -102,6 +103,12 @@ class StatementPlanner {
   }
   CommandPointer operator()(const ast::CreateEnumStmt& node) { return ddl("CREATE TYPE", create_enum, node); }
   CommandPointer operator()(const ast::AlterEnumStmt& node) { return ddl("ALTER TYPE", alter_enum, node); }
+  CommandPointer operator()(const ast::RenameLabelStmt& node) {
+    return ddl("ALTER TYPE", rename_label, node);
+  }
+  CommandPointer operator()(const ast::RuleStmt& node) {
+    return ddl(node.action == ast::RuleStmt::Action::drop ? "DROP RULE" : "CREATE RULE", change_rule, node);
+  }
   CommandPointer operator()(const ast::CreateDomainStmt& node) {
     return ddl("CREATE DOMAIN", create_domain, node);
   }
@@ -157,9 +164,9 @@ class StatementPlanner {
   CommandPointer operator()(const ast::CreateExtensionStmt& node) {
     return plan_create_extension(node, planner_);
   }
-  // Nothing can be listened to. Connection pools send it.
-  CommandPointer operator()(const ast::UnlistenStmt&) {
-    return make_action("UNLISTEN", [](Execution&) {});
+  CommandPointer operator()(const ast::ChannelStmt& node) { return plan_channel_statement(node); }
+  CommandPointer operator()(const ast::CreateAggregateStmt& node) {
+    return ddl("CREATE AGGREGATE", create_aggregate, node);
   }
 
   CommandPointer operator()(const ast::CreateRoleStmt& node) { return plan_user_statement(node, planner_); }
@@ -216,7 +223,7 @@ bool is_fully_bound(const ast::Stmt& statement) {
 bool counts_as_query(const ast::Stmt& statement) {
   return !statement.is<ast::TransactionStmt>() && !statement.is<ast::SetStmt>() &&
          !statement.is<ast::ShowStmt>() && !statement.is<ast::SetConstraintsStmt>() &&
-         !statement.is<ast::FetchStmt>() && !statement.is<ast::UnlistenStmt>() &&
+         !statement.is<ast::FetchStmt>() && !statement.is<ast::ChannelStmt>() &&
          !statement.is<ast::LockStmt>() && !statement.is<ast::RefusedStmt>();
 }
 
@@ -259,6 +266,7 @@ struct PlanSource {
     ParameterTypes inferred = parameters;
     Planner planner(plan, inferred, run);
     planner.set_variables(variables.get());
+    planner.set_firing(session.firing());
     if (statement == nullptr) {
       plan.command = make_action({}, [](Execution&) {});
     } else {

@@ -35,7 +35,6 @@ Routines absent_feature_routines() {
   constexpr Stability stable = Stability::stable;
   const Type texts = Type(text).array();
   Routines all = {
-      {"pg_get_ruledef", {oid, boolean}, text, no_such_object, stable},
       {"pg_is_other_temp_schema", {oid}, boolean, strict<never_so>, stable},
       {.name = "pg_options_to_table",
        .parameters = {texts},
@@ -49,8 +48,8 @@ Routines absent_feature_routines() {
        .outputs = {{"tokid", int4}, {"alias", text}, {"description", text}}},
       {"pg_tablespace_location", {oid}, text, strict<in_data_directory>, stable},
   };
-  for (const std::string_view function : {"pg_get_function_sqlbody", "pg_get_ruledef",
-                                          "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"}) {
+  for (const std::string_view function :
+       {"pg_get_function_sqlbody", "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"}) {
     all.push_back({function, {oid}, text, no_such_object, stable});
   }
   for (const std::string_view function :

@@ -33,6 +33,10 @@ std::span<const DeclaredView> catalog_views() {
         rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS
         valuntil, rolconfig AS useconfig
       FROM pg_roles WHERE rolcanlogin)"},
+      {"pg_rules", R"(
+      SELECT nspname AS schemaname, relname AS tablename, rulename, pg_get_ruledef(r.oid) AS definition
+      FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE ev_type <> '1')"},
       {"pg_views", R"(
       SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
         pg_get_viewdef(c.oid) AS definition

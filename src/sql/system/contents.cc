@@ -272,7 +272,9 @@ void fill_classes(RowWriter& writer) {
     if (table->has_full_identity) writer.amend({{"relreplident", "f"}});
     if (table->is_partition())
       writer.amend({{"relispartition", true}, {"relpartbound", bound_handle(*table)}});
-    writer.amend({{"relhasindex", !table->indexes.empty()}, {"relchecks", table->checks.size()}});
+    writer.amend({{"relhasindex", !table->indexes.empty()},
+                  {"relhasrules", !table->rules.empty()},
+                  {"relchecks", table->checks.size()}});
     // In PostgreSQL triggers enforce foreign keys, so psql and pg_dump look for none without this.
     writer.amend({{"relhastriggers", !table->triggers.empty() || !table->foreign_keys.empty() ||
                                          !writer.schema().foreign_keys_to(table->id).empty()}});
@@ -318,6 +320,7 @@ void fill_attributes(RowWriter& writer) {
                   {"atthasdef", definitions_of(table, writer).default_of(column).has_value()}});
     if (table.is_partition()) writer.amend({{"attislocal", false}, {"attinhcount", 1}});
     add_grants(table, number);
+    if (column.is_generated) writer.amend({{"attgenerated", "s"}});
     if (column.domain != ObjectId{}) writer.amend({{"atttypid", column.domain}, {"atttypmod", -1}});
     if (column.identity != Identity::none) {
       writer.amend({{"attidentity", column.identity == Identity::always ? "a" : "d"}});
@@ -362,6 +365,7 @@ void fill_indexes(RowWriter& writer) {
                   {"indnkeyatts", index.columns.size()},
                   {"indisunique", index.is_unique()},
                   {"indisprimary", index.is_primary()},
+                  {"indnullsnotdistinct", index.equates_nulls},
                   {"indimmediate", true},
                   {"indisvalid", index.is_valid && index.is_sound},
                   {"indisready", true},
@@ -431,6 +435,11 @@ void fill_constraints(RowWriter& writer) {
                     {"confmatchtype", key.matches_full ? "f" : "s"},
                     {"conkey", array_of(key.columns)},
                     {"confkey", array_of(key.parent_columns)}});
+      std::vector<int16_t> set;
+      for (const uint16_t place : key.set_on_delete) {
+        if (place < key.columns.size()) set.push_back(key.columns[place]);
+      }
+      if (!set.empty()) writer.amend({{"confdelsetcols", array_of(set)}});
     }
     for (const Check& check : table->checks) {
       add(check, "c");

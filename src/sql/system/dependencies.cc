@@ -98,7 +98,17 @@ void fill_dependencies(RowWriter& writer) {
   }
 }
 
-void fill_view_rules(RowWriter& writer) {
+void fill_rules(RowWriter& writer) {
+  for (const Table* table : writer.tables()) {
+    for (const Rule& rule : table->rules) {
+      writer.add({{"oid", rule.id},
+                  {"rulename", rule.name},
+                  {"ev_class", table->id},
+                  {"ev_type", rule.event == TriggerEvent::update ? "2" : "4"},
+                  {"ev_enabled", "O"},
+                  {"is_instead", true}});
+    }
+  }
   for (const auto* view : writer.all<StoredView>()) {
     writer.add({{"oid", view->id},
                 {"rulename", "_RETURN"},

@@ -13,6 +13,6 @@ uint32_t oid_of_default(const Table& table, int16_t column_number);
 
 void fill_dependencies(RowWriter& writer);
 // A view has one rule, with the view's own OID.
-void fill_view_rules(RowWriter& writer);
+void fill_rules(RowWriter& writer);
 
 }  // namespace spillway::sql::system

@@ -4,12 +4,6 @@ namespace spillway::sql::system {
 namespace {
 
 constexpr ComputedRelation all_empty_relations[] = {
-    {"pg_aggregate", 2600,
-     "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc, aggfinalfn regproc, "
-     "aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, aggmtransfn regproc, "
-     "aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, aggmfinalextra bool, "
-     "aggfinalmodify char, aggmfinalmodify char, aggsortop oid, aggtranstype oid, aggtransspace int4, "
-     "aggmtranstype oid, aggmtransspace int4, agginitval text?, aggminitval text?"},
     {"pg_amop", 2602,
      "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2, amoppurpose char, "
      "amopopr oid, amopmethod oid, amopsortfamily oid"},
@@ -87,7 +81,7 @@ constexpr ComputedRelation all_empty_relations[] = {
      "qual text, with_check text"},
     {"pg_prepared_xacts", 12203,
      "transaction oid, gid text, prepared timestamptz, owner name, database name"},
-    {"pg_rules", 12206, "schemaname name, tablename name, rulename name, definition text"},
+
     {"pg_seclabels", 12207,
      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "
      "provider text, label text"},

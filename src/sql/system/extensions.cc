@@ -20,6 +20,9 @@ struct BuiltInExtension {
 
 constexpr auto built_in_extensions = std::to_array<BuiltInExtension>({
     {12'029, "pg_stat_statements", "1.10", "statistics of statements"},
+    {UINT32_MAX - 5, "btree_gin", "1.3", "scalars in GIN indexes, which are only recorded"},
+    {UINT32_MAX - 4, "btree_gist", "1.7", "scalars in GiST indexes, which are only recorded"},
+    {UINT32_MAX - 3, "pg_trgm", "1.6", "trigram indexes, which are only recorded"},
     {UINT32_MAX - 2, "pgcrypto", "1.3", "random bytes"},
     {UINT32_MAX - 1, "uuid-ossp", "1.1", "random UUIDs"},
 });
@@ -31,6 +34,17 @@ std::optional<Value> available_extensions(const Expression& call, std::span<cons
   return Composite::pack(
       call.type, std::array{Value::of_bytes(name), Value::of_bytes(version), Value::of_bytes(comment)},
       arena);
+}
+
+void note_extensions_of(const Index& index, const Table& table, std::set<std::string_view>& used) {
+  if (index.method != "gin" && index.method != "gist") return;
+  for (const IndexColumn& part : index.columns) {
+    if (part.operator_class.ends_with("_trgm_ops")) {
+      used.insert("pg_trgm");
+    } else if (const Type type = type_of(table, part); !type.is_array && !type.is(TypeId::jsonb)) {
+      used.insert(index.method == "gin" ? "btree_gin" : "btree_gist");
+    }
+  }
 }
 
 void note_extensions_in(std::string_view text, std::set<std::string_view>& used) {
@@ -50,6 +64,7 @@ void fill_extensions(RowWriter& writer) {
   std::set<std::string_view> used{"pg_stat_statements"};
   for (const Table* table : writer.tables()) {
     for (const Column& column : table->columns) note_extensions_in(column.default_text, used);
+    for (const Index& index : table->indexes) note_extensions_of(index, *table, used);
   }
   for (const auto* function : writer.all<StoredFunction>()) {
     check_for_interrupts();

@@ -18,6 +18,13 @@ namespace spillway::sql::system {
 namespace {
 
 constexpr ComputedRelation all_filled_relations[] = {
+    {"pg_aggregate", 2600,
+     "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc, aggfinalfn regproc, "
+     "aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, aggmtransfn regproc, "
+     "aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, aggmfinalextra bool, "
+     "aggfinalmodify char, aggmfinalmodify char, aggsortop oid, aggtranstype oid, aggtransspace int4, "
+     "aggmtranstype oid, aggmtransspace int4, agginitval text?, aggminitval text?",
+     fill_aggregates},
     {"pg_am", 2601, "oid oid, amname name, amhandler regproc, amtype char", fill_access_methods},
     {"pg_attrdef", oids::pg_attrdef, "oid oid, adrelid oid, adnum int2, adbin text", fill_defaults},
     {"pg_attribute", 1249,
@@ -125,7 +132,7 @@ constexpr ComputedRelation all_filled_relations[] = {
     {"pg_rewrite", oids::pg_rewrite,
      "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, "
      "ev_action text",
-     fill_view_rules},
+     fill_rules},
     {"pg_roles", 12000,
      "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, "
      "rolcanlogin bool, rolreplication bool, rolconnlimit int4, rolpassword text, "

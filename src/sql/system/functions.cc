@@ -110,11 +110,12 @@ Value format_type(const Expression& node, EvaluationContext& context) {
   const Value modifier = node.argument(1).evaluate(context);
   if (oid.is_null()) return oid;
   std::optional<Type> type = described_type(oid.integer());
+  for (const auto& [pseudo_oid, pseudo_name] : oids::pseudo_types) {
+    if (oid.integer() == pseudo_oid) return copy_of(call, pseudo_name);
+  }
   if (!type)
     return copy_of(call, user_type_name(execution_of(call).session(), oid.integer())
-                             .value_or(oid.integer() == 0                    ? "-"
-                                       : oid.integer() == oids::trigger_type ? "trigger"
-                                                                             : "???"));
+                             .value_or(oid.integer() == 0 ? "-" : "???"));
   const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
                               type->id == time_of_day || type->id == timestamp || type->id == timestamp_tz;
   const bool has_modifier = !modifier.is_null() && modifier.integer() >= 0;

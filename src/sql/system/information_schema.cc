@@ -30,7 +30,8 @@ constexpr DeclaredView all_information_schema_views[] = {
       FROM pg_collation WHERE oid <> 100)"},
     {"columns", R"(
       SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname AS
-        column_name, attnum::int4 AS ordinal_position, pg_get_expr(adbin, adrelid)::varchar AS
+        column_name, attnum::int4 AS ordinal_position,
+        CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS
         column_default, CASE WHEN attnotnull OR t.typnotnull THEN 'NO' ELSE 'YES' END::varchar AS
         is_nullable, CASE WHEN b.typcategory = 'A' THEN 'ARRAY' WHEN bn.nspname = 'pg_catalog' THEN
         format_type(b.oid, NULL) ELSE 'USER-DEFINED' END::varchar AS data_type,
@@ -53,7 +54,9 @@ constexpr DeclaredView all_information_schema_views[] = {
         'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar AS identity_generation, seqstart::varchar
         AS identity_start, seqincrement::varchar AS identity_increment, seqmax::varchar AS identity_maximum,
         seqmin::varchar AS identity_minimum, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS
-        identity_cycle, 'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression, CASE WHEN
+        identity_cycle, CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
+        CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END::varchar AS generation_expression,
+        CASE WHEN
         relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
       JOIN pg_type t ON t.oid = atttypid JOIN pg_namespace tn ON tn.oid = t.typnamespace
@@ -236,7 +239,8 @@ constexpr DeclaredView all_information_schema_views[] = {
         table_name, CASE contype WHEN 'c' THEN 'CHECK' WHEN 'f' THEN 'FOREIGN KEY' WHEN 'p' THEN
         'PRIMARY KEY' ELSE 'UNIQUE' END::varchar AS constraint_type, CASE WHEN condeferrable THEN 'YES' ELSE
         'NO' END::varchar AS is_deferrable, CASE WHEN condeferred THEN 'YES' ELSE 'NO' END::varchar AS
-        initially_deferred, 'YES'::varchar AS enforced, CASE contype WHEN 'u' THEN 'YES' END::varchar AS
+        initially_deferred, 'YES'::varchar AS enforced, CASE contype WHEN 'u' THEN CASE WHEN
+        pg_get_constraintdef(k.oid) LIKE 'UNIQUE NULLS%' THEN 'NO' ELSE 'YES' END END::varchar AS
         nulls_distinct
       FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid =
         relnamespace

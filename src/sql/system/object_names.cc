@@ -68,7 +68,9 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
     name.remove_prefix(1);
     written.is_array = true;
   }
-  if (written.name.name == "trigger") return oids::trigger_type;
+  for (const auto& [oid, pseudo_type] : oids::pseudo_types) {
+    if (written.name.name == pseudo_type) return oid;
+  }
   return type_written_as(written,
                          find_user_type(*session.catalog.schema(), session.search_path(), written.name))
       .oid();
@@ -167,7 +169,9 @@ std::string name_of_object(SessionState& session, TypeId kind, uint32_t oid) {
   if (kind == TypeId::regtype) {
     if (const std::optional<Type> type = described_type(oid)) return to_string(*type);
     if (std::optional<std::string> name = user_type_name(session, oid)) return *std::move(name);
-    if (oid == oids::trigger_type) return "trigger";
+    for (const auto& [its_oid, pseudo_type] : oids::pseudo_types) {
+      if (oid == its_oid) return pseudo_type;
+    }
   } else if (kind == TypeId::regproc || kind == TypeId::regprocedure) {
     if (const StoredFunction* stored = stored_function_with_oid(session, oid)) {
       return (kind == TypeId::regproc ? sql::name_of_function : signature_of)(*session.catalog.schema(),

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "sql/catalog/user_type.h"
 #include "sql/executor/system_catalog.h"
 
 namespace spillway::sql::system {
@@ -21,6 +22,10 @@ inline constexpr int64_t pg_type = 1247;
 inline constexpr int64_t pg_proc = 1255;
 inline constexpr int64_t pg_trigger = 2620;
 inline constexpr int64_t trigger_type = 2279;
+inline constexpr std::pair<uint32_t, const char*> pseudo_types[] = {
+    {trigger_type, "trigger"},
+    {DeclaredType::any_element_oid, "anyelement"},
+    {DeclaredType::any_array_oid, "anyarray"}};
 inline constexpr int64_t btree_method = 403;
 // From here on, a relation of the catalog is shown as a view, which it is in PostgreSQL.
 inline constexpr uint32_t first_view = 12000;

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "sql/catalog/references.h"
 #include "sql/executor/execution.h"
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
@@ -23,7 +24,7 @@ constexpr int64_t sql_language = 14;
 constexpr int64_t plpgsql_language = 13'565;
 
 std::string declared_name_of(const DeclaredType& declared, const Execution& execution) {
-  if (declared.definition() == ObjectId{}) return to_string(declared.type);
+  if (declared.definition() == ObjectId{} && !declared.is_polymorphic()) return to_string(declared.type);
   return name_of_type(execution.schema(), execution.session().search_path(), declared);
 }
 
@@ -64,6 +65,8 @@ Value function_definition(Call call, int64_t oid) {
   const Execution& execution = Execution::of(call.context);
   const StoredFunction* function = stored_function_with_oid(execution.session(), oid);
   if (function == nullptr) return Value::null();
+  if (function->is_aggregate())
+    fail(sqlstate::wrong_object_type, R"("{}" is an aggregate function)", function->name);
   std::string quote = function->is_procedure ? "$procedure" : "$function";
   while (function->body.find(quote) != std::string::npos) {
     check_for_interrupts(static_cast<int32_t>(function->body.size() / KiB));
@@ -79,19 +82,26 @@ Value function_definition(Call call, int64_t oid) {
                   function->body, quote)));
 }
 
-Value trigger_definition(Call call, int64_t oid, bool is_pretty) {
+// Of a trigger or a rule.
+template <auto parts, auto write>
+Value part_definition(Call call, int64_t oid, bool is_pretty) {
   const Execution& execution = Execution::of(call.context);
   const Object* holder = execution.session().find_holder(static_cast<ObjectId>(oid));
   const Table* table = holder == nullptr ? nullptr : holder->as<Table>();
   if (table == nullptr) return Value::null();
-  const auto trigger = std::ranges::find(table->triggers, static_cast<ObjectId>(oid), &Trigger::id);
-  if (trigger == table->triggers.end()) return Value::null();
-  return Value::of_bytes(
-      call.arena().copy(DefinitionWriter(execution, *table, is_pretty ? Brackets::fewer : Brackets::all)
-                            .create_trigger(*trigger)));
+  const DefinitionWriter writer(execution, *table, is_pretty ? Brackets::fewer : Brackets::all);
+  for (const auto& part : table->*parts) {
+    if (part.id == static_cast<ObjectId>(oid))
+      return Value::of_bytes(call.arena().copy((writer.*write)(part)));
+  }
+  return Value::null();
 }
 
+constexpr auto trigger_definition = part_definition<&Table::triggers, &DefinitionWriter::create_trigger>;
+constexpr auto rule_definition = part_definition<&Table::rules, &DefinitionWriter::create_rule>;
+
 Value plain_trigger_definition(Call call, int64_t oid) { return trigger_definition(call, oid, false); }
+Value plain_rule_definition(Call call, int64_t oid) { return rule_definition(call, oid, false); }
 
 int64_t trigger_depth(Call call) { return Execution::of(call.context).session().functions().trigger_depth(); }
 
@@ -169,7 +179,9 @@ void add_stored_functions(RowWriter& writer) {
                 {"prolang", function->language == Language::sql ? sql_language : plpgsql_language},
                 {"procost", number(function->cost, 100)},
                 {"prorows", number(function->rows, function->returns_set ? 1000 : 0)},
-                {"prokind", function->is_procedure ? "p" : "f"},
+                {"prokind", function->is_procedure     ? "p"
+                            : function->is_aggregate() ? "a"
+                                                       : "f"},
                 {"prosecdef", function->is_security_definer},
                 {"proleakproof", function->is_leakproof},
                 {"proisstrict", function->is_strict},
@@ -197,6 +209,27 @@ void add_stored_languages(RowWriter& writer) {
   }
 }
 
+void fill_aggregates(RowWriter& writer) {
+  const auto oid_of_part = [&](const std::string& part) {
+    const std::optional<ObjectId> id = part.empty() ? ObjectId{} : id_in(part);
+    return id ? static_cast<uint32_t>(*id)
+              : writer.execution().session().find_object(TypeId::regproc,
+                                                         "pg_catalog." + quote_identifier(part));
+  };
+  for (const auto* function : writer.all<StoredFunction>()) {
+    if (!function->is_aggregate()) continue;
+    const AggregateParts& parts = function->aggregate;
+    writer.add({{"aggfnoid", function->id},
+                {"aggkind", "n"},
+                {"aggtransfn", oid_of_part(parts.step)},
+                {"aggfinalfn", oid_of_part(parts.finish)},
+                {"aggfinalmodify", "r"},
+                {"aggmfinalmodify", "r"},
+                {"aggtranstype", parts.state.oid()}});
+    if (parts.has_initial) writer.amend({{"agginitval", parts.initial}});
+  }
+}
+
 void fill_triggers(RowWriter& writer) {
   for (const Table* table : writer.tables()) {
     for (const Trigger& trigger : table->triggers) {
@@ -216,6 +249,8 @@ void fill_triggers(RowWriter& writer) {
                   {"tgnargs", trigger.arguments.size()},
                   {"tgattr", Array::pack(columns, writer.arena(), 0)},
                   {"tgargs", arguments}});
+      if (!trigger.old_table.empty()) writer.amend({{"tgoldtable", trigger.old_table}});
+      if (!trigger.new_table.empty()) writer.amend({{"tgnewtable", trigger.new_table}});
       if (!trigger.condition.empty()) writer.amend({{"tgqual", trigger.condition}});
     }
   }
@@ -247,6 +282,8 @@ void fill_standard_triggers(RowWriter& writer) {
                     {"action_statement", "EXECUTE FUNCTION " + definitions.action_of(trigger)},
                     {"action_orientation", trigger.is_for_rows() ? "ROW" : "STATEMENT"},
                     {"action_timing", trigger.is_before() ? "BEFORE" : "AFTER"}});
+        if (!trigger.old_table.empty()) writer.amend({{"action_reference_old_table", trigger.old_table}});
+        if (!trigger.new_table.empty()) writer.amend({{"action_reference_new_table", trigger.new_table}});
         if (is_owner && !trigger.condition.empty())
           writer.amend({{"action_condition", definitions.condition_of(trigger)}});
       }
@@ -260,6 +297,8 @@ Routines stored_function_routines() {
       {"pg_get_functiondef", {oid}, text, strict<function_definition>, Stability::stable},
       {"pg_get_triggerdef", {oid}, text, strict<plain_trigger_definition>, Stability::stable},
       {"pg_get_triggerdef", {oid, boolean}, text, strict<trigger_definition>, Stability::stable},
+      {"pg_get_ruledef", {oid}, text, strict<plain_rule_definition>, Stability::stable},
+      {"pg_get_ruledef", {oid, boolean}, text, strict<rule_definition>, Stability::stable},
       {"pg_trigger_depth", {}, int4, strict<trigger_depth>, Stability::stable},
   };
 }

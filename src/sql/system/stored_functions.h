@@ -22,6 +22,7 @@ std::string result_of(const StoredFunction& function, const Execution& execution
 // Rows of pg_proc, pg_language, pg_trigger and information_schema.triggers.
 void add_stored_functions(RowWriter& writer);
 void add_stored_languages(RowWriter& writer);
+void fill_aggregates(RowWriter& writer);
 void fill_triggers(RowWriter& writer);
 void fill_standard_triggers(RowWriter& writer);
 

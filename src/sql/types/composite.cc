@@ -55,6 +55,12 @@ std::string RowShape::encode(std::span<const CompositeField> fields) {
   return bytes;
 }
 
+bool RowShape::describes(size_t fields) const {
+  const size_t names_at = (fields + 1) * sizeof(uint64_t);
+  return bytes_.size() >= names_at && size() == fields && bytes_.back() == '\0' &&
+         std::cmp_equal(std::ranges::count(bytes_.substr(names_at), '\0'), fields);
+}
+
 size_t RowShape::size() const { return load<uint64_t>(bytes_.data()); }
 
 Type RowShape::type_of(size_t field) const {

@@ -33,6 +33,8 @@ class RowShape {
   explicit RowShape(std::string_view bytes) : bytes_(bytes) {}
   static std::string encode(std::span<const CompositeField> fields);
 
+  // For bytes that come from outside, before anything else is asked of them.
+  bool describes(size_t fields) const;
   std::string_view bytes() const { return bytes_; }
   size_t size() const;
   Type type_of(size_t field) const;

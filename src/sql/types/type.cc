@@ -43,7 +43,7 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "point",
                                                                 "polygon",
                                                                 "record",
-                                                                "refcursor",
+
                                                                 "regcollation",
                                                                 "regconfig",
                                                                 "regdictionary",

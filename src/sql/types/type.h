@@ -37,6 +37,7 @@ enum class TypeId : uint16_t {
   timestamp_tz = 1184,
   interval = 1186,
   numeric = 1700,
+  refcursor = 1790,
   regprocedure = 2202,
   regoper = 2203,
   regoperator = 2204,

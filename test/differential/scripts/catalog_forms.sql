@@ -90,7 +90,7 @@ SELECT ARRAY[1] || 'x'::text
 SELECT id[1] FROM node
 SELECT id, ARRAY(SELECT c.name FROM node c WHERE c.parent = p.id ORDER BY c.id DESC) FROM node p
 SELECT id, id = ANY (ARRAY(SELECT parent FROM node ORDER BY 1 DESC)) FROM node
-SELECT (ARRAY[1, 2])[1:2] -- 0A000
+SELECT (ARRAY[1, 2])[1:2]
 
 -- Aggregates that collect.
 SELECT string_agg(name, ', ' ORDER BY id), array_agg(name ORDER BY weight DESC NULLS LAST, id), array_agg(weight ORDER BY id) FROM node

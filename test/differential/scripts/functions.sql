@@ -60,7 +60,7 @@ CREATE FUNCTION f(VARIADIC a int) RETURNS int LANGUAGE sql AS 'SELECT 1'
 CREATE FUNCTION f(VARIADIC a int[], b int) RETURNS int LANGUAGE sql AS 'SELECT 1'
 CREATE FUNCTION f(OUT a int) RETURNS text LANGUAGE sql AS 'SELECT 1'
 CREATE FUNCTION f(a int) RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'
-CREATE FUNCTION f(a anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT a'; DROP FUNCTION f -- 0A000
+CREATE FUNCTION f(a anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT a'; DROP FUNCTION f
 CREATE FUNCTION f(a int) RETURNS int RETURN a; DROP FUNCTION f -- 0A000
 SET check_function_bodies = off
 CREATE FUNCTION early() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM late'
@@ -132,7 +132,7 @@ CREATE FUNCTION label(a account) RETURNS text LANGUAGE sql AS $$SELECT a.id || '
 SELECT post((1, '2', 'a'), (2, 3.55, NULL)), label(account) FROM account
 CREATE TYPE entry AS (a int)
 CREATE TYPE twice AS (a int, a int)
-CREATE TABLE holder (e entry); DROP TABLE holder -- 0A000
+CREATE TABLE holder (e entry); DROP TABLE holder
 DROP TYPE entry
 DROP TABLE account
 

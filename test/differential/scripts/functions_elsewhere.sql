@@ -37,7 +37,7 @@ INSERT INTO drafts VALUES (7) RETURNING md5(body)
 DROP FUNCTION look CASCADE
 INSERT INTO drafts VALUES (7) RETURNING md5(body)
 CREATE FUNCTION first_draft() RETURNS drafts LANGUAGE sql AS 'TABLE drafts' -- 0A000
-CREATE FUNCTION pg_temp.fleeting() RETURNS int LANGUAGE sql AS 'SELECT 1' -- 0A000
+CREATE FUNCTION pg_temp.fleeting() RETURNS int LANGUAGE sql AS 'SELECT 1'
 -- CREATE TABLE AS is using its new table.
 CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 0; END'
 CREATE TABLE filled AS SELECT run('CREATE UNIQUE INDEX IF NOT EXISTS once ON filled (run)') FROM generate_series(1, 3)

@@ -49,7 +49,7 @@ SELECT * FROM p
 DROP TYPE IF EXISTS phase
 DROP TYPE phase
 DROP DOMAIN other
-ALTER TYPE other RENAME VALUE 'new' TO 'old' -- 0A000
+ALTER TYPE other RENAME VALUE 'new' TO 'old'
 CREATE TYPE pair AS (a int, b int)
 -- Domains.
 CREATE DOMAIN amount AS numeric(10, 2) NOT NULL DEFAULT 1 CHECK (VALUE > 0)
@@ -89,3 +89,31 @@ ALTER DOMAIN code SET NOT NULL -- 0A000
 DROP DOMAIN amount
 DROP DOMAIN amount CASCADE
 SELECT * FROM m
+
+CREATE TYPE phase AS ENUM ('new', 'held', 'done')
+CREATE TABLE phased (id int, now phase DEFAULT 'held' CHECK (now <> 'done' OR id > 1), PRIMARY KEY (now, id))
+CREATE INDEX ON phased (id) WHERE now = 'held'
+CREATE FUNCTION label(phase) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text'
+CREATE INDEX ON phased (label(now))
+INSERT INTO phased VALUES (1, 'new'), (2, 'held'), (3, 'done')
+SELECT id FROM phased WHERE label(now) = 'held'
+ALTER TYPE phase RENAME VALUE 'held' TO 'pending'
+ALTER TYPE phase RENAME VALUE 'done' TO 'closed'
+ALTER TYPE phase RENAME VALUE 'held' TO 'x'
+ALTER TYPE phase RENAME VALUE 'new' TO 'closed'
+INSERT INTO phased VALUES (4)
+INSERT INTO phased VALUES (0, 'closed')
+SELECT * FROM phased ORDER BY now, id
+SELECT * FROM phased WHERE now = 'pending' AND id = 2
+
+CREATE TYPE volumes AS (inputs numeric, outputs numeric, asset text)
+CREATE TABLE moves (id int PRIMARY KEY, after volumes, before volumes DEFAULT (0, 0, 'USD'))
+INSERT INTO moves (id, after) VALUES (1, (5, 2, 'a b')), (2, '(1,,x)'), (3, NULL), (4, ROW(NULL, NULL, NULL)) RETURNING *
+UPDATE moves SET after = ((after).inputs + 1, (before).outputs, 'c') WHERE id = 2 RETURNING (after).*
+SELECT id, (after).inputs, after IS NULL, after IS NOT NULL, to_jsonb(after), to_json(moves)::text, after::text FROM moves
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'moves'::regclass AND attnum > 0
+ALTER TABLE moves ADD later volumes
+UPDATE moves SET later = after RETURNING later
+DROP TYPE volumes
+DROP TYPE volumes CASCADE
+SELECT * FROM moves

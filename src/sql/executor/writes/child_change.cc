@@ -20,8 +20,11 @@ ReferentialAction::Outcome ChildChange::apply(Execution& execution, Bytes key, B
   Evaluation evaluate(execution);
   evaluate.context().row = new_values.data();
   std::vector<Value> new_row(old_row, old_row + reference.child.columns.size());
-  for (size_t i = 0; i < values.size(); ++i) new_row[reference.child_columns[i]] = evaluate(*values[i]);
-  if (!writer.admits(execution, event(), old_row, values.empty() ? nullptr : new_row.data(),
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (values[i] != nullptr) new_row[reference.child_columns[i]] = evaluate(*values[i]);
+  }
+  if (reference.child.ignores(event()) ||
+      !writer.admits(execution, event(), old_row, values.empty() ? nullptr : new_row.data(),
                      evaluate.arena()))
     return Outcome::done;
   values.empty() ? writer.erase(entries, key, old_row)

@@ -28,6 +28,12 @@ TableWriter::TableWriter(const Table& table, std::vector<const Expression*> chec
   }
 }
 
+void TableWriter::fill_generated(Execution& execution, Value* row, Arena& arena) const {
+  EvaluationContext context = execution.context(arena);
+  context.row = row;
+  for (const auto& [position, value] : generated_) row[position] = value->evaluate(context);
+}
+
 void TableWriter::check_constraints(Execution& execution, const Value* row) const {
   for (const uint16_t column : required_columns_) {
     if (row[column].is_null()) fail_not_null(execution, table_, table_.columns[column], row);

@@ -53,6 +53,12 @@ class TableWriter {
   bool skips_lookup(TriggerEvent event, const Index& index) const;
   // Those that its checks, indexes and foreign keys look at.
   std::vector<uint16_t> columns_in_rules() const;
+  // admits() computes it. The slot is the column's position.
+  void generate(Assignment column) {
+    generated_.push_back(column);
+    has_generated_ = true;
+  }
+  std::span<const Assignment> generated_columns() const { return generated_; }
   void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
   bool is_published() const { return published_ != nullptr; }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
@@ -66,7 +72,11 @@ class TableWriter {
   bool admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
               Arena& arena) const {
     if (is_partitioned_) return partition_admits(execution, event, old_row, new_row, arena);
-    return !triggers_ || triggers_->before_row(execution, event, old_row, new_row, arena);
+    if (triggers_ && !triggers_->before_row(execution, event, old_row, new_row, arena)) return false;
+    if (has_generated_ && new_row != nullptr) [[unlikely]] {
+      fill_generated(execution, new_row, arena);
+    }
+    return true;
   }
 
   void check_constraints(Execution& execution, const Value* row) const;
@@ -114,6 +124,7 @@ class TableWriter {
 
  private:
   const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
+  void fill_generated(Execution& execution, Value* row, Arena& arena) const;
   void check_bounds(Execution& execution, const Value* row) const;
   bool partition_admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                         Arena& arena) const;
@@ -132,6 +143,7 @@ class TableWriter {
 
   const Table& table_;
   bool is_partitioned_ = table_.is_partitioned();
+  bool has_generated_ = false;
   const PartitionMap* partition_map_ = nullptr;  // For a partitioned table, and for a partition.
   RowFormat format_;
   std::vector<const Expression*> checks_;
@@ -147,6 +159,7 @@ class TableWriter {
   std::vector<uint16_t> required_columns_;
   std::span<const Index> secondary_indexes_;
   std::vector<TableWriter> partitions_;
+  std::vector<Assignment> generated_;
 };
 
 }  // namespace spillway::sql

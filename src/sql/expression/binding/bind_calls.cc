@@ -16,6 +16,32 @@ using enum TypeId;
 
 }  // namespace
 
+namespace {
+
+constexpr std::array<std::string_view, 7> interval_units = {"years", "months", "weeks", "days",
+                                                            "hours", "mins",   "secs"};
+
+// make_interval is the one built-in function that is mostly called with names.
+ast::FunctionCall with_all_units(ast::FunctionCall call, Arena& arena) {
+  const ast::Expr zero{{arena.make(ast::Literal{ast::Literal::Kind::integer})}};
+  std::vector all(interval_units.size(), zero);
+  const size_t positional = call.arguments.size() - call.argument_names.size();
+  for (size_t i = 0; i < call.arguments.size(); ++i) {
+    const size_t place =
+        i < positional
+            ? i
+            : std::ranges::find(interval_units, call.argument_names[i - positional]) - interval_units.begin();
+    if (call.is_variadic || place >= all.size() || all[place].content != zero.content)
+      fail(sqlstate::undefined_function, "make_interval does not take these arguments");
+    all[place] = call.arguments[i];
+  }
+  call.arguments = {arena.copy(std::span<const ast::Expr>(all)).data(), all.size()};
+  call.argument_names = {};
+  return call;
+}
+
+}  // namespace
+
 std::optional<Type> conversion_named(std::string_view name) {
   for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz, pg_lsn}) {
     if (name == internal_name(id)) return id;
@@ -25,6 +51,16 @@ std::optional<Type> conversion_named(std::string_view name) {
 
 const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
   const std::string_view name = call.name.name;
+  const bool is_builtin =
+      may_be_builtin(call.name) &&
+      (is_aggregate_name(name) || is_collecting_aggregate(name) || window_function_named(name));
+  if (const Expression* stored =
+          is_builtin ? nullptr
+                     : scope_.stored_aggregate(call, [this](const ast::Expr& part) { return bind(part); }))
+    return stored;
+  if (name == "make_interval" && may_be_builtin(call.name) &&
+      (!call.is_positional() || call.arguments.size() < interval_units.size()))
+    return bind(with_all_units(call, arena_));
   if (call.over != nullptr) return bind_window_call(builtin_name(call.name), call);
   reject(call.is_within_group && window_function_named(name), "a hypothetical-set aggregate");
   if (call.is_within_group != is_ordered_set_aggregate(name))

@@ -116,8 +116,9 @@ const Expression* NodeBinder::bind(const ast::RowExpr& row) {
 }
 
 const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
-  if (subscript.is_slice) unsupported("a slice of an array");
   const Expression* array = bind(*subscript.array);
+  if (subscript.is_slice && !array->type.is_array)
+    fail(sqlstate::datatype_mismatch, "only an array can be sliced");
   if (array->type.is(jsonb)) {
     const Expression* step = binder_.coerce(bind(*subscript.index), text, Coercion::assignment);
     return binder_.apply_operator("#>", array, make_array(text, {&step, 1}, arena_));
@@ -136,7 +137,13 @@ const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
     fail(sqlstate::datatype_mismatch, "cannot subscript type {} because it does not support subscripting",
          to_string(array->type.unmodified()));
   }
-  return make_subscript(array, binder_.require(bind(*subscript.index), int4, "a subscript"), arena_);
+  const auto bound = [&](const ast::Expr* written, int32_t otherwise) {
+    return written == nullptr ? make_constant(int4, Value::of_integer(otherwise), arena_)
+                              : binder_.require(bind(*written), int4, "a subscript");
+  };
+  const Expression* first = bound(subscript.index, INT32_MIN);
+  return subscript.is_slice ? make_slice(array, first, bound(subscript.upper, INT32_MAX), arena_)
+                            : make_subscript(array, first, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {

@@ -64,6 +64,11 @@ class Scope {
                                         std::span<const Routine> /*rivals*/) {
     return nullptr;
   }
+  // Null unless it is a call of a user's aggregate. `bind` is for its parts.
+  virtual const Expression* stored_aggregate(
+      const ast::FunctionCall& /*call*/, absl::FunctionRef<const Expression*(const ast::Expr&)> /*bind*/) {
+    return nullptr;
+  }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
 };

@@ -309,6 +309,12 @@ TermPointer Analyzer::analyze(const ast::InList& written) {
 
 TermPointer Analyzer::analyze(const ast::Subscript& written) {
   const TermPointer array = analyze(*written.array);
+  if (written.is_slice) {
+    const auto bound = [&](const ast::Expr* node) {
+      return node == nullptr ? make({word, int4, ""}) : converted(analyze(*node), int4);
+    };
+    return make({subscript, array->type, "", {array, bound(written.index), bound(written.upper)}});
+  }
   if (array->type.is(jsonb)) return make({subscript, jsonb, "", {array, analyze(*written.index)}});
   return make({subscript, array->type.element(), "", {array, converted(analyze(*written.index), int4)}});
 }

@@ -92,6 +92,10 @@ class Printer {
       case subscript:
         print_list("(", std::span(term.arguments).first(1), ")[");
         print(*term.arguments[1], hidden);
+        if (term.arguments.size() > 2) {
+          out_ += ':';
+          print(*term.arguments[2], hidden);
+        }
         out_ += ']';
         return;
       case row_order: {

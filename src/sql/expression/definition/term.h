@@ -28,7 +28,7 @@ enum class TermKind : uint8_t {
   call,        // `text` is the name as it is printed, also for COALESCE and its kin.
   sql_call,    // A call with a syntax of its own, such as EXTRACT. `text` is the function's name.
   list,        // ARRAY[...].
-  subscript,   // An array and a position in it.
+  subscript,   // An array and a position in it, or the two ends of a slice.
   choice,      // CASE: condition, result, ..., and the result of ELSE. With an even count, a subject leads.
   collation,   // `text` is its quoted name.
   // For both, `text` is the type. PostgreSQL brackets a cast that calls a function differently.

@@ -42,6 +42,17 @@ Value array_position(const Expression& node, EvaluationContext& context) {
   return Value::null();
 }
 
+Value array_replace(const Expression& node, EvaluationContext& context) {
+  const Value array = node.argument(0).evaluate(context);
+  const Value old = node.argument(1).evaluate(context);
+  const Value replacement = node.argument(2).evaluate(context);
+  if (array.is_null()) return array;
+  std::vector<Value> elements = elements_of(Array(array));
+  std::ranges::replace_if(
+      elements, [&](Value element) { return compare(node.type.element(), element, old) == 0; }, replacement);
+  return Array::pack(elements, *context.arena, Array(array).lower_bound());
+}
+
 // NULL elements are left out, unless a third argument says how to write them.
 Value array_to_string(const Expression& node, EvaluationContext& context) {
   const Value array = node.argument(0).evaluate(context);
@@ -120,6 +131,12 @@ Routines array_routines() {
       {"array_position", {any_array, any_element}, int4, array_position, immutable, accepts_nulls},
       {"array_position", {any_array, any_element, int4}, int4, nullptr},
       {"array_prepend", {any_element, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_replace",
+       {any_array, any_element, any_element},
+       any_array,
+       array_replace,
+       immutable,
+       accepts_nulls},
       {"array_to_string", {any_array, text}, text, array_to_string, Stability::stable},
       {"array_to_string", {any_array, text, text}, text, array_to_string, Stability::stable, accepts_nulls},
       {"array_upper", {any_array, int4}, int4, strict<array_upper>},

@@ -102,6 +102,24 @@ int64_t make_date(int64_t year, int64_t month, int64_t day) {
   return checked_date(date_of(made));
 }
 
+Value make_interval(const Expression& call, EvaluationContext& context) {
+  constexpr std::array<Interval, 7> units{{{0, 0, months_per_year},
+                                           {0, 0, 1},
+                                           {0, 7},
+                                           {0, 1},
+                                           {micros_per_hour},
+                                           {micros_per_minute},
+                                           {micros_per_second}}};
+  Interval sum;
+  for (size_t i = 0; i < units.size(); ++i) {
+    const Value count = call.argument(i).evaluate(context);
+    if (count.is_null()) return count;
+    sum = add(sum, multiply(units.at(i),
+                            i + 1 == units.size() ? count.floating() : static_cast<double>(count.integer())));
+  }
+  return Value::of_interval(sum, *context.arena);
+}
+
 bool is_finite_interval(Value /*interval*/) { return true; }
 
 }  // namespace
@@ -138,6 +156,7 @@ Routines datetime_routines() {
       {"isfinite", {timestamp}, boolean, strict<is_finite_timestamp>},
       {"isfinite", {timestamp_tz}, boolean, strict<is_finite_timestamp>},
       {"isfinite", {TypeId::interval}, boolean, strict<is_finite_interval>},
+      {"make_interval", {int4, int4, int4, int4, int4, int4, float8}, TypeId::interval, make_interval},
       {"make_date", {int4, int4, int4}, TypeId::date, strict<make_date>},
       {"timezone", {text, timestamp_tz}, timestamp, strict<clock_in_zone>},
       {"timezone", {text, timestamp}, timestamp_tz, strict<instant_in_zone>},

@@ -278,6 +278,28 @@ void append_without_nulls(Json whole, size_t depth, std::string& out) {
   copy.finish();
 }
 
+// For json, which comes out without any spaces.
+void append_compact_without_nulls(Json whole, size_t depth, std::string& out) {
+  check_json_depth(depth);
+  if (whole.is_scalar()) return void(out += whole.text());
+  const bool is_object = whole.kind() == Json::Kind::object;
+  out += is_object ? '{' : '[';
+  std::string_view separator;
+  for (JsonParts parts(whole); parts.next();) {
+    if (is_object && parts.value().kind() == Json::Kind::null) continue;
+    out += std::exchange(separator, ",");
+    if (is_object) out.append(parts.key().text()) += ':';
+    append_compact_without_nulls(parts.value(), depth + 1, out);
+  }
+  out += is_object ? '}' : ']';
+}
+
+std::string json_strip_nulls(std::string_view whole) {
+  std::string out;
+  append_compact_without_nulls(Json(whole), 0, out);
+  return out;
+}
+
 std::string jsonb_strip_nulls(std::string_view whole) {
   std::string out;
   append_without_nulls(Json(whole), 0, out);
@@ -319,6 +341,7 @@ Routines jsonb_routines() {
       {"?|", {jsonb, texts}, boolean, strict<jsonb_has_keys<false>>},
       {"?&", {jsonb, texts}, boolean, strict<jsonb_has_keys<true>>},
       {"||", {jsonb, jsonb}, jsonb, strict<jsonb_concatenate>},
+      {"jsonb_concat", {jsonb, jsonb}, jsonb, strict<jsonb_concatenate>},
       {"-", {jsonb, text}, jsonb, strict<jsonb_without_key>},
       {"-", {jsonb, texts}, jsonb, strict<jsonb_without_keys>},
       {"-", {jsonb, int4}, jsonb, strict<jsonb_without_element>},
@@ -332,6 +355,7 @@ Routines jsonb_routines() {
       {"jsonb_pretty", {jsonb}, text, strict<jsonb_pretty>},
       {"jsonb_set", {jsonb, texts, jsonb}, jsonb, strict<jsonb_set>},
       {"jsonb_set", {jsonb, texts, jsonb, boolean}, jsonb, strict<jsonb_set_if>},
+      {"json_strip_nulls", {TypeId::json}, TypeId::json, strict<json_strip_nulls>},
       {"jsonb_strip_nulls", {jsonb}, jsonb, strict<jsonb_strip_nulls>},
   };
 }

@@ -10,7 +10,7 @@ namespace {
 
 constexpr auto families = std::to_array<std::string_view>(
     {"array_", "enum_", "has_", "inet", "json", "justify_", "lo_", "make_", "pg_", "pgp_", "range_",
-     "regexp_", "regr_", "to_", "ts_", "txid_", "xml"});
+     "regexp_", "regr_", "similarity", "word_similarity", "to_", "ts_", "txid_", "xml"});
 
 // From pg_proc in PostgreSQL 15, without the functions behind operators, types and indexes.
 constexpr std::string_view names =

@@ -12,6 +12,7 @@ struct ReferenceDef {
   char on_update;
   char on_delete;
   bool matches_full;
+  Identifiers set_on_delete;
 };
 
 // One that was written beside a column arrives with that column in `columns`.
@@ -28,6 +29,8 @@ struct ConstraintDef {
   const ReferenceDef* reference = nullptr;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  bool equates_nulls = false;
+  std::string_view index = {};  // USING INDEX.
 };
 
 struct IdentityDef {
@@ -42,9 +45,20 @@ struct ColumnDef {
   const Expr* default_value = nullptr;
   const IdentityDef* identity = nullptr;
   List<ConstraintDef> constraints;
+  bool is_generated = false;  // By `default_value`.
 };
 
-struct TableElement : OneOf<ColumnDef, ConstraintDef> {};
+struct LikeClause {
+  ObjectName table;
+  bool with_comments;
+  bool with_checks;
+  bool with_defaults;
+  bool with_generated;
+  bool with_identity;
+  bool with_indexes;
+};
+
+struct TableElement : OneOf<ColumnDef, ConstraintDef, LikeClause> {};
 
 // PARTITION BY.
 struct PartitionKeyDef {
@@ -97,6 +111,7 @@ struct CreateIndexStmt {
   bool unique;
   bool concurrently;
   bool if_not_exists;
+  bool equates_nulls = false;
 };
 
 struct ReindexStmt {
@@ -128,6 +143,17 @@ struct DropConstraint {
 
 struct ValidateConstraint {
   std::string_view constraint;
+};
+
+struct SetDeferrable {
+  std::string_view constraint;
+  bool is_deferrable;
+  bool is_initially_deferred;
+};
+
+struct DropExpression {
+  std::string_view column;
+  bool if_exists;
 };
 
 struct SetColumnType {
@@ -177,7 +203,7 @@ struct SetStorageOptions {
 
 struct AlterAction : OneOf<AddColumn, AddConstraint, DropColumn, DropConstraint, ValidateConstraint,
                            SetColumnType, SetColumnDefault, SetColumnNotNull, Rename, AddIdentity,
-                           SetIdentity, DropIdentity, SetStorageOptions> {};
+                           SetIdentity, DropIdentity, SetStorageOptions, SetDeferrable, DropExpression> {};
 
 // The word after DROP, ALTER or COMMENT ON.
 enum class ObjectType : uint8_t {
@@ -192,6 +218,7 @@ enum class ObjectType : uint8_t {
   function,
   procedure,
   routine,
+  aggregate,
   column,
   constraint
 };
@@ -259,6 +286,22 @@ struct AlterEnumStmt {
   std::optional<std::string_view> neighbour;
   bool is_after;
   bool if_not_exists;
+};
+
+struct RenameLabelStmt {
+  ObjectName type;
+  std::string_view old_label;
+  std::string_view new_label;
+};
+
+// CREATE RULE ... DO INSTEAD NOTHING, or DROP RULE.
+struct RuleStmt {
+  enum class Action : uint8_t { ignore_updates, ignore_deletes, drop };
+
+  Action action;
+  ObjectName table;
+  std::string_view rule;
+  bool is_lenient;  // OR REPLACE, or IF EXISTS.
 };
 
 struct CreateDomainStmt {

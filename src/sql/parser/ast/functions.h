@@ -41,6 +41,17 @@ struct CreateFunctionStmt {
   bool or_replace;
 };
 
+struct CreateAggregateStmt {
+  ObjectName name;
+  List<ParameterDef> parameters;
+  bool or_replace;
+  const TypeSource* state = nullptr;
+  ObjectName step = {};
+  ObjectName finish = {};
+  std::optional<std::string_view> initial = {};
+  std::string_view parallel = {};
+};
+
 struct AlterFunctionStmt {
   ObjectType type;
   ObjectName function;
@@ -72,6 +83,8 @@ struct CreateTriggerStmt {
   bool is_deferrable;
   bool is_initially_deferred;
   bool or_replace;
+  std::string_view old_table;
+  std::string_view new_table;
 };
 
 // Any statement about a trigger that exists.

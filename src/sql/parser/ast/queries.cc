@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/parser/ast/statements.h"
+
 namespace spillway::sql::ast {
 namespace {
 
@@ -45,6 +47,17 @@ OutputName name_of(const Expr* expr) {
 }
 
 }  // namespace
+
+const Expr* sole_expression(const Stmt& statement) {
+  const auto* select = statement.as<SelectStmt>();
+  if (select == nullptr || select->targets.size() != 1 || !select->from.empty() || select->with != nullptr ||
+      select->where != nullptr || select->having != nullptr || select->limit != nullptr ||
+      select->offset != nullptr || select->distinct || select->has_group_by() || !select->order_by.empty()) {
+    return nullptr;
+  }
+  const Expr* value = select->targets.front().value;
+  return value->is<Star>() ? nullptr : value;
+}
 
 std::string column_name(const SelectItem& item) {
   return item.alias.empty() ? name_of(item.value).text : std::string(item.alias);

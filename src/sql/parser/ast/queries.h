@@ -43,6 +43,7 @@ struct FunctionRef {
   const Expr* call;  // A FunctionCall, or the likes of CURRENT_SCHEMA and CAST.
   Alias alias;
   bool with_ordinality;
+  List<TypeName> column_types = {};  // Of a column definition list, whose names are those of the alias.
 };
 
 // CROSS JOIN is an inner join without a condition.
@@ -111,6 +112,9 @@ struct SelectStmt {
   const Expr* limit = nullptr;
   List<LockingClause> locking;
 };
+
+// The one expression of a SELECT that has nothing else, or null.
+const Expr* sole_expression(const Stmt& statement);
 
 // SET (a, b) = (1, 2) arrives as two of these.
 struct SetItem {

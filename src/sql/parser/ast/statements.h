@@ -12,16 +12,16 @@ struct Stmt
     : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, MergeStmt, CreateTableStmt, CreateIndexStmt,
             ReindexStmt, AlterTableStmt, AlterObjectStmt, CreateSequenceStmt, AlterSequenceStmt,
             CreateViewStmt, CreateTableAsStmt, CreateEnumStmt, AlterEnumStmt, CreateDomainStmt,
-            CreateSchemaStmt, CreateDatabaseStmt, DropDatabaseStmt, CommentStmt, DropStmt, TruncateStmt,
-            struct SetConstraintsStmt, struct CopyStmt, struct ExplainStmt, struct TransactionStmt,
-            struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt, struct ShowStmt,
-            struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct UnlistenStmt, CreateRoleStmt,
-            AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt, GrantRoleStmt, DropRoleStmt,
-            GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
+            RenameLabelStmt, RuleStmt, CreateSchemaStmt, CreateDatabaseStmt, DropDatabaseStmt, CommentStmt,
+            DropStmt, TruncateStmt, struct SetConstraintsStmt, struct CopyStmt, struct ExplainStmt,
+            struct TransactionStmt, struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt,
+            struct ShowStmt, struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct ChannelStmt,
+            CreateRoleStmt, AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt, GrantRoleStmt,
+            DropRoleStmt, GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
             struct PrepareStmt, struct ExecuteStmt, struct CreateFunctionStmt, struct AlterFunctionStmt,
-            struct DoStmt, struct CallStmt, struct CreateCompositeStmt, struct CreateTriggerStmt,
-            struct AlterTriggerStmt, struct PublicationStmt, struct ReplicaIdentityStmt, struct RefusedStmt> {
-};
+            struct CreateAggregateStmt, struct DoStmt, struct CallStmt, struct CreateCompositeStmt,
+            struct CreateTriggerStmt, struct AlterTriggerStmt, struct PublicationStmt,
+            struct ReplicaIdentityStmt, struct RefusedStmt> {};
 
 struct PublicationStmt {
   enum class Action : uint8_t { create, add_tables, drop_tables, set, drop, set_owner };
@@ -161,7 +161,13 @@ struct DiscardStmt {
   Kind kind;
 };
 
-struct UnlistenStmt {};
+struct ChannelStmt {
+  enum class Kind : uint8_t { listen, unlisten, notify };
+
+  Kind kind;
+  std::string_view channel;  // Empty for all.
+  std::string_view payload = {};
+};
 
 // ALTER SYSTEM, ALTER DATABASE or ALTER ROLE, with SET or RESET.
 struct SetDefaultStmt {
@@ -177,6 +183,7 @@ struct SetDefaultStmt {
 struct CreateExtensionStmt {
   std::string_view name;
   std::string_view tag = "CREATE EXTENSION";
+  bool if_exists = false;
 };
 
 // The grammar accepts it, but the tree has no place for some part of it. The error is raised only when the

@@ -20,8 +20,7 @@ ast::ConstraintDef::Kind kind_of(PgQuery__ConstrType type) {
       return ast::ConstraintDef::Kind::foreign_key;
     case PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION:
       unsupported("EXCLUDE");
-    case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
-      unsupported("a generated column");
+
     default:
       unsupported("DEFERRABLE");
   }
@@ -50,7 +49,12 @@ ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
     if (node.node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
       return make<ast::TableElement>(constraint(*node.constraint));
     }
-    reject(node.node_case != PG_QUERY__NODE__NODE_COLUMN_DEF, "CREATE TABLE ... LIKE");
+    if (node.node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
+      const auto has_bit = [&](int place) { return (node.table_like_clause->options >> place & 1) != 0; };
+      return make<ast::TableElement>(ast::LikeClause{table_name(*node.table_like_clause->relation),
+                                                     has_bit(0), has_bit(2), has_bit(3), has_bit(4),
+                                                     has_bit(5), has_bit(6)});
+    }
     return make<ast::TableElement>(column_definition(*node.column_def));
   };
   return {new_relation_name(*raw.relation),
@@ -106,8 +110,10 @@ ast::ColumnDef Transformer::with_clauses(ast::ColumnDef made, RawNodes clauses) 
       case PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL:
         declare_not_null(made, clause.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL);
         break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
       case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
         require_no_default(made);
+        made.is_generated = clause.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED;
         made.default_value = child(clause.raw_expr);
         break;
       case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
@@ -139,11 +145,8 @@ ast::ConstraintDef Transformer::constraint(const PgQuery__Constraint& raw, std::
   const ast::ConstraintDef::Kind kind = kind_of(raw.contype);
   const bool refers = kind == ast::ConstraintDef::Kind::foreign_key;
   reject(raw.deferrable && !refers, "DEFERRABLE on anything but a foreign key");
-  reject(raw.n_fk_del_set_cols > 0, "a list of columns for SET NULL or SET DEFAULT");
-  reject(raw.nulls_not_distinct, "NULLS NOT DISTINCT");
-
   reject(raw.is_no_inherit, "NO INHERIT");
-  reject(is_given(raw.indexname) || is_given(raw.indexspace), "USING INDEX");
+  reject(is_given(raw.indexspace), "TABLESPACE");
   return {
       .kind = kind,
       .name = text(raw.conname),
@@ -157,9 +160,12 @@ ast::ConstraintDef Transformer::constraint(const PgQuery__Constraint& raw, std::
       .reference = !refers ? nullptr
                            : arena_.make(ast::ReferenceDef{
                                  table_name(*raw.pktable), identifiers(nodes(raw.pk_attrs, raw.n_pk_attrs)),
-                                 *raw.fk_upd_action, *raw.fk_del_action, *raw.fk_matchtype == 'f'}),
+                                 *raw.fk_upd_action, *raw.fk_del_action, *raw.fk_matchtype == 'f',
+                                 identifiers(nodes(raw.fk_del_set_cols, raw.n_fk_del_set_cols))}),
       .is_deferrable = raw.deferrable != 0,
-      .is_initially_deferred = raw.initdeferred != 0};
+      .is_initially_deferred = raw.initdeferred != 0,
+      .equates_nulls = raw.nulls_not_distinct != 0,
+      .index = text(raw.indexname)};
 }
 
 ast::Expr Transformer::index_key(const PgQuery__IndexElem& element) {
@@ -168,7 +174,6 @@ ast::Expr Transformer::index_key(const PgQuery__IndexElem& element) {
 }
 
 ast::CreateIndexStmt Transformer::create_index(const PgQuery__IndexStmt& raw) {
-  reject(raw.nulls_not_distinct, "NULLS NOT DISTINCT");
   reject(is_given(raw.table_space), "TABLESPACE");
   const auto item = [&](const RawNode& node) {
     const PgQuery__IndexElem& element = *node.index_elem;
@@ -192,7 +197,8 @@ ast::CreateIndexStmt Transformer::create_index(const PgQuery__IndexStmt& raw) {
           .storage_options = options(nodes(raw.options, raw.n_options)),
           .unique = raw.unique != 0,
           .concurrently = raw.concurrent != 0,
-          .if_not_exists = raw.if_not_exists != 0};
+          .if_not_exists = raw.if_not_exists != 0,
+          .equates_nulls = raw.nulls_not_distinct != 0};
 }
 
 ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
@@ -259,6 +265,17 @@ ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command
       return make<AlterAction>(set_identity(name, items_of(*command.def)));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       return make<AlterAction>(ast::DropIdentity{name, missing_ok});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint: {
+      const PgQuery__Constraint& raw = *command.def->constraint;
+      return make<AlterAction>(
+          ast::SetDeferrable{text(raw.conname), raw.deferrable != 0, raw.initdeferred != 0});
+    }
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return make<AlterAction>(ast::DropExpression{name, missing_ok});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:  // Every table is logged, which is more than UNLOGGED asks
+                                                    // for.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      return make<AlterAction>(ast::SetStorageOptions{});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return make<AlterAction>(ast::SetStorageOptions{options(items_of(*command.def))});

@@ -25,7 +25,7 @@ constexpr std::pair<std::string_view, std::string_view> sql_words[] = {
     {"CREATE TABLE SPACE", "CREATE TABLESPACE"},
     {"CREATE TRIG", "CREATE TRIGGER"},
     {"CURRENT OF EXPR", "WHERE CURRENT OF"},
-    {"DEFINE", "CREATE AGGREGATE, COLLATION, OPERATOR, TEXT SEARCH or TYPE"},
+
     {"MATVIEW", "MATERIALIZED VIEW"},
     {"NAMED ARG EXPR", "a named argument"},
     {"RANGE TABLE FUNC", "XMLTABLE"},

@@ -2,6 +2,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/parser/transformer/feature_names.h"
 #include "sql/parser/transformer/transformer.h"
 #include "sql/types/error.h"
 
@@ -39,6 +40,8 @@ std::optional<ast::Stmt> Transformer::function_statement(const RawNode& node) {
                                                     function_name(*raw.func),
                                                     function_options(nodes(raw.actions, raw.n_actions))});
     }
+    case PG_QUERY__NODE__NODE_DEFINE_STMT:
+      return make<ast::Stmt>(create_aggregate(*node.define_stmt));
     case PG_QUERY__NODE__NODE_DO_STMT:
       return make<ast::Stmt>(ast::DoStmt{options(nodes(node.do_stmt->args, node.do_stmt->n_args))});
     case PG_QUERY__NODE__NODE_CALL_STMT:
@@ -94,10 +97,42 @@ ast::CreateFunctionStmt Transformer::create_function(const PgQuery__CreateFuncti
           .or_replace = raw.replace != 0};
 }
 
+ast::CreateAggregateStmt Transformer::create_aggregate(const PgQuery__DefineStmt& raw) {
+  if (raw.kind != PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE)
+    unsupported("this form of CREATE " + feature_name(raw.kind));
+  reject(raw.oldstyle || items_of(*raw.args[0]).empty() || raw.args[1]->integer->ival >= 0,
+         "an aggregate with BASETYPE, with ORDER BY or without arguments");
+  ast::CreateAggregateStmt made{object_name(nodes(raw.defnames, raw.n_defnames)),
+                                parameters(items_of(*raw.args[0])), raw.replace != 0};
+  for (const RawNode* node : nodes(raw.definition, raw.n_definition)) {
+    const std::string_view option = node->def_elem->defname;
+    const RawNode* value = node->def_elem->arg;
+    const bool is_name = value != nullptr && value->node_case == PG_QUERY__NODE__NODE_TYPE_NAME;
+    if (is_name && option == "stype") {
+      made.state = arena_.make(type_source(*value->type_name));
+    } else if (is_name && (option == "sfunc" || option == "finalfunc")) {
+      (option == "sfunc" ? made.step : made.finish) = type_name(*value->type_name).name;
+    } else if (value != nullptr && option == "initcond") {
+      made.initial = constant_text(*value);
+    } else if (value != nullptr && option == "parallel") {
+      made.parallel = constant_text(*value);
+    } else {
+      unsupported(fmt::format("the option {} of an aggregate", option));
+    }
+  }
+  return made;
+}
+
 ast::CreateTriggerStmt Transformer::create_trigger(const PgQuery__CreateTrigStmt& raw) {
   constexpr int instead_of = 64;
   reject(raw.timing == instead_of, "an INSTEAD OF trigger");
-  reject(raw.n_transition_rels > 0, "a trigger with transition tables");
+  std::array<std::string_view, 2> tables;
+  for (const RawNode* node : nodes(raw.transition_rels, raw.n_transition_rels)) {
+    const PgQuery__TriggerTransition& named = *node->trigger_transition;
+    reject(!named.is_table, "naming a ROW in REFERENCING");
+    if (!std::exchange(tables.at(named.is_new ? 1 : 0), text(named.name)).empty() || tables[0] == tables[1])
+      fail(sqlstate::invalid_object_definition, "a transition table or its name is given more than once");
+  }
   reject(raw.constrrel != nullptr, "FROM in a constraint trigger");
   return {.name = text(raw.trigname),
           .table = table_name(*raw.relation),
@@ -109,7 +144,9 @@ ast::CreateTriggerStmt Transformer::create_trigger(const PgQuery__CreateTrigStmt
           .is_constraint = raw.isconstraint != 0,
           .is_deferrable = raw.deferrable != 0,
           .is_initially_deferred = raw.initdeferred != 0,
-          .or_replace = raw.replace != 0};
+          .or_replace = raw.replace != 0,
+          .old_table = tables[0],
+          .new_table = tables[1]};
 }
 
 ast::ObjectName Transformer::function_name(const PgQuery__ObjectWithArgs& raw) {

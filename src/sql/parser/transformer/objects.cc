@@ -46,6 +46,8 @@ ObjectType Transformer::object_type(PgQuery__ObjectType type, std::string_view v
       return ObjectType::procedure;
     case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE:
       return ObjectType::routine;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE:
+      return ObjectType::aggregate;
     case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
       return ObjectType::column;
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
@@ -62,13 +64,23 @@ Stmt Transformer::object_statement(const RawNode& node) {
     case PG_QUERY__NODE__NODE_DROP_STMT:
       if (const PgQuery__DropStmt& raw = *node.drop_stmt;
           raw.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION && raw.n_objects == 1) {
-        return make<Stmt>(ast::CreateExtensionStmt{any_name(*raw.objects[0]).name, "DROP EXTENSION"});
+        return make<Stmt>(
+            ast::CreateExtensionStmt{any_name(*raw.objects[0]).name, "DROP EXTENSION", raw.missing_ok != 0});
+      }
+      if (const PgQuery__DropStmt& raw = *node.drop_stmt;
+          raw.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_RULE) {
+        const RawNodes parts = items_of(*raw.objects[0]);
+        return make<Stmt>(ast::RuleStmt{ast::RuleStmt::Action::drop,
+                                        object_name(parts.first(parts.size() - 1)),
+                                        text(string_of(*parts.back())), raw.missing_ok != 0});
       }
       return make<Stmt>(drop(*node.drop_stmt));
     case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
     case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
     case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
       return type_statement(node);
+    case PG_QUERY__NODE__NODE_RULE_STMT:
+      return make<Stmt>(create_rule(*node.rule_stmt));
     case PG_QUERY__NODE__NODE_VIEW_STMT:
       return make<Stmt>(create_view(*node.view_stmt));
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
@@ -150,8 +162,9 @@ Stmt Transformer::type_statement(const RawNode& node) {
       const PgQuery__AlterEnumStmt& raw = *node.alter_enum_stmt;
       // The library gives an empty label like an absent one. Only a RENAME is neither after nor before any.
       const bool has_neighbour = is_given(raw.new_val_neighbor);
-      reject(is_given(raw.old_val) || (!has_neighbour && !raw.new_val_is_after),
-             "ALTER TYPE ... RENAME VALUE");
+      if (is_given(raw.old_val) || (!has_neighbour && !raw.new_val_is_after))
+        return make<Stmt>(ast::RenameLabelStmt{object_name(nodes(raw.type_name, raw.n_type_name)),
+                                               text(raw.old_val), text(raw.new_val)});
       return make<Stmt>(
           ast::AlterEnumStmt{object_name(nodes(raw.type_name, raw.n_type_name)), text(raw.new_val),
                              has_neighbour ? std::optional(text(raw.new_val_neighbor)) : std::nullopt,
@@ -194,6 +207,16 @@ ast::DropStmt Transformer::drop(const PgQuery__DropStmt& raw) {
   const auto name = [&](const RawNode& node) { return any_name(node); };
   return {type, each(nodes(raw.objects, raw.n_objects), name), raw.missing_ok != 0, raw.concurrent != 0,
           raw.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE};
+}
+
+ast::RuleStmt Transformer::create_rule(const PgQuery__RuleStmt& raw) {
+  using enum ast::RuleStmt::Action;
+  const bool is_update = raw.event == PG_QUERY__CMD_TYPE__CMD_UPDATE;
+  reject(!raw.instead || raw.n_actions > 0 || raw.where_clause != nullptr ||
+             (!is_update && raw.event != PG_QUERY__CMD_TYPE__CMD_DELETE),
+         "a rule other than ON UPDATE or ON DELETE ... DO INSTEAD NOTHING");
+  return {is_update ? ignore_updates : ignore_deletes, table_name(*raw.relation), text(raw.rulename),
+          raw.replace != 0};
 }
 
 ast::CreateViewStmt Transformer::create_view(const PgQuery__ViewStmt& raw) {

@@ -166,9 +166,15 @@ ast::FromItem Transformer::from_item(const RawNode& node) {
     }
     case PG_QUERY__NODE__NODE_RANGE_FUNCTION: {
       const PgQuery__RangeFunction& raw = *node.range_function;
-      reject(raw.is_rowsfrom || raw.n_coldeflist > 0, "ROWS FROM or a column definition list");
-      return make<ast::FromItem>(ast::FunctionRef{child(items_of(*raw.functions[0]).front()),
-                                                  alias(raw.alias), raw.ordinality != 0});
+      reject(raw.is_rowsfrom, "ROWS FROM");
+      const RawNodes columns = nodes(raw.coldeflist, raw.n_coldeflist);
+      ast::Alias named = alias(raw.alias);
+      if (!columns.empty())
+        named.columns =
+            each(columns, [&](const RawNode& column) { return text(column.column_def->colname); });
+      return make<ast::FromItem>(ast::FunctionRef{
+          child(items_of(*raw.functions[0]).front()), named, raw.ordinality != 0,
+          each(columns, [&](const RawNode& column) { return column_definition(*column.column_def).type; })});
     }
     case PG_QUERY__NODE__NODE_JOIN_EXPR:
       return join(*node.join_expr);

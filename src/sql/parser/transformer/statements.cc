@@ -125,7 +125,15 @@ Stmt Transformer::statement(const RawNode& node) {
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       return make<Stmt>(ast::DiscardStmt{kind_of(node.discard_stmt->target)});
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
-      return make<Stmt>(ast::UnlistenStmt{});
+      return make<Stmt>(
+          ast::ChannelStmt{ast::ChannelStmt::Kind::unlisten, text(node.unlisten_stmt->conditionname)});
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+      return make<Stmt>(
+          ast::ChannelStmt{ast::ChannelStmt::Kind::listen, text(node.listen_stmt->conditionname)});
+    case PG_QUERY__NODE__NODE_NOTIFY_STMT:
+      return make<Stmt>(ast::ChannelStmt{ast::ChannelStmt::Kind::notify,
+                                         text(node.notify_stmt->conditionname),
+                                         text(node.notify_stmt->payload)});
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT: {
       const PgQuery__AlterRoleSetStmt& raw = *node.alter_role_set_stmt;
       return make<Stmt>(ast::SetDefaultStmt{ast::SetDefaultStmt::Target::role, role_name(raw.role),

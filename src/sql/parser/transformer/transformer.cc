@@ -21,7 +21,6 @@ ast::ObjectName Transformer::table_name(const PgQuery__RangeVar& table) {
 }
 
 ast::ObjectName Transformer::new_relation_name(const PgQuery__RangeVar& relation) {
-  reject(*relation.relpersistence == 'u', "UNLOGGED");
   ast::ObjectName name = table_name(relation);
   if (*relation.relpersistence != 't') return name;
   if (!name.schema.empty() && name.schema != "pg_temp")

@@ -103,6 +103,7 @@ class Transformer {
   ast::Stmt type_statement(const RawNode& node);
   ast::Stmt rename(const PgQuery__RenameStmt& raw);
   ast::DropStmt drop(const PgQuery__DropStmt& raw);
+  ast::RuleStmt create_rule(const PgQuery__RuleStmt& raw);
   ast::CreateViewStmt create_view(const PgQuery__ViewStmt& raw);
   ast::CreateTableAsStmt create_table_as(const PgQuery__IntoClause& into, const RawNode& query,
                                          bool if_not_exists);
@@ -123,6 +124,7 @@ class Transformer {
   std::optional<ast::Stmt> function_statement(const RawNode& node);
   std::optional<ast::AlterTriggerStmt> trigger_change(const RawNode& node);
   ast::CreateFunctionStmt create_function(const PgQuery__CreateFunctionStmt& raw);
+  ast::CreateAggregateStmt create_aggregate(const PgQuery__DefineStmt& raw);
   ast::CreateTriggerStmt create_trigger(const PgQuery__CreateTrigStmt& raw);
   ast::ObjectName function_name(const PgQuery__ObjectWithArgs& raw);
   ast::List<ast::ParameterDef> parameters(RawNodes list);

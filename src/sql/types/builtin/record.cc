@@ -108,7 +108,7 @@ void append_record_key(Type /*type*/, Value value, std::string& key) {
   key.push_back(0);
 }
 
-// Only the keys of indexes are taken apart, and no column is a record.
+// Only the keys of indexes are taken apart, and none holds a record.
 size_t record_key_size(Type /*type*/, Bytes /*key*/, char /*flip*/) { UNREACHABLE(); }
 
 constexpr TypeOrder record_order{compare_records, append_record_key, record_key_size,

@@ -49,6 +49,8 @@ constexpr const TypeDescriptor* find_descriptor(TypeId id) {
       return &oid_descriptor;
     case TypeId::record:
       return &record_descriptor;
+    case TypeId::refcursor:
+      return &refcursor_descriptor;
     case TypeId::regclass:
       return &regclass_descriptor;
     case TypeId::regnamespace:

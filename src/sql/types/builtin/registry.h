@@ -25,6 +25,7 @@ extern const TypeDescriptor numeric_descriptor;
 extern const TypeDescriptor oid_descriptor;
 extern const TypeDescriptor pg_lsn_descriptor;
 extern const TypeDescriptor record_descriptor;
+extern const TypeDescriptor refcursor_descriptor;
 extern const TypeDescriptor regclass_descriptor;
 extern const TypeDescriptor regnamespace_descriptor;
 extern const TypeDescriptor regproc_descriptor;

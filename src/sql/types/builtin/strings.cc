@@ -114,6 +114,15 @@ constexpr TypeDescriptor text_descriptor{
     .storage = Storage::sized,
 };
 
+constexpr TypeDescriptor refcursor_descriptor = [] {
+  TypeDescriptor made = text_descriptor;
+  made.internal_name = made.sql_name = "refcursor";
+  made.array_oid = 2201;
+  made.category = TypeCategory::other;
+  made.is_preferred = false;
+  return made;
+}();
+
 constexpr TypeDescriptor varchar_descriptor{
     .internal_name = "varchar",
     .sql_name = "character varying",

@@ -1,0 +1,111 @@
+#include "sql/executor/notifications.h"
+
+#include <algorithm>
+
+#include "base/memory_account.h"
+#include "base/units.h"
+#include "sql/types/error.h"
+#include "sql/types/name.h"
+
+namespace spillway::sql {
+
+void NotificationQueue::trim() {
+  constexpr size_t most_bytes = 16 * MiB;
+  while (!entries_.empty() && (entries_.front().readers_left == 0 || bytes_ > most_bytes)) {
+    const Entry& oldest = entries_.front();
+    ++first_;
+    if (oldest.readers_left > 0)
+      channels_.at({oldest.database, oldest.notification.channel}).lost_before = first_;
+    bytes_ -= oldest.bytes();
+    entries_.pop_front();
+  }
+}
+
+Notifier::~Notifier() {
+  const auto refusal = MemoryRefusal::forbidden();
+  const std::lock_guard held(queue_.mutex_);
+  unlisten({});
+}
+
+void Notifier::request(Verb verb, std::string_view channel, std::string_view payload) {
+  constexpr size_t payload_limit_bytes = 8000;
+  if (verb == Verb::notify) {
+    if (channel.empty() || channel.size() > max_name_bytes)
+      fail(sqlstate::invalid_parameter_value, "channel name is empty or too long");
+    if (payload.size() >= payload_limit_bytes)
+      fail(sqlstate::invalid_parameter_value, "payload string too long");
+    if (distinct_.contains({channel, payload})) return;
+  }
+  const Request& added = requests_.emplace_back(verb, std::string(channel), std::string(payload));
+  if (verb == Verb::notify) distinct_.emplace(added.channel, added.payload);
+}
+
+void Notifier::keep_first(size_t count) {
+  for (; requests_.size() > count; requests_.pop_back()) {
+    if (const Request& last = requests_.back(); last.verb == Verb::notify)
+      distinct_.erase({last.channel, last.payload});
+  }
+}
+
+void Notifier::publish(LogPosition commit) {
+  const ChargedTo nobody(nullptr);  // The queue has a bound of its own, and outlives the sender.
+  const std::lock_guard held(queue_.mutex_);
+  if (!is_listening()) next_ = queue_.end_;
+  for (const auto& [verb, channel, payload] : requests_) {
+    if (verb == Verb::unlisten) unlisten(channel);
+    if (verb == Verb::listen && since_.try_emplace(channel, queue_.end_).second)
+      ++queue_.channels_[{database_, channel}].listeners;
+  }
+  for (const auto& [verb, channel, payload] : requests_) {
+    const auto heard = queue_.channels_.find({database_, channel});
+    if (verb != Verb::notify || heard == queue_.channels_.end()) continue;
+    queue_.entries_.push_back({{channel, payload, backend_id_}, database_, commit, heard->second.listeners});
+    queue_.bytes_ += queue_.entries_.back().bytes();
+    ++queue_.end_;
+    queue_.trim();
+  }
+  own_commit_ = commit;
+}
+
+void Notifier::unlisten(std::string_view channel) {
+  const auto goes = [&](std::string_view own) { return channel.empty() || own == channel; };
+  for (uint64_t number = std::max(next_, queue_.first_); is_listening() && number < queue_.end_; ++number) {
+    NotificationQueue::Entry& entry = queue_.entries_[number - queue_.first_];
+    if (goes(entry.notification.channel) && is_for_me(entry, number)) --entry.readers_left;
+  }
+  std::erase_if(since_, [&](const auto& own) {
+    const auto shared = queue_.channels_.find({database_, own.first});
+    if (goes(own.first) && --shared->second.listeners == 0) queue_.channels_.erase(shared);
+    return goes(own.first);
+  });
+  queue_.trim();
+}
+
+bool Notifier::is_for_me(const NotificationQueue::Entry& entry, uint64_t number) const {
+  const auto own = since_.find(entry.notification.channel);
+  return entry.database == database_ && own != since_.end() && own->second <= number;
+}
+
+std::optional<std::vector<Notification>> Notifier::take(absl::FunctionRef<bool(LogPosition)> is_durable) {
+  constexpr size_t most_bytes = 32 * KiB;
+  const std::lock_guard held(queue_.mutex_);
+  for (const auto& [channel, since] : since_) {
+    if (next_ < queue_.first_ &&
+        queue_.channels_.at({database_, channel}).lost_before > std::max(since, next_))
+      return std::nullopt;
+  }
+  std::vector<Notification> taken;
+  size_t bytes = 0;
+  for (next_ = std::max(next_, queue_.first_); next_ < queue_.end_ && bytes < most_bytes; ++next_) {
+    NotificationQueue::Entry& entry = queue_.entries_[next_ - queue_.first_];
+    if (!is_for_me(entry, next_)) continue;
+    if (entry.position > own_commit_ && !is_durable(entry.position)) break;
+    taken.push_back(entry.notification);
+    bytes += entry.bytes();
+    --entry.readers_left;
+  }
+  queue_.trim();
+  return taken;
+}
+
+}  // namespace spillway::sql

@@ -1,0 +1,104 @@
+// LISTEN and NOTIFY (journal/what-other-schemas-lacked.md). As in PostgreSQL, nothing of it is stored.
+//   NO1. A notification is published before its commit releases any lock, so listeners get those of one row
+//   in order. NO2. It is delivered only once that commit is durable (R5), and only between a listener's
+//   transactions. NO3. No listener holds up a sender. One that falls so far behind that it would miss any is
+//   told so.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "spillway/transaction.h"
+#include "sql/catalog/object.h"
+
+namespace spillway::sql {
+
+struct Notification {
+  std::string channel;
+  std::string payload;
+  int32_t sender = 0;
+};
+
+// Those of all sessions that some listener has yet to get. Any thread may use it, through its own Notifier.
+class NotificationQueue {
+ private:
+  friend class Notifier;
+  using ChannelKey = std::pair<ObjectId, std::string>;  // With its database.
+
+  struct Channel {
+    size_t listeners = 0;
+    uint64_t lost_before = 0;  // The number after that of its last entry that was dropped unread.
+  };
+  struct Entry {
+    size_t bytes() const { return sizeof(Entry) + notification.channel.size() + notification.payload.size(); }
+
+    Notification notification;
+    ObjectId database;
+    LogPosition position;
+    size_t readers_left;
+  };
+
+  void trim();
+
+  std::mutex mutex_;
+  std::map<ChannelKey, Channel> channels_;
+  std::deque<Entry> entries_;
+  uint64_t first_ = 0;  // The number of the first entry.
+  std::atomic<uint64_t> end_ = 0;
+  size_t bytes_ = 0;
+};
+
+// One session's side.
+class Notifier {
+ public:
+  enum class Verb : uint8_t { listen, unlisten, notify };
+
+  Notifier(NotificationQueue& queue, ObjectId database, int32_t backend_id)
+      : queue_(queue), database_(database), backend_id_(backend_id) {}
+  Notifier(const Notifier&) = delete;
+  Notifier& operator=(const Notifier&) = delete;
+  ~Notifier();
+
+  // It takes effect if the transaction commits. To unlisten, an empty channel stands for all.
+  void request(Verb verb, std::string_view channel, std::string_view payload = {});
+  size_t requests() const { return requests_.size(); }
+  void keep_first(size_t count);
+  void publish(LogPosition commit);
+
+  bool is_listening() const { return !since_.empty(); }
+  bool may_have_news() const {
+    return is_listening() && next_ != queue_.end_.load(std::memory_order_relaxed);
+  }
+  // Takes some. Those of the session's own commits count as durable, since any reply waits for these. Nothing
+  // for NO3.
+  std::optional<std::vector<Notification>> take(absl::FunctionRef<bool(LogPosition)> is_durable);
+
+ private:
+  struct Request {
+    Verb verb;
+    std::string channel;
+    std::string payload;
+  };
+
+  void unlisten(std::string_view channel);
+  bool is_for_me(const NotificationQueue::Entry& entry, uint64_t number) const;
+
+  NotificationQueue& queue_;
+  const ObjectId database_;
+  const int32_t backend_id_;
+  std::deque<Request> requests_;
+  std::set<std::pair<std::string_view, std::string_view>> distinct_;  // The notifications among them.
+  std::map<std::string, uint64_t, std::less<>>
+      since_;  // Its channels, each with the first entry that it may get.
+  uint64_t next_ = 0;
+  LogPosition own_commit_{};
+};
+
+}  // namespace spillway::sql

@@ -1,0 +1,20 @@
+// An index is computed without a session, so it can call a user's function only by taking in its body. That
+// must be one immutable expression in SQL, of built-in parts.
+//   IL1. Such a function cannot be changed while an index uses it, so the index's entries stay right (I4).
+//   IL2. A statement takes in the body too, and so is recognised as asking for what the index holds.
+#pragma once
+
+#include "sql/catalog/stored_function.h"
+#include "sql/planner/planner.h"
+
+namespace spillway::sql {
+
+// By its attributes. Its body may still not do.
+bool may_be_inlined(const StoredFunction& function);
+bool is_used_by_index(const Schema& schema, const StoredFunction& function);
+
+// With the body in place of each call that `wants` it, and that can have it.
+const Expression* inline_calls(const Expression& root, Planner& planner,
+                               absl::FunctionRef<bool(const StoredFunction&)> wants);
+
+}  // namespace spillway::sql
