@@ -19,6 +19,7 @@ const Samples samples[] = {
     {TypeId::int8,
      {"-9223372036854775808", "-65537", "-65536", "-257", "-256", "-2", "-1", "0", "1", "255", "256",
       "9223372036854775807"}},
+    {TypeId::refcursor, {"", "a", "b"}},
     {TypeId::text, {"", "a", "a ", "a\x01", "ab", "b", "é"}},
     {TypeId::bpchar, {"", "a", "a  ", "a\x01", "ab"}},
     {TypeId::bytea,

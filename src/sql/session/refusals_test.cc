@@ -90,6 +90,17 @@ INSTANTIATE_TEST_SUITE_P(
         "CREATE UNIQUE INDEX ON t (code)", "DROP INDEX by_n", "ALTER TABLE t ADD m int DEFAULT 7, DROP code",
         "ALTER TABLE t ALTER id TYPE bigint", "ALTER TABLE t ADD CHECK (id < 9)", "ALTER TABLE t RENAME TO u",
         "TRUNCATE t",
+        "ALTER TABLE t ADD m int GENERATED ALWAYS AS (n * 2) STORED UNIQUE NULLS NOT DISTINCT; CREATE TABLE "
+        "u (LIKE t INCLUDING ALL); UPDATE t SET n = n + 5",
+        "LISTEN c; SELECT count(pg_notify('c', repeat(code, 30))) FROM t",
+        "CREATE FUNCTION f(anyelement, anyelement) RETURNS anyelement STRICT LANGUAGE sql AS 'SELECT $2'; "
+        "CREATE AGGREGATE last(anyelement) (sfunc = f, stype = anyelement); SELECT last(repeat(code, 30)) "
+        "FROM t",
+        "DO $$DECLARE c CURSOR FOR TABLE t; r record; BEGIN OPEN c; FETCH c INTO r; CLOSE c; DELETE FROM t "
+        "WHERE id = r.id; END$$",
+        "CREATE TABLE u (was text); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT "
+        "INTO u SELECT code FROM o; RETURN NULL; END'; CREATE TRIGGER a AFTER DELETE ON t REFERENCING OLD "
+        "TABLE o EXECUTE FUNCTION f(); DELETE FROM t",
         "CREATE FUNCTION f(int DEFAULT 1) RETURNS SETOF t LANGUAGE plpgsql SET lock_timeout = 5 AS 'DECLARE "
         "r record; BEGIN FOR r IN SELECT * FROM t WHERE id > $1 LOOP r.code := repeat(r.code, 30); UPDATE t "
         "SET code = r.code WHERE id = r.id; RETURN NEXT r; END LOOP; END'; SELECT * FROM f()",
