@@ -1,9 +1,11 @@
 #include "storage/extents/redo_buffer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/latch.h"
+#include "base/preload.h"
 
 namespace spillway::storage {
 namespace {
@@ -169,15 +171,32 @@ void RedoBuffer::collect_without_index(Slot slot, PageHistory& history) const {
   if (!redo.empty()) history.add_older({kind, redo});
 }
 
-void RedoBuffer::prefetch_all() const {
-  for (const auto& chunk : chunks_) {
-    for (size_t offset = 0; offset < chunk_bytes; offset += cache_line_bytes) {
-      __builtin_prefetch(chunk->data() + offset);
+void RedoBuffer::prefetch_chains(Slot first) const {
+  const auto prefetch_at = [this](size_t offset) {
+    if (offset < stream_bytes_) preload_shared(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes);
+  };
+  absl::InlinedVector<Chain, chains_prefetched_together> rests;
+  for (Slot slot = first; slot < chains_.size() && slot - first < chains_prefetched_together; ++slot) {
+    if (chains_[slot].bytes > 0) prefetch_at(rests.emplace_back(chains_[slot]).last);
+  }
+  while (!rests.empty()) {
+    size_t unfinished = 0;
+    for (const Chain rest : rests) {
+      const Link link = link_at(rest.last);
+      prefetch_at(rest.last + sizeof link + link.size / 2);
+      prefetch_at(rest.last + sizeof link + link.size - 1);
+      if (link.size == rest.bytes) continue;
+      prefetch_at(link.previous);
+      rests[unfinished++] = {.last = link.previous, .bytes = rest.bytes - link.size};
     }
+    rests.resize(unfinished);
   }
 }
 
 RedoBuffer::Link RedoBuffer::link_at(size_t offset) const {
+  if (offset % chunk_bytes + sizeof(Link) <= chunk_bytes) [[likely]] {
+    return load<Link>(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes);
+  }
   Link link;
   copy_out(offset, sizeof link, reinterpret_cast<char*>(&link));
   return link;

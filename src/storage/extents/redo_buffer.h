@@ -37,7 +37,10 @@ class RedoBuffer {
 
   void collect(Slot slot, PageHistory& history) const;
   // Reading the stream in order is far cheaper than missing on each link.
-  void prefetch_all() const;
+  // Before collecting the pages from `first` on. Each link of a chain is a cache miss that tells where the
+  // next is, so this follows many chains in step.
+  static constexpr Slot chains_prefetched_together = 32;
+  void prefetch_chains(Slot first) const;
   // Before add(): first the buffer itself, and then where it will write.
   void prefetch() const {
     __builtin_prefetch(&layout_);
