@@ -90,7 +90,7 @@ class CheckedPage::Inspection {
     if (!check(copy_.blocks_of(fences.lower) | copy_.blocks_of(fences.upper))) return std::nullopt;
     const auto [first, end] = page_.candidates_for(key);
     if (!check(copy_.blocks_of_slots(first, end))) return std::nullopt;
-    const Page::Position position = page_.search(key);
+    const Page::Position position = page_.search(key, {first, end});
     const size_t index = position.index;
     if (index > 0 && (!check_key(index - 1) || page::compare_keys(page_.key(index - 1), key) >= 0)) {
       return std::nullopt;
