@@ -1,6 +1,7 @@
 #include "btree/batch_writer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "btree/access/leaf_redo.h"
@@ -43,11 +44,9 @@ void preload_coming_leaves(std::span<const BatchPlan::Run> runs, std::span<const
 
 Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
-  ASSIGN_OR_RETURN(const std::optional<Lsn> short_end, try_short_batch(workshop_, merger_, batch, validator));
-  if (short_end) [[likely]] {
-    workshop_.short_batches.add();
-    return *short_end;
-  }
+  ShortBatch alone{batch};
+  RETURN_IF_ERROR(try_short_batches(workshop_, merger_, std::array{&alone}, validator));
+  if (alone.end != no_lsn) return alone.end;
   // An attempt is lost only to somebody who has changed a leaf, so one of those who race always gets through.
   Standstill standstill;
   LongBatchQueue::Place place(workshop_.long_batches);

@@ -8,6 +8,7 @@
 #include "btree/access/node.h"
 #include "btree/access/split_keys.h"
 #include "btree/batch_writer.h"
+#include "btree/short_batch.h"
 #include "btree/structure/lifecycle.h"
 #include "btree/verifier.h"
 
@@ -147,6 +148,10 @@ Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline dead
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator) {
   return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline)
       .commit(mutations, &validator);
+}
+
+void Forest::try_to_apply(std::span<ShortBatch* const> batches) {
+  CHECK_OK(try_short_batches(parts_->workshop, parts_->merger, batches, nullptr));
 }
 
 Status Forest::make_room(std::span<const Mutation> mutations, io::Deadline deadline) {

@@ -43,6 +43,16 @@ struct Lookup {
 // runs under latches: it must be brief and must not suspend.
 using Validator = absl::FunctionRef<Status(Lsn end)>;
 
+// One of several batches that are applied together, each as a group of its own.
+struct ShortBatch {
+  // Enough for a row with many indexes. A longer batch would hold its first latches for too long.
+  static constexpr size_t max_mutations = 24;
+  static constexpr size_t max_together = 8;
+
+  std::span<const Mutation> mutations;
+  Lsn end = no_lsn;  // The position after it, once it has been applied.
+};
+
 enum class Changes : uint8_t { all, erasures };
 
 inline bool is_among(const page::Edit& edit, Changes changes) {
@@ -93,6 +103,9 @@ class Forest {
   // single mutation never does.
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline);
   Result<Lsn> apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator);
+  // Applies those that need not wait, in their order, with one append to the log. It never suspends, and
+  // leaves the others for apply().
+  void try_to_apply(std::span<ShortBatch* const> batches);
 
   // Does now the splits that applying these would need, and fetches their leaves.
   Status make_room(std::span<const Mutation> mutations, io::Deadline deadline);

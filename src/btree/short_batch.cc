@@ -1,88 +1,210 @@
 #include "btree/short_batch.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
+#include <array>
 #include <ranges>
+#include <vector>
 
 #include "base/check.h"
 #include "base/memory_account.h"
 #include "btree/access/leaf_redo.h"
+#include "io/tasks/task.h"
 #include "page/apply.h"
 
 namespace spillway::btree {
 namespace {
 
-// Enough for a row with many indexes. A longer batch would hold its first latches for too long.
-constexpr size_t max_mutations = 24;
+constexpr uint16_t none = UINT16_MAX;
+
+struct Group {
+  page::GroupBuilder redo;
+  bool is_given_up = false;
+  Lsn start = no_lsn;
+};
+
+// The mutations of one batch for one leaf.
+struct Run {
+  std::span<const Mutation> mutations;
+  PageId leaf;
+  uint16_t batch;
+  uint16_t runs_after = 0;       // In its batch.
+  uint16_t next_of_leaf = none;  // In the order of the batches.
+  uint32_t record_offset = 0;    // In its group.
+  int heat = 0;
+  LeafChange change = {};
+};
 
 struct Leaf {
+  PageId id;
   pool::ExclusivePage page;
-  const Mutation* first;
-  size_t record_offset;  // In the group.
-  LeafChange change;
+  uint16_t first_run = none;
+  size_t growth_bytes = 0;
 };
-using Leaves = absl::InlinedVector<Leaf, max_mutations>;
 
-// One for each thread will do, also in a simulation, since its user never suspends (SB1).
-page::GroupBuilder& empty_builder() {
-  thread_local page::GroupBuilder builder;
-  builder.clear();
-  return builder;
+bool is_short(std::span<const Mutation> batch) {
+  const auto is_out_of_order = [](const Mutation& a, const Mutation& b) {
+    return a.root == b.root && a.key >= b.key;
+  };
+  return batch.size() <= ShortBatch::max_mutations &&
+         std::ranges::count(batch, no_hint, &Mutation::leaf_hint) == 0 &&
+         std::ranges::adjacent_find(batch, is_out_of_order) == batch.end();
 }
 
-bool latch_and_write_redo(pool::BufferPool& pool, std::span<const Mutation> batch, Leaves& leaves,
-                          page::GroupBuilder& redo) {
-  while (!batch.empty()) {
-    const Mutation& first = batch.front();
-    const auto end = std::ranges::find_if(batch.subspan(1), [&](const Mutation& mutation) {
-      return mutation.leaf_hint != first.leaf_hint || mutation.root != first.root;
-    });
-    const std::span<const Mutation> run(batch.begin(), end);
-    pool::ExclusivePage page = pool.try_exclusive(first.leaf_hint, need_of(run));
-    if (!page) return false;
-    const size_t record_offset = redo.size();
-    const std::optional<LeafChange> change = write_leaf_redo(*page, run, redo);
-    if (!change || !pool.make_room(page, change->growth_bytes)) return false;
-    leaves.push_back({std::move(page), &first, record_offset, *change});
-    batch = {end, batch.end()};
+// All redo is written against the leaf as it was before any of the batches. So none may change another's
+// keys.
+bool can_share_leaf(const Run& a, const Run& b) {
+  return a.batch != b.batch && (a.mutations.back().key < b.mutations.front().key ||
+                                b.mutations.back().key < a.mutations.front().key);
+}
+
+// It keeps its memory from one use to the next.
+class Stages {
+ public:
+  void plan(pool::BufferPool& pool, LeafHeat& last_leaves, std::span<ShortBatch* const> batches) {
+    groups_ = std::span(all_groups_).first(batches.size());
+    runs_.clear();
+    asked_at_ = io::now();
+    for (size_t index = 0; index < batches.size(); ++index) {
+      groups_[index].redo.clear();
+      groups_[index].is_given_up = !is_short(batches[index]->mutations);
+      if (!groups_[index].is_given_up) add_runs(batches[index]->mutations, static_cast<uint16_t>(index));
+    }
+    if (batches.size() == 1) return;
+    for (const Run& run : runs_) {
+      pool.preload_state_of(run.leaf);
+      if (run.runs_after == 0) last_leaves.note_use(run.leaf);
+    }
+    for (Run& run : runs_) run.heat = last_leaves.heat_of(run.leaf);
+    // SB3. Then by id, or two workers would often each hold a leaf that the other wants.
+    std::ranges::sort(
+        runs_, {}, [](const Run& run) { return std::tuple(-run.runs_after, run.heat, run.leaf, run.batch); });
   }
-  return true;
-}
 
-void change_and_release(Leaf& leaf, Bytes group, Lsn start, Merger& merger) {
-  if (leaf.change.has_record) {
-    Decoder in(group.substr(leaf.record_offset));
-    const std::optional<page::Record> record = page::read_record(in, start + leaf.record_offset);
-    CHECK(record.has_value());
-    CHECK_OK(page::apply(*record, *leaf.page));
+  void latch_and_write_redo(pool::BufferPool& pool) {
+    for (Run& run : runs_) {
+      Group& group = groups_[run.batch];
+      group.is_given_up = group.is_given_up || !write_redo(pool, run, group.redo);
+    }
   }
-  if (leaf.change.shrinks) merger.suggest_if_sparse(*leaf.page, *leaf.first);
-  leaf.page.release();
-}
+
+  Status log_and_apply(Workshop& workshop, Merger& merger, std::span<ShortBatch* const> batches,
+                       const Validator* validator) {
+    log::Tail& tail = workshop.tail;
+    tail.preload_for_append();
+    size_t bytes = 0;
+    size_t count = 0;
+    for (Group& group : groups_) {
+      group.is_given_up |= tail.bulk_pace().is_too_large(group.redo.size());
+      if (group.is_given_up) continue;
+      bytes += group.redo.size();
+      ++count;
+    }
+    if (count == 0) return {};
+    std::optional<log::Tail::Reservation> log_space = tail.try_reserve(bytes, asked_at_);
+    if (!log_space) return {};
+    ASSIGN_OR_RETURN(const Lsn start, tail.claim(*log_space, bytes, validator, count));
+
+    Lsn end = start;
+    for (size_t index = 0; index < groups_.size(); ++index) {
+      if (groups_[index].is_given_up) continue;
+      groups_[index].start = end;
+      end += groups_[index].redo.size();
+      batches[index]->end = end;
+    }
+    for (Leaf& leaf : leaves_ | std::views::reverse) change_and_release(leaf, merger);
+    tail.fill(start, finish_groups());  // Its first line comes from another core. No leaf waits for that.
+    workshop.short_batches.add(count);
+    return {};
+  }
+
+  void release_leaves() { leaves_.clear(); }
+
+ private:
+  void add_runs(std::span<const Mutation> rest, uint16_t batch) {
+    const size_t first_run = runs_.size();
+    while (!rest.empty()) {
+      const Mutation& first = rest.front();
+      const auto end = std::ranges::find_if(rest.subspan(1), [&](const Mutation& mutation) {
+        return mutation.leaf_hint != first.leaf_hint || mutation.root != first.root;
+      });
+      runs_.push_back({.mutations = {rest.begin(), end}, .leaf = first.leaf_hint, .batch = batch});
+      rest = {end, rest.end()};
+    }
+    for (size_t index = first_run; index < runs_.size(); ++index)
+      runs_[index].runs_after = static_cast<uint16_t>(runs_.size() - 1 - index);
+  }
+
+  Leaf* latch_leaf_of(pool::BufferPool& pool, const Run& run) {
+    if (const auto latched = std::ranges::find(leaves_, run.leaf, &Leaf::id); latched != leaves_.end())
+      return &*latched;
+    pool::ExclusivePage page = pool.try_exclusive(run.leaf, need_of(run.mutations));
+    return page ? &leaves_.emplace_back(run.leaf, std::move(page)) : nullptr;
+  }
+
+  bool write_redo(pool::BufferPool& pool, Run& run, page::GroupBuilder& redo) {
+    Leaf* const leaf = latch_leaf_of(pool, run);
+    if (leaf == nullptr) return false;
+    uint16_t* place = &leaf->first_run;
+    for (uint16_t other = leaf->first_run; other != none; other = runs_[other].next_of_leaf) {
+      if (!can_share_leaf(run, runs_[other])) return false;
+      if (runs_[other].batch < run.batch) place = &runs_[other].next_of_leaf;
+    }
+    run.record_offset = static_cast<uint32_t>(redo.size());
+    const std::optional<LeafChange> change = write_leaf_redo(*leaf->page, run.mutations, redo);
+    if (!change) return false;
+    const size_t growth_bytes = leaf->growth_bytes + change->growth_bytes;
+    if (growth_bytes > leaf->page->free_bytes() || !pool.make_room(leaf->page, growth_bytes)) return false;
+    leaf->growth_bytes = growth_bytes;
+    run.change = *change;
+    run.next_of_leaf = std::exchange(*place, static_cast<uint16_t>(&run - runs_.data()));
+    return true;
+  }
+
+  void change_and_release(Leaf& leaf, Merger& merger) {
+    for (uint16_t index = leaf.first_run; index != none; index = runs_[index].next_of_leaf) {
+      const Run& run = runs_[index];
+      Group& group = groups_[run.batch];
+      if (group.is_given_up || !run.change.has_record) continue;
+      group.redo.set_previous(run.record_offset, leaf.page->lsn());  // SB4.
+      Decoder in(group.redo.end_records().substr(run.record_offset));
+      const std::optional<page::Record> record = page::read_record(in, group.start + run.record_offset);
+      CHECK(record.has_value());
+      CHECK_OK(page::apply(*record, *leaf.page));
+      if (run.change.shrinks) merger.suggest_if_sparse(*leaf.page, run.mutations.front());
+    }
+    leaf.page.release();
+  }
+
+  Bytes finish_groups() {
+    if (groups_.size() == 1) return groups_.front().redo.finish();
+    log_bytes_.clear();
+    for (Group& group : groups_) {
+      if (!group.is_given_up) log_bytes_.append(group.redo.finish());
+    }
+    return log_bytes_;
+  }
+
+  std::array<Group, ShortBatch::max_together> all_groups_;
+  std::span<Group> groups_;  // One for each batch.
+  std::vector<Run> runs_;    // These two in the order of latching.
+  std::vector<Leaf> leaves_;
+  std::string log_bytes_;
+  io::Instant asked_at_;
+};
 
 }  // namespace
 
-Result<std::optional<Lsn>> try_short_batch(Workshop& workshop, Merger& merger,
-                                           std::span<const Mutation> batch, const Validator* validator) {
-  if (batch.size() > max_mutations || std::ranges::count(batch, no_hint, &Mutation::leaf_hint) > 0) {
-    return std::optional<Lsn>();
-  }
-  const ChargedTo nobody(nullptr);  // The builder outlives the client.
-  log::Tail& tail = workshop.tail;
-  const io::Instant asked_at = io::recent_time();  // A transaction reads the clock as it begins to commit.
-  page::GroupBuilder& redo = empty_builder();
-  Leaves leaves;
-  if (!latch_and_write_redo(workshop.pool, batch, leaves, redo)) return std::optional<Lsn>();
-
-  tail.preload_for_append();
-  const Bytes group = redo.finish();
-  std::optional<log::Tail::Reservation> log_space = tail.try_reserve(group.size(), asked_at);
-  if (!log_space) return std::optional<Lsn>();
-  ASSIGN_OR_RETURN(const Lsn start, tail.claim(*log_space, group.size(), validator));
-  for (Leaf& leaf : leaves | std::views::reverse) change_and_release(leaf, group, start, merger);
-  tail.fill(start, group);  // Its first line comes from the last committer's core. No leaf waits for that.
-  return std::optional(start + group.size());
+Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatch* const> batches,
+                         const Validator* validator) {
+  CHECK(batches.size() <= (validator == nullptr ? ShortBatch::max_together : 1));
+  const ChargedTo nobody(nullptr);  // Its memory outlives the clients.
+  // One for each thread will do, also in a simulation, since its user never suspends (SB1).
+  thread_local Stages stages;
+  stages.plan(workshop.pool, workshop.leaf_heat[io::worker_index() % workshop.leaf_heat.size()], batches);
+  stages.latch_and_write_redo(workshop.pool);
+  Status allowed = stages.log_and_apply(workshop, merger, batches, validator);
+  stages.release_leaves();
+  return allowed;
 }
 
 }  // namespace spillway::btree

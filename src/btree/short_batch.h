@@ -1,13 +1,15 @@
-// The way of a payment into the log. Most batches have a few keys, whose leaves their transaction has just
+// The way of payments into the log. Most batches have a few keys, whose leaves their transaction has just
 // read. So the hints serve as the plan, and nothing is pinned or reserved ahead. BatchWriter does the rest.
+// Several batches go through each stage together: latch, write redo, claim log space, apply, fill the log.
 //   SB1. It never suspends. If a leaf is absent, busy, full or not the right one, or the log would make it
-//        wait, it gives up, and has changed nothing (R10).
+//        wait, it gives up that batch, and has changed nothing for it (R10).
 //   SB2. It keeps A2 and A3 of PageGroup. In place of A1, it only tries each latch for a moment.
-//   SB3. Leaves are latched in the order of the batch, and changed and released in the opposite order. A
-//        transaction tends to write its hottest row last, and that leaf is thus held for its own work alone.
+//   SB3. The last leaves of all batches are latched last, and changed and released first. A transaction tends
+//        to write its hottest row last, and that leaf is thus not held while the cold ones are worked on.
+//   SB4. Each batch is a group of its own, and the groups are logged in the order of the batches. The log and
+//        the pages end up as if those had been applied one by one, also where they share a leaf.
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "btree/forest.h"
@@ -15,9 +17,9 @@
 
 namespace spillway::btree {
 
-// The batch is as Forest::apply() demands. Returns the position after it, or nothing if it has given up.
-// Only the validator can make it fail.
-Result<std::optional<Lsn>> try_short_batch(Workshop& workshop, Merger& merger,
-                                           std::span<const Mutation> batch, const Validator* validator);
+// Sets the end of each batch that it applies. Only the validator can make it fail, and only a batch that is
+// alone may have one, since it would not see the others in the log.
+Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatch* const> batches,
+                         const Validator* validator);
 
 }  // namespace spillway::btree

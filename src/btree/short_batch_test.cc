@@ -1,3 +1,7 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
 #include "base/readings.h"
 #include "base/testing/status_matchers.h"
 #include "btree/testing/test_forest.h"
@@ -7,8 +11,9 @@ namespace spillway::btree {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 
-class ShortBatch : public testing::Test {
+class ShortBatches : public testing::Test {
  protected:
   // Rows "a0" to "z3" of 3,000 bytes, so that each letter has about a leaf.
   void tell(absl::FunctionRef<void()> story) {
@@ -39,6 +44,27 @@ class ShortBatch : public testing::Test {
 
   void apply(const std::vector<Mutation>& batch) {
     ASSERT_OK(forest().tail().wait_durable(must(forest()->apply(batch, io::no_deadline)), io::no_deadline));
+    expect(batch);
+  }
+
+  // Says of each batch whether it was applied.
+  std::vector<bool> try_to_apply(const std::vector<std::vector<Mutation>>& batches) {
+    std::deque<ShortBatch> tried;
+    std::vector<ShortBatch*> pointers;
+    pointers.reserve(batches.size());
+    for (const std::vector<Mutation>& batch : batches) pointers.push_back(&tried.emplace_back(batch));
+    forest()->try_to_apply(pointers);
+    std::vector<bool> applied;
+    for (const ShortBatch& batch : tried) {
+      applied.push_back(batch.end != no_lsn);
+      if (batch.end == no_lsn) continue;
+      expect(batch.mutations);
+      EXPECT_TRUE(must(forest().read(first_root, batch.end)) == expected_);  // SB4.
+    }
+    return applied;
+  }
+
+  void expect(std::span<const Mutation> batch) {
     for (const Mutation& mutation : batch) {
       expected_.erase(std::string(mutation.key));
       if (mutation.value) expected_.emplace(mutation.key, *mutation.value);
@@ -59,7 +85,7 @@ class ShortBatch : public testing::Test {
   Contents expected_;
 };
 
-TEST_F(ShortBatch, InsertsUpdatesAndErasesInSeveralLeaves) {
+TEST_F(ShortBatches, InsertsUpdatesAndErasesInSeveralLeaves) {
   tell([&] {
     const std::string longer = large_ + "more";
     apply({hinted("a0", std::nullopt), hinted("a1", "shorter"), hinted("g absent", std::nullopt),
@@ -69,7 +95,7 @@ TEST_F(ShortBatch, InsertsUpdatesAndErasesInSeveralLeaves) {
   });
 }
 
-TEST_F(ShortBatch, IsPlannedInsteadIfItsLastHintIsWrongOrNamesALeafTwice) {
+TEST_F(ShortBatches, IsPlannedInsteadIfItsLastHintIsWrongOrNamesALeafTwice) {
   tell([&] {
     for (const Bytes key_of_wrong_leaf : {"m0", "a0"}) {
       std::vector batch{hinted("a0", key_of_wrong_leaf), hinted("g0", "second"),
@@ -82,7 +108,7 @@ TEST_F(ShortBatch, IsPlannedInsteadIfItsLastHintIsWrongOrNamesALeafTwice) {
   });
 }
 
-TEST_F(ShortBatch, IsPlannedInsteadIfALeafIsFullOrHasLeftTheCache) {
+TEST_F(ShortBatches, IsPlannedInsteadIfALeafIsFullOrHasLeftTheCache) {
   tell([&] {
     apply({hinted("a0", "first"), hinted("m1+", large_), hinted("m1++", large_)});
     const std::vector batch{hinted("c0", "one"), hinted("x0", "other")};
@@ -93,7 +119,7 @@ TEST_F(ShortBatch, IsPlannedInsteadIfALeafIsFullOrHasLeftTheCache) {
   });
 }
 
-TEST_F(ShortBatch, ChangesNothingIfTheValidatorObjectsOrTheLogIsFull) {
+TEST_F(ShortBatches, ChangesNothingIfTheValidatorObjectsOrTheLogIsFull) {
   tell([&] {
     const std::vector batch{hinted("a0", "one"), hinted("z0", "other")};
     const Lsn end = forest().tail().end();
@@ -102,6 +128,40 @@ TEST_F(ShortBatch, ChangesNothingIfTheValidatorObjectsOrTheLogIsFull) {
     forest().tail().set_space_limit({.refuse_from = end + 16, .cause = "the log is full"});
     EXPECT_CODE(forest()->apply(batch, io::no_deadline), Code::overloaded);
     EXPECT_EQ(forest().tail().end(), end);
+    expect_pages_and_log_to_agree();
+  });
+}
+
+TEST_F(ShortBatches, ShareLeavesInAnyOrderAndEachHasItsOwnPosition) {
+  tell([&] {
+    EXPECT_THAT(try_to_apply({{hinted("a0", "first"), hinted("m0", "first")},
+                              {hinted("m1", std::nullopt), hinted("z0", "second")},
+                              {hinted("a0+", "third"), hinted("m0+", "third"), hinted("z1", "third")}}),
+                ElementsAre(true, true, true));
+    expect_pages_and_log_to_agree();
+  });
+}
+
+TEST_F(ShortBatches, OneThatIsGivenUpAtItsLastLeafLeavesNoTraceAmongTheOthers) {
+  tell([&] {
+    std::vector misled{hinted("a0+", "second"), hinted("z0", "second")};
+    misled.back().leaf_hint = hinted("g0", "").leaf_hint;
+    EXPECT_THAT(try_to_apply({{hinted("a0", "first")}, misled, {hinted("a1", "third")}}),
+                ElementsAre(true, false, true));
+    expect_pages_and_log_to_agree();
+  });
+}
+
+TEST_F(ShortBatches, NeitherChangeOneKeyTwiceNorOverfillALeafTogether) {
+  tell([&] {
+    EXPECT_THAT(try_to_apply({{hinted("a0", "first")}, {hinted("a0", "second")}}), ElementsAre(true, false));
+    apply({hinted("m0", "room")});
+    std::vector<std::vector<Mutation>> inserts;
+    for (const Bytes key : {"m0a", "m0b", "m0c", "m0d", "m0e", "m0f", "m0g", "m0h"})
+      inserts.push_back({hinted(key, Bytes(large_).substr(0, 2500))});
+    const std::vector<bool> applied = try_to_apply(inserts);
+    EXPECT_TRUE(applied.front());
+    EXPECT_FALSE(applied.back());
     expect_pages_and_log_to_agree();
   });
 }

@@ -113,9 +113,9 @@ Lsn Tail::claim_locked(size_t bytes) {
   return start;
 }
 
-Result<Lsn> Tail::claim(Reservation& reservation, size_t bytes, const Allow* allow) {
+Result<Lsn> Tail::claim(Reservation& reservation, size_t bytes, const Allow* allow, size_t groups) {
   CHECK(reservation.tail_ == this && bytes <= reservation.bytes_);  // R10.
-  groups_.add();
+  groups_.add(groups);
   const std::lock_guard guard(append_latch());
   if (allow != nullptr) RETURN_IF_ERROR((*allow)(end()));
   reservation.bytes_ -= bytes;

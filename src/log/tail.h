@@ -72,10 +72,10 @@ class Tail : public TailView {
   Result<Reservation> reserve_spare(size_t bytes);
   // Has the last word on a group. It is given the end of the log, which stands still meanwhile.
   using Allow = absl::FunctionRef<Status(Lsn end)>;
-  // Gives a group its place, unless `allow` objects, and returns where it starts. The caller must then fill()
-  // that place, before it suspends, or reads or appends to the log. Whoever wants those bytes spins until
-  // then.
-  Result<Lsn> claim(Reservation& reservation, size_t bytes, const Allow* allow);
+  // Gives a group its place, or several in a row, unless `allow` objects. Returns where that starts. The
+  // caller must then fill() all of it, before it suspends, or reads or appends to the log. Whoever wants
+  // those bytes spins until then.
+  Result<Lsn> claim(Reservation& reservation, size_t bytes, const Allow* allow, size_t groups = 1);
   void fill(Lsn start, Bytes group) { ring_.fill(start, group); }
   // Both steps.
   Lsn append(Reservation& reservation, Bytes group);

@@ -142,6 +142,11 @@ void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {
 
 void GroupBuilder::free(PageId page) { begin_record(page, no_lsn, no_root, RecordKind::free); }
 
+void GroupBuilder::set_previous(size_t record_offset, Lsn previous) {
+  CHECK(record_offset + sizeof(RecordHeader) <= bytes_.size());
+  store(bytes_.data() + record_offset + offsetof(RecordHeader, previous), previous);
+}
+
 Bytes GroupBuilder::finish() {
   end_record();
   write_group_header(GroupKind::plain, bytes_);

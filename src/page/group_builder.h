@@ -40,11 +40,20 @@ class GroupBuilder {
   void truncate(const Page& page, Bytes new_upper_fence);
   void free(PageId page);
 
+  // For the record that begins at that offset, if an earlier group that had no place yet has changed its
+  // page.
+  void set_previous(size_t record_offset, Lsn previous);
+
   size_t size() const { return bytes_.size(); }
   bool is_empty() const { return size() == sizeof(GroupHeader); }
 
   // The whole group, with its checksum. Valid until the next change to the builder.
   Bytes finish();
+  // The same without a valid header, for applying its records.
+  Bytes end_records() {
+    end_record();
+    return bytes_;
+  }
 
  private:
   void begin_record(PageId page, Lsn previous, RootId root, RecordKind kind);

@@ -40,7 +40,6 @@ void Session::preload() const {
   context_.preload();
   reader_.preload();
   writer_.preload();
-  committer_.preload();
 }
 
 Status Session::begin(const TransactionOptions& options) {
@@ -59,18 +58,18 @@ Status Session::set_options(const TransactionOptions& options) {
   return {};
 }
 
-Status Session::commit(absl::FunctionRef<void(Lsn)> on_placed) {
+Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
   RETURN_IF_ERROR(context_.check_open());
   Engine& engine = context_.engine();
-  const io::Instant begun_at = context_.writes().empty() ? io::recent_time() : io::now();
-  const Result<Lsn> placed = place();
+  const io::Instant begun_at = io::recent_time();
+  const Result<Lsn> placed = place(on_placed ? Committer::Locks::stay : Committer::Locks::may_go);
   if (!placed.ok()) {
     context_.gate().note_refused_commit();
   } else if (*placed != no_lsn) {
     context_.gate().note_commit(*placed, begun_at);
     engine.counters().commits.add();
   }
-  if (placed.ok()) on_placed(*placed);
+  if (placed.ok() && on_placed) (*on_placed)(*placed);
   committer_.forget_dropped_trees();
   rollback();
   if (placed.ok() && *placed != no_lsn && committer_.was_staged())
@@ -93,13 +92,13 @@ void Session::publish_on_altered_trees(Lsn position) {
   }
 }
 
-Result<Lsn> Session::place() {
+Result<Lsn> Session::place(Committer::Locks locks) {
   if (context_.reads().has_read_past_snapshot()) {
     return context_.conflict("the transaction has seen a row that is newer than its snapshot");
   }
   // A transaction that only reads takes its place in the serial order at its snapshot.
   if (context_.writes().empty()) return no_lsn;
-  return committer_.place(reader_.transaction_snapshot_if_taken());
+  return committer_.place(reader_.transaction_snapshot_if_taken(), locks);
 }
 
 void Session::rollback() {

@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
 #include "txn/context/context.h"
@@ -31,7 +32,7 @@ class Session {
   Status begin(const TransactionOptions& options);
   Status set_options(const TransactionOptions& options);
   // `on_placed` gets the end of the commit, or no_lsn if it wrote nothing, while the locks are still held.
-  Status commit(absl::FunctionRef<void(Lsn)> on_placed);
+  Status commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed);
   // Makes the users of each tree that this transaction holds for a change of its definition depend on it
   // (G5).
   void publish_on_altered_trees(Lsn position);
@@ -63,7 +64,7 @@ class Session {
   Status lock_all(std::span<const ExternalLock> locks, LockWait wait);
   Status grow_large();
   Status spill();
-  Result<Lsn> place();
+  Result<Lsn> place(Committer::Locks locks);
   Result<std::vector<Mark>::iterator> find(Savepoint savepoint);
 
   Context context_;

@@ -5,6 +5,7 @@
 #include "btree/access/page_group.h"
 #include "btree/access/prefetcher.h"
 #include "btree/structure/allocator.h"
+#include "btree/structure/leaf_heat.h"
 #include "btree/structure/long_batch_queue.h"
 #include "io/tasks/sync.h"
 
@@ -22,6 +23,7 @@ struct Workshop {
   Prefetcher prefetcher;
   Allocator allocator;
   Counter short_batches;
+  std::array<LeafHeat, stripe_count> leaf_heat;  // By worker, of the leaves that short batches write last.
   Counter lost_plans;
   LongBatchQueue long_batches;
   io::Mutex destruction;  // Held while a tree is destroyed, and by whoever needs all trees to stay.

@@ -27,11 +27,14 @@ class TurnBatches : public ::testing::Test {
     outer.join();
   }
 
-  int negate(TurnBatch<int>& batch, int number) {
-    batch.join(number, [this](std::span<int* const> numbers) {
-      sizes_.push_back(numbers.size());
-      for (int* each : numbers) seen_.push_back(std::exchange(*each, -*each));
-    });
+  int negate(TurnBatch<int>& batch, int number, BatchTerms terms = {}) {
+    batch.join(
+        number,
+        [this](std::span<int* const> numbers) {
+          sizes_.push_back(numbers.size());
+          for (int* each : numbers) seen_.push_back(std::exchange(*each, -*each));
+        },
+        terms);
     return number;
   }
 
@@ -73,6 +76,18 @@ TEST_F(TurnBatches, ABatchRunsEvenIfOtherTasksAreAlwaysReady) {
     turns[2 - number].wake();
   });
   EXPECT_TRUE(is_served);
+}
+
+TEST_F(TurnBatches, APromptBatchRunsBeforeAnyTaskThatIsNotExpectedInIt) {
+  run_tasks(6, [&](int number) {
+    {
+      const ExpectedInBatch expected(number != 3);
+      negate(first_, number);
+    }
+    if (number == 3) EXPECT_THAT(sizes_, ElementsAre(6, 2));
+    if (number != 2 && number != 3) negate(second_, number, {BatchTerms::Pace::prompt});
+  });
+  EXPECT_THAT(sizes_, ElementsAre(6, 2, 2));
 }
 
 TEST_F(TurnBatches, LongWorkAndOrdinaryThreadsGoAlone) {

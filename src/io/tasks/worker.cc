@@ -5,7 +5,6 @@
 
 #include "base/preload.h"
 #include "io/tasks/preemption.h"
-#include "io/tasks/turn_batch.h"
 #include "io/tasks/virtual_clock.h"
 
 namespace spillway::io {
@@ -66,7 +65,7 @@ void Worker::run_turn() {
 void Worker::run_ready_tasks(Instant start) {
   for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
     if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
-    if (ready_.empty()) {
+    if (ready_.empty() || (has_prompt_gathering() && !is_expected_task_next())) {
       if (gatherings_.empty()) break;
       run_oldest_batch();
       continue;
@@ -151,21 +150,43 @@ void Worker::yield_if_slice_has_ended() {
   end_slice(task);
 }
 
-bool Worker::gather(const void* batch, TaskQueue& others) {
+Worker::Part Worker::gather(const void* batch, BatchTerms terms, TaskQueue& others) {
+  const bool is_prompt = terms.pace == BatchTerms::Pace::prompt;
   auto gathering = std::ranges::find(gatherings_, batch, &Gathering::batch);
-  if (gathering == gatherings_.end()) {
-    if (ready_.empty() && gatherings_.empty()) return true;
+  const size_t joined = gathering == gatherings_.end() ? 0 : gathering->tasks.size();
+  const bool may_grow = is_prompt ? is_expected_task_next() : !ready_.empty() || !gatherings_.empty();
+  if (!may_grow || joined + 1 >= std::min(terms.most_requests, max_turn_batch)) {
+    if (joined > 0) {
+      others = gathering->tasks;
+      gatherings_.erase(gathering);
+    }
+    return Part::runs_as_last;
+  }
+  if (joined == 0) {
     const ChargedTo nobody(nullptr);
-    gathering = gatherings_.insert(gathering, {.batch = batch});
-  } else if (gathering->tasks.size() + 1 == max_turn_batch) {
-    others = gathering->tasks;
-    gatherings_.erase(gathering);
-    return true;
+    gathering =
+        gatherings_.insert(is_prompt ? gatherings_.begin() : gatherings_.end(), {batch, is_prompt, {}});
   }
   gathering->tasks.push_back(*running_);
   running_->fiber.suspend();
-  if (!handed_over_) return false;
+  if (!handed_over_) return Part::is_served;
   others = *std::exchange(handed_over_, std::nullopt);
+  return Part::runs_as_first;
+}
+
+bool Worker::let_prompt_batch_run() {
+  if (!has_prompt_gathering()) return false;
+  ready_.push_front(*running_);  // It is not expected, so the batch goes first (TB6).
+  running_->fiber.suspend();
+  return true;
+}
+
+bool Worker::let_expected_task_pass() {
+  if (!is_expected_task_next()) return false;
+  Task& next = ready_.pop_front();
+  ready_.push_front(*running_);
+  ready_.push_front(next);
+  running_->fiber.suspend();
   return true;
 }
 

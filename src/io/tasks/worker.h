@@ -22,6 +22,7 @@
 #include "base/latch.h"
 #include "io/tasks/task_state.h"
 #include "io/tasks/timers.h"
+#include "io/tasks/turn_batch.h"
 
 namespace spillway::io {
 
@@ -53,8 +54,12 @@ class Worker {
   void yield_until_end_of_turn();
   void yield_if_slice_has_ended();
   void put_aside();
-  // For a TurnBatch. True for the one task that is to run it, which then has to release the `others`.
-  bool gather(const void* batch, TaskQueue& others);
+  // For a TurnBatch. Whoever closes it runs it, and otherwise its first task. That then releases the
+  // `others`.
+  enum class Part : uint8_t { is_served, runs_as_first, runs_as_last };
+  Part gather(const void* batch, BatchTerms terms, TaskQueue& others);
+  bool let_prompt_batch_run();
+  bool let_expected_task_pass();
   void release(const TaskQueue& others) { ready_.prepend(others); }
 
   // For any thread.
@@ -71,9 +76,12 @@ class Worker {
   // The tasks that have joined a TurnBatch which has not run yet.
   struct Gathering {
     const void* batch;
+    bool is_prompt;
     TaskQueue tasks;
   };
 
+  bool has_prompt_gathering() const { return !gatherings_.empty() && gatherings_.front().is_prompt; }
+  bool is_expected_task_next() const { return !ready_.empty() && ready_.front().is_expected_in_batch; }
   void run_ready_tasks(Instant start);
   void run_oldest_batch();
   void run_slice_of_long_work();
@@ -91,7 +99,7 @@ class Worker {
   const size_t index_;
   Task* running_ = nullptr;
   TaskQueue ready_;
-  absl::InlinedVector<Gathering, 8> gatherings_;  // Empty between turns.
+  absl::InlinedVector<Gathering, 8> gatherings_;  // Prompt ones come first. Empty between turns.
   std::optional<TaskQueue> handed_over_;          // To the first of a gathering, as it resumes.
   TaskQueue end_of_turn_;
   TaskQueue next_turn_;

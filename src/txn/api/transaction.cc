@@ -49,8 +49,8 @@ Status Transaction::set_options(const TransactionOptions& options) {
 bool Transaction::is_open() const { return session_->context().is_open(); }
 Status Transaction::commit(const std::function<void()>& on_placed) {
   const auto refusal = MemoryRefusal::forbidden();
+  if (!on_placed) return answer(*session_, session_->commit(std::nullopt));
   return answer(*session_, session_->commit([&](Lsn position) {
-    if (!on_placed) return;
     session_->context().engine().publish(position);
     on_placed();
   }));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/preload.h"
 #include "io/tasks/preemption.h"
 
 namespace spillway::txn {
@@ -25,13 +24,6 @@ Context::Context(Engine& engine, Confirmation confirmation)
       row_locker_(engine, *locker_, writes_, interrupt_),
       reads_(engine.memory()) {
   interrupt_.watch(locker_->starves_readers_until);
-}
-
-void Context::preload() const {
-  preload_object(*locker_);
-  leaf_hints_.preload();
-  preload_buffer(locker_->trees);
-  spillway::preload(std::to_address(locker_->rows.end()), 4 * sizeof(RowHold));
 }
 
 PageId Context::take_leaf_hint(RowName row) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/preload.h"
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/context/leaf_hints.h"
@@ -41,7 +42,7 @@ class Context {
   const TransactionOptions& options() const { return options_; }
   void set_options(const TransactionOptions& options) { options_ = options; }
 
-  void preload() const;
+  void preload() const { preload_object(*locker_); }
 
   // ---- The transaction
 

@@ -3,10 +3,10 @@
 // descent of its tree in all. A hint that is wrong or forgotten costs only another descent (N2).
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <absl/container/inlined_vector.h>
 
-#include "base/preload.h"
+#include <algorithm>
+
 #include "btree/access/mutation.h"
 #include "txn/locks/locker.h"
 
@@ -32,8 +32,8 @@ class LeafHints {
   // then locks it. So the search begins where the last one ended.
   PageId take(RowName row) {
     const auto is_wanted = [row](const Hint& hint) { return hint.row == row; };
-    const auto last = hints_.begin() + last_taken_;
-    auto found = std::find_if(last, hints_.end(), is_wanted);
+    Hint* const last = hints_.begin() + last_taken_;
+    const Hint* found = std::find_if(last, hints_.end(), is_wanted);
     if (found == hints_.end() && (found = std::find_if(hints_.begin(), last, is_wanted)) == last) {
       return btree::no_hint;
     }
@@ -47,15 +47,14 @@ class LeafHints {
   }
 
   void clear() {
-    hints_.clear();
+    hints_.resize(0);  // Unlike clear(), it keeps the memory.
     last_taken_ = oldest_ = 0;
   }
-  void preload() const { preload_buffer(hints_, cache_line_bytes); }
 
  private:
   static constexpr size_t capacity = 256;  // A statement looks ahead in its table, and in its indexes.
 
-  std::vector<Hint> hints_;
+  absl::InlinedVector<Hint, 4> hints_;
   uint32_t last_taken_ = 0;
   uint32_t oldest_ = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "base/memory_budget.h"
 #include "btree/forest.h"
+#include "io/tasks/turn_batch.h"
 #include "log/tail.h"
 #include "pool/buffer_pool.h"
 #include "txn/common/limits.h"
@@ -22,6 +23,8 @@
 
 namespace spillway::txn {
 
+struct BatchedCommit;
+
 struct EngineOptions {
   Epoch epoch{};
   std::string temporary_directory;
@@ -34,6 +37,8 @@ class Engine {
  public:
   struct Counters {
     Counter commits;
+    Counter commit_batches;
+    Counter batched_commits;
     Counter conflicts;
     Counter spills;
     Counter spilled_lock_waits;
@@ -66,6 +71,7 @@ class Engine {
   Catalog& catalog() { return *catalog_; }
   TreeStore& store() { return *store_; }
   OverlayFolder& folder() { return *folder_; }
+  io::TurnBatch<BatchedCommit>& commit_batch() { return commit_batch_; }
   Counters& counters() { return counters_; }
 
   // The end of the last commit on which every transaction depends (Transaction::commit).
@@ -93,6 +99,7 @@ class Engine {
   std::atomic<Lsn> published_ = no_lsn;
   std::atomic<Lsn> last_tree_change_ = no_lsn;
   std::atomic<Lsn> last_drop_ = no_lsn;
+  io::TurnBatch<BatchedCommit> commit_batch_;
   Counters counters_;
   MemoryBudget memory_;
   LargeWriteSets large_write_sets_{memory_};

@@ -50,6 +50,7 @@ class LockManager {
       GetReady get_ready = [] {});
   void note_write(Locker& locker, RowName name) { rows_.note_write(locker, name); }
   bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
+  bool take_demand_for_rows() { return rows_.take_demand(); }
   LockToken new_token(Locker& locker);
 
   AdvisoryLocks& advisory() { return advisory_; }
@@ -57,6 +58,7 @@ class LockManager {
   static LockMark mark(const Locker& locker) { return {locker.rows.size(), locker.trees.size()}; }
   // It may suspend if the locks are very many.
   void release_since(Locker& locker, LockMark mark);
+  void release_rows(Locker& locker) { rows_.release(locker, 0); }
 
   // Sets TreeHold::is_kept, if the locker has that lock.
   static void keep_past_savepoints(Locker& locker, const TreeLock& lock);

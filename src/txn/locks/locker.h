@@ -1,13 +1,12 @@
 // A Locker is the holder of one transaction's locks. One task uses it at a time.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <set>
-#include <vector>
 
 #include "base/check.h"
 #include "base/latch.h"
@@ -17,21 +16,11 @@
 #include "io/tasks/wakeup.h"
 #include "spillway/locks.h"
 #include "txn/locks/blockers.h"
+#include "txn/locks/row_holds.h"
 
 namespace spillway::txn {
 
-struct Locker;
 class TreeLock;
-
-// A hash of a tree and a key. Two rows with the same name merely share a lock.
-enum class RowName : uint64_t {};
-
-struct RowHold {
-  RowName name;
-  Locker* owner;
-  RowHold* next_in_bucket;
-  bool is_written = false;  // Otherwise the row is merely locked. It is accessed atomically.
-};
 
 // Each mode allows all that the ones before it do.
 enum class TreeMode : uint8_t {
@@ -86,8 +75,8 @@ struct alignas(cache_line_bytes) Locker {
   static bool means_idle(uint32_t changes) { return changes % 2 == 1; }
 
   // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
-  std::deque<RowHold> rows;
-  std::vector<TreeHold> trees;  // Changed, or read by others, only under `latch`.
+  RowHolds rows;
+  absl::InlinedVector<TreeHold, 4> trees;  // Changed, or read by others, only under `latch`.
   uint32_t tree_holds_taken = 0;
   Latch latch;
   // These belong to TreeLocks (TL4).
@@ -102,7 +91,8 @@ struct alignas(cache_line_bytes) Locker {
   std::shared_ptr<io::InheritedPriority> priority;  // Of the task that borrowed it. Guarded by `latch`.
 
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
-  io::Wakeup wakeup;               // Only says "look again".
+  std::atomic<bool> is_in_commit_batch = false;  // Likewise.
+  io::Wakeup wakeup;                             // Only says "look again".
 
   // For reports. Whoever may call LockWaits::wait() sets `wanted` first. Others read it only during a long
   // wait.

@@ -10,12 +10,14 @@
 #include "base/check.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/task.h"
+#include "io/tasks/turn_batch.h"
 
 namespace spillway::txn {
 namespace {
 
 // Some tens of microseconds: several times what a commit takes, and about what a sleep would cost.
 constexpr uint32_t spin_steps = 600;
+constexpr int most_steps_back = 6;
 // Giving notice walks the front of the queue, which is too dear to do at every grant.
 constexpr uint32_t grants_between_notices = 16;
 constexpr int32_t releases_between_preemption_points = 1024;
@@ -116,7 +118,7 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
       holder->has_turned_away.store(true, std::memory_order_relaxed);
       status = {Code::lock_unavailable, "another transaction has locked the row"};
     } else {
-      if (spin(bucket, hold)) return {};
+      if (take_over(bucket, hold, holder) || spin(bucket, hold)) return {};
       status = sleep(bucket, hold, interrupt, get_ready);
       if (status.ok()) return {};
     }
@@ -134,6 +136,30 @@ Locker* RowLocks::try_acquire(Bucket& bucket, RowHold& hold) {
   return nullptr;
 }
 
+void RowLocks::note_demand_on(const Locker& holder) {
+  if (const size_t worker = holder.worker.load(std::memory_order_relaxed); worker != Locker::asleep)
+    demands_[worker % demands_.size()].is_noted.store(true, std::memory_order_relaxed);
+}
+
+bool RowLocks::take_demand() {
+  std::atomic<bool>& is_noted = demands_[io::worker_index() % demands_.size()].is_noted;
+  return is_noted.load(std::memory_order_relaxed) && is_noted.exchange(false, std::memory_order_relaxed);
+}
+
+// Q4. While another worker finishes its batch, this one runs its next transaction. Before it gives up, it
+// lets its own batch run, or two workers could each spin for a row of the other's.
+bool RowLocks::take_over(Bucket& bucket, RowHold& hold, const Locker* holder) {
+  for (int step = 0; step <= most_steps_back && holder != nullptr; ++step) {
+    const bool is_elsewhere = holder->may_be_running();
+    if (is_elsewhere) note_demand_on(*holder);
+    const bool should_step_back =
+        is_elsewhere && step < most_steps_back && holder->is_in_commit_batch.load(std::memory_order_relaxed);
+    if (!(should_step_back && io::let_expected_task_pass()) && !io::let_prompt_batch_run()) return false;
+    holder = try_acquire(bucket, hold);
+  }
+  return holder == nullptr;
+}
+
 bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
   uint32_t seen = bucket.releases.load(std::memory_order_relaxed) - 1;
   for (uint32_t step = 0; step < spin_steps; ++step) {
@@ -142,6 +168,7 @@ bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
       const Locker* holder = try_acquire(bucket, hold);
       if (holder == nullptr) return true;
       if (!holder->may_be_running()) return false;
+      note_demand_on(*holder);
     }
     relax_processor();
   }

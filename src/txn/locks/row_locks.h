@@ -6,8 +6,12 @@
 //       most of the time (journal/hot-rows.md).
 //   Q3. A sleeper is told to get ready when it is among the first ready_sleepers or so. However long
 //       the queue, only those need their pages in the cache, and none fetches them under the lock.
+//   Q4. A commit keeps its locks while it waits for the others of its batch (txn/writes/commit_batch.h).
+//   Whoever
+//       wants one of them cuts that wait short, and takes the row over without queueing for it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <span>
@@ -16,6 +20,7 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/lazy_memory.h"
+#include "base/metrics.h"
 #include "base/preload.h"
 #include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
@@ -45,6 +50,9 @@ class RowLocks {
   Status acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt, GetReady get_ready);
   // Releases all but the first `kept` of the locker's rows. It may suspend if they are very many.
   void release(Locker& locker, size_t kept);
+
+  // Q4: whether somebody has asked for a lock of this worker's tasks since the last call.
+  bool take_demand();
 
   // The locker is about to change the row. Its lock need not be in this table.
   void note_write(Locker& locker, RowName name);
@@ -82,15 +90,22 @@ class RowLocks {
     Locker* pass_on(RowName name);
   };
 
+  struct alignas(cache_line_bytes) Demand {
+    std::atomic<bool> is_noted = false;
+  };
+
   Bucket& bucket_of(RowName name) { return buckets_[raw(name) & (buckets_.size() - 1)]; }
   static Locker* try_acquire(Bucket& bucket, RowHold& hold);
-  static bool spin(Bucket& bucket, RowHold& hold);
+  void note_demand_on(const Locker& holder);
+  bool take_over(Bucket& bucket, RowHold& hold, const Locker* holder);
+  bool spin(Bucket& bucket, RowHold& hold);
   Status sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt, GetReady get_ready);
 
   LockWaits& waits_;
   const uint64_t seed_;
   const LazyMemory memory_;  // For its huge pages: every lock lands on a random bucket.
   const std::span<Bucket> buckets_;
+  std::array<Demand, stripe_count> demands_;  // By worker. Only hints.
 };
 
 }  // namespace spillway::txn

@@ -345,6 +345,7 @@ bool Reader::prefetch(TreeId tree, Bytes key) {
 // of its way alone.
 bool Reader::await_leaves(std::span<btree::KeyFetch> keys) {
   const auto await = [&] {
+    const io::ExpectedInBatch about_to_commit(keys.size() <= usual_fetched_keys);
     context_.prefetcher().await_keys(keys, io::recent_time() + longest_wait_for_hints);
   };
   const auto has_stopped = [](const btree::KeyFetch& key) {
@@ -438,6 +439,11 @@ bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
   for (const auto& [name, position] : in_bases) {
     context_.locks().preload(name);
     if (fetches[position].leaf != btree::no_hint) context_.leaf_hints().add(name, fetches[position].leaf);
+  }
+  if (arrival == Arrival::await && keys.size() <= usual_fetched_keys) {
+    // A hot leaf and its latch have been written by other cores meanwhile.
+    for (const btree::KeyFetch& fetch : fetches) context_.pool().preload_state_of(fetch.leaf);
+    for (const btree::KeyFetch& fetch : fetches) context_.pool().preload_page(fetch.leaf);
   }
   return was_missing;
 }

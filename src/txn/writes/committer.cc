@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/tasks/preemption.h"
+#include "txn/writes/commit_batch.h"
 
 namespace spillway::txn {
 namespace {
@@ -15,12 +16,12 @@ constexpr int max_attempts_to_write = 4;
 
 }  // namespace
 
-Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
+Result<Lsn> Committer::place(std::optional<Lsn> validate_since, Locks locks) {
   const std::span<Draft> drafts = context_.writes().drafts();
   const auto is_staged = [](const Draft& draft) { return !draft.layers.empty(); };
   was_staged_ = false;
   if (std::ranges::none_of(drafts, is_staged)) [[likely]] {
-    Result<Lsn> placed = attempt(validate_since);
+    Result<Lsn> placed = attempt(validate_since, locks);
     if (!placed.status().is(Code::too_large)) [[likely]] {
       return placed;
     }
@@ -28,17 +29,18 @@ Result<Lsn> Committer::place(std::optional<Lsn> validate_since) {
   was_staged_ = true;
   context_.engine().counters().spills.add();
   RETURN_IF_ERROR(context_.writes().spill_for_commit());
-  return attempt(validate_since);
+  return attempt(validate_since, Locks::stay);
 }
 
-Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
+Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since, Locks locks) {
   Status planned;
   row_bytes_ = 0;
   size_t rows = 0;
   for (const Draft& draft : context_.writes().drafts()) rows += draft.rows.size();
-  mutations_.reserve(rows);
+  Mutations mutations;
+  mutations.reserve(rows);
   for (Draft& draft : context_.writes().drafts()) {
-    if (!draft.superseded && planned.ok()) planned = plan(draft);
+    if (!draft.superseded && planned.ok()) planned = plan(draft, mutations);
   }
   for (TreeChange& change : changes_) {
     if (!planned.ok() || change.draft->kind == Draft::Kind::changes) continue;
@@ -51,11 +53,10 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
         [this] { return context_.locks().is_waited_for(context_.locker()); });
   }
   if (!changes_.empty()) [[unlikely]] {
-    announce_changes();
+    announce_changes(mutations);
   }
 
-  Result<Lsn> placed = planned.ok() ? validate_and_write(validate_since) : planned;
-  if (placed.ok()) note_erasures(*placed);
+  Result<Lsn> placed = planned.ok() ? write(mutations, validate_since, locks) : planned;
   if (!placed.ok()) written_.clear();
   for (const Written& written : written_) written.tree->back_pressure().note(written.commit);
   if (placed.ok()) publish_changes(*placed);
@@ -68,12 +69,10 @@ Result<Lsn> Committer::attempt(std::optional<Lsn> validate_since) {
   }
   changes_.clear();
   catalog_bytes_.reset();
-  mutations_.clear();
-  if (mutations_.capacity() > mutations_of_a_small_commit) mutations_.shrink_to_fit();
   return placed;
 }
 
-Status Committer::plan(Draft& draft) {
+Status Committer::plan(Draft& draft, Mutations& mutations) {
   const Tree& tree = *draft.tree;
   if (draft.kind == Draft::Kind::drop) {
     if (tree.exists()) changes_.push_back({.draft = &draft, .new_base = no_root});
@@ -97,7 +96,7 @@ Status Committer::plan(Draft& draft) {
   }
   if (!draft.layers.empty()) change.overlay = draft.layers.front().root;
   if (change.new_base != tree.base() || change.overlay != no_root) changes_.push_back(change);
-  add_rows(draft, change.new_base);
+  add_rows(draft, change.new_base, mutations);
   return {};
 }
 
@@ -124,22 +123,22 @@ Result<bool> Committer::is_empty(const Tree& tree) {
   return true;
 }
 
-void Committer::add_rows(const Draft& draft, RootId root) {
+void Committer::add_rows(const Draft& draft, RootId root, Mutations& mutations) {
   BackPressure::Commit commit{.is_staged = !draft.layers.empty()};
   const Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
   for (const DraftRow& row : draft.rows.all()) {
     const Bytes key = row.key();
-    if (mutations_.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
+    if (mutations.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
     if (row.newest == nullptr) continue;
     const Bytes value = row.newest->stored_value();
     ++commit.rows;
     commit.bytes += key.size() + value.size();
-    mutations_.push_back({.root = root,
-                          .key = key,
-                          .value = tag_of(value) == Tag::erased ? std::nullopt : std::optional(value),
-                          .leaf_hint = row.leaf_hint,
-                          .reuses_key = reuses != nullptr && reuses->has_in_memory(key),
-                          .prior = row.prior});
+    mutations.push_back({.root = root,
+                         .key = key,
+                         .value = tag_of(value) == Tag::erased ? std::nullopt : std::optional(value),
+                         .leaf_hint = row.leaf_hint,
+                         .reuses_key = reuses != nullptr && reuses->has_in_memory(key),
+                         .prior = row.prior});
   }
   row_bytes_ += commit.bytes;
   if (draft.tree->back_pressure().concerns(commit)) [[unlikely]] {
@@ -171,7 +170,7 @@ void Committer::note_erasures(Lsn position) {
 }
 
 // From here on readers ask the catalog, and so agree with the log whatever becomes of the commit.
-void Committer::announce_changes() {
+void Committer::announce_changes(Mutations& mutations) {
   std::ranges::sort(changes_, {}, [](const TreeChange& change) { return change.draft->tree->id(); });
   for (const TreeChange& change : changes_) {
     Tree& tree = *change.draft->tree;
@@ -180,29 +179,40 @@ void Committer::announce_changes() {
     if (change.new_base != tree.base()) {
       if (context_.engine().catalog().is_guarded(tree.id())) context_.forest().guard_tree(change.new_base);
       const Bytes root = catalog_bytes_.copy(context_.engine().catalog().base_value(change.new_base));
-      mutations_.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
-                            change.new_base == no_root ? std::nullopt : std::optional(root)});
+      mutations.push_back({catalog_root, catalog_bytes_.copy(base_key(tree.id())),
+                           change.new_base == no_root ? std::nullopt : std::optional(root)});
     }
-    const size_t first_overlay = mutations_.size();
+    const size_t first_overlay = mutations.size();
     const auto key_of = [&](RootId overlay) { return catalog_bytes_.copy(overlay_key(tree.id(), overlay)); };
     if (change.overlay != no_root) {
       const Bytes generation = catalog_bytes_.copy(context_.engine().catalog().overlay_value(change.overlay));
-      mutations_.push_back({catalog_root, key_of(change.overlay), generation});
+      mutations.push_back({catalog_root, key_of(change.overlay), generation});
     }
     for (const RootId overlay : change.withdrawn_overlays) {
-      mutations_.push_back({catalog_root, key_of(overlay), std::nullopt});
+      mutations.push_back({catalog_root, key_of(overlay), std::nullopt});
     }
-    std::ranges::sort(std::span(mutations_).subspan(first_overlay), {}, &btree::Mutation::key);
+    std::ranges::sort(std::span(mutations).subspan(first_overlay), {}, &btree::Mutation::key);
   }
 }
 
-Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
+Result<Lsn> Committer::write(std::span<const btree::Mutation> mutations, std::optional<Lsn> validate_since,
+                             Locks locks) {
+  if (context_.reads().empty()) validate_since.reset();
+  if (locks == Locks::may_go && !validate_since && changes_.empty() && !mutations.empty()) [[likely]] {
+    const Lsn end = try_to_commit_in_batch(context_, mutations, [this](Lsn at) { note_erasures(at); });
+    if (end != no_lsn) return end;
+  }
+  ASSIGN_OR_RETURN(const Lsn end, validate_and_write(mutations, validate_since));
+  note_erasures(end);
+  return end;
+}
+
+Result<Lsn> Committer::validate_and_write(std::span<const btree::Mutation> mutations,
+                                          std::optional<Lsn> validate_since) {
   Engine& engine = context_.engine();
   ReadSet& reads = context_.reads();
-  if (mutations_.empty()) return no_lsn;
-  if (!validate_since || reads.empty()) [[likely]] {
-    return engine.store().write(mutations_, io::no_deadline);  // Unbounded: K3.
-  }
+  if (mutations.empty()) return no_lsn;
+  if (!validate_since) return engine.store().write(mutations, io::no_deadline);  // Unbounded: K3.
 
   Lsn validated = *validate_since;
   const auto validate_until = [&](btree::History& history, Lsn end) {
@@ -211,8 +221,8 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
   };
   reads.prepare();
   // Whatever is logged while the commit waits for a leaf would have to be checked under the latch.
-  if (mutations_.size() <= mutations_of_a_small_commit) {
-    RETURN_IF_ERROR(engine.forest().make_room(mutations_, io::no_deadline));  // Unbounded: K3.
+  if (mutations.size() <= mutations_of_a_small_commit) {
+    RETURN_IF_ERROR(engine.forest().make_room(mutations, io::no_deadline));  // Unbounded: K3.
   }
   // The log since the snapshot grows with the number of clients, and the read set does not.
   if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
@@ -228,7 +238,7 @@ Result<Lsn> Committer::validate_and_write(std::optional<Lsn> validate_since) {
     }
     const Lsn validated_before = validated;
     // Unbounded: K3.
-    Result<Lsn> end = engine.store().write(mutations_, io::no_deadline, btree::Validator(validate_the_rest));
+    Result<Lsn> end = engine.store().write(mutations, io::no_deadline, btree::Validator(validate_the_rest));
     if (!end.status().is(Code::snapshot_too_old)) return end;
     validated = validated_before;
   }

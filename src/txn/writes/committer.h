@@ -7,12 +7,13 @@
 //       those fails by itself within seconds if storage is away or full.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bump_allocator.h"
-#include "base/preload.h"
 #include "txn/context/context.h"
 
 namespace spillway::txn {
@@ -21,11 +22,11 @@ class Committer {
  public:
   explicit Committer(Context& context) : context_(context) {}
 
-  void preload() const { preload_buffer(mutations_); }
-
+  // Whether the caller has something to do between the commit's place in the log and the release of its rows.
+  enum class Locks : uint8_t { may_go, stay };
   // On success, returns the position after the commit, or no_lsn if it was empty. On failure, nothing is
   // committed. With a snapshot, it is a conflict if anything in the read set has changed since.
-  Result<Lsn> place(std::optional<Lsn> validate_since);
+  Result<Lsn> place(std::optional<Lsn> validate_since, Locks locks);
 
   // Until this is called, a newcomer still finds the trees that the commit has dropped, and waits for their
   // locks. Otherwise it would hear that a table's tree is gone before it can learn which has taken its place.
@@ -41,6 +42,8 @@ class Committer {
   bool was_staged() const { return was_staged_; }
 
  private:
+  using Mutations = absl::InlinedVector<btree::Mutation, 8>;
+
   // What the commit does to one tree's catalog entries.
   struct TreeChange {
     Draft* draft;
@@ -56,20 +59,22 @@ class Committer {
     BackPressure::Wait wait{};
   };
 
-  Result<Lsn> attempt(std::optional<Lsn> validate_since);
-  Status plan(Draft& draft);
+  Result<Lsn> attempt(std::optional<Lsn> validate_since, Locks locks);
+  Result<Lsn> write(std::span<const btree::Mutation> mutations, std::optional<Lsn> validate_since,
+                    Locks locks);
+  Status plan(Draft& draft, Mutations& mutations);
   Result<bool> may_become_base(const Draft& draft);
   Result<bool> is_empty(const Tree& tree);
-  void add_rows(const Draft& draft, RootId root);
+  void add_rows(const Draft& draft, RootId root, Mutations& mutations);
   void note_erasures(Lsn position);
-  void announce_changes();
-  Result<Lsn> validate_and_write(std::optional<Lsn> validate_since);
+  void announce_changes(Mutations& mutations);
+  Result<Lsn> validate_and_write(std::span<const btree::Mutation> mutations,
+                                 std::optional<Lsn> validate_since);
   void publish_changes(Lsn position);
   void install(const TreeChange& change, Lsn position);
   void abandon(const TreeChange& change);
 
   Context& context_;
-  std::vector<btree::Mutation> mutations_;
   size_t row_bytes_ = 0;  // Of the last attempt.
   bool was_staged_ = false;
   std::vector<TreeChange> changes_;

@@ -14,6 +14,13 @@ Row any_account(Teller& teller) {
   return {Table::accounts, static_cast<uint32_t>(number)};
 }
 
+std::pair<Row, Row> two_accounts(Teller& teller) {
+  const Row first = any_account(teller);
+  Row second = any_account(teller);
+  while (second == first) second = any_account(teller);
+  return {first, second};
+}
+
 Status add_to_balance(Teller& teller, Row account, int64_t amount) {
   ASSIGN_OR_RETURN(const Teller::Version balance, teller.get_for_update(account));
   return teller.put(account, balance.amount + amount);
@@ -70,9 +77,7 @@ Status open_accounts(Teller& teller) {
 
 Status pay(Teller& teller) {
   io::Random& random = teller.random();
-  const Row payer = any_account(teller);
-  Row payee = any_account(teller);
-  while (payee == payer) payee = any_account(teller);
+  const auto [payer, payee] = two_accounts(teller);
   const auto amount = static_cast<int64_t>(1 + random.below(1000));
   if (random.chance(0.3)) {
     teller.transaction().prefetch(teller.books().trees[payee.table], teller.books().key_of(payee.number));
@@ -87,6 +92,29 @@ Status pay(Teller& teller) {
   if (random.chance(0.2)) RETURN_IF_ERROR(teller.think(2ms));
   RETURN_IF_ERROR(add_to_balance(teller, payee, amount));
   return random.chance(0.03) ? Status() : teller.commit();
+}
+
+// Tellers who wake at the same moment on one worker fetch together, and then commit in one batch.
+Status pay_in_a_crowd(Teller& teller) {
+  constexpr io::Duration beat = 25ms;
+  RETURN_IF_ERROR(io::sleep_for(beat - io::now().time_since_epoch() % beat));
+  const auto [payer, payee] = two_accounts(teller);
+  const Row receipt = choose_receipt(teller);
+  const auto amount = static_cast<int64_t>(1 + teller.random().below(1000));
+  Books& books = teller.books();
+  const std::array keys{books.key_of(receipt.number), books.key_of(payer.number), books.key_of(payee.number)};
+  teller.call("a fetch", [&] {
+    return teller.transaction().fetch({{{books.trees[Table::receipts], keys[0]},
+                                        {books.trees[Table::accounts], keys[1]},
+                                        {books.trees[Table::accounts], keys[2]}}});
+  });
+
+  RETURN_IF_ERROR(teller.begin({.isolation = Isolation::read_committed}));
+  ASSIGN_OR_RETURN(const bool is_new, teller.insert(receipt, amount));
+  if (!is_new) return {};
+  RETURN_IF_ERROR(add_to_balance(teller, payer, -amount));
+  RETURN_IF_ERROR(add_to_balance(teller, payee, amount));
+  return teller.commit();
 }
 
 // Large enough to spill its writes and locks, and to leave an overlay on the tree that payments use.

@@ -24,6 +24,7 @@ constexpr std::array tallied_metrics = {"started_warm",
                                         "history_file_bytes",
                                         "bulk_waits_total",
                                         "short_batches_total",
+                                        "batched_commits_total",
                                         "blind_writes_total",
                                         "versions_forgotten_total"};
 
@@ -37,6 +38,7 @@ Status transact(Teller& teller, const Status& outcome) {
 const std::vector<Bank::Business>& Bank::kinds_of_business() {
   static const std::vector<Business> all = {
       {"payments", 40, pay},
+      {"payments in a crowd", 12, pay_in_a_crowd},
       {"looks at the newest commit", 5, look_at_newest_commit},
       {"looks at balances", 25, look_up_balances},
       {"looks into archives", 6, look_into_archive},

@@ -13,6 +13,7 @@ namespace spillway::simulation {
 Status create_tables(Teller& teller);
 Status open_accounts(Teller& teller);
 Status pay(Teller& teller);
+Status pay_in_a_crowd(Teller& teller);
 Status charge_fees(Teller& teller);
 Status level_balances(Teller& teller);
 Status look_up_balances(Teller& teller);
