@@ -61,7 +61,7 @@ Status FakeEtcd::answer(io::Socket& socket) {
   } else if (text.starts_with("POST /v3/kv/put ")) {
     response = put(request);
   } else if (text.starts_with("POST /v3/maintenance/status ")) {
-    response = Json::object();
+    response = {{"raftIndex", std::to_string(revision_)}};
   } else {
     CHECK(text.starts_with("POST /v3/kv/txn "));
     response = transact(request);
@@ -80,7 +80,7 @@ Json FakeEtcd::range(const Json& request) const {
     found.push_back(
         {{"key", entry.key}, {"value", entry.value}, {"mod_revision", std::to_string(entry.revision)}});
   }
-  return {{"kvs", std::move(found)}};
+  return {{"header", {{"revision", std::to_string(revision_)}}}, {"kvs", std::move(found)}};
 }
 
 Json FakeEtcd::put(const Json& request) {
