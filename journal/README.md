@@ -95,7 +95,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Must a commit have the leaves that it changes?](blind-writes.md) | No: it logs what it knows, and a reader rolls the copy forward |
 | [What bounds statements of many rows?](many-rows.md) | Page faults, needless lookups, and work under the lock of a hot row |
 | [What does a long column cost those who do not use it?](long-columns.md) | Nothing: it is stored by itself, and compressed |
-| [How does a payment get into the log?](short-commits.md) | At once and straight from its hints; batching commits made hot rows queue |
+| [How does a payment get into the log?](short-commits.md) | Straight from its hints; waiting for a whole turn made hot rows queue |
+| [Can a worker commit many transactions at once?](commits-in-batches.md) | Yes, in short batches that never wait, with the hottest leaf latched last |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
 | [Why did sysbench-tpcc queue behind its warehouses?](early-answers.md) | Replies waited for the leaf; now only for the columns that they use |

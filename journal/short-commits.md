@@ -1,7 +1,7 @@
 # How does a payment get into the log?
 
 **Straight from its hints, at once, and through as few shared cache lines as possible. It does not wait for the other
-commits of its turn.**
+commits of its turn.** Those that run back to back have [since come to share an append](commits-in-batches.md).
 
 ## The problem
 

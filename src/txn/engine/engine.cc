@@ -61,7 +61,7 @@ void Engine::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_total", "Transactions that wrote and committed", counters_.commits.value());
   visitor.counter("commit_batches_total", "Batches in which workers have taken short commits to the log",
                   counters_.commit_batches.value());
-  visitor.counter("batched_commits_total", "Commits that were in such a batch with others",
+  visitor.counter("batched_commits_total", "Commits that shared a batch with others",
                   counters_.batched_commits.value());
   visitor.histogram("commit_seconds", "From the call to commit until it was confirmed",
                     counters_.commit_time);
