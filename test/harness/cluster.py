@@ -138,3 +138,9 @@ class Cluster:
         settings = psycopg.conninfo.conninfo_to_dict(self.dsn)
         host, port = self.primary()["client_address"].rsplit(":", 1)
         return {"host": host, "port": int(port)} | {key: settings[key] for key in ("user", "password", "dbname")}
+
+
+class ClusterWithoutIoUring(Cluster):
+    def run(self, command, *arguments, check=True):
+        return subprocess.run([SPILLWAY.parent / "without_io_uring", SPILLWAY, command, "--dir", self.directory, *arguments],
+                              capture_output=True, text=True, check=check)

@@ -9,15 +9,8 @@ import urllib.request
 
 import pytest
 
-from harness import SPILLWAY, Cluster, PortBlock, eventually, read_metrics
-
-WITHOUT_IO_URING = SPILLWAY.parent / "without_io_uring"
-
-
-class ClusterWithoutIoUring(Cluster):
-    def run(self, command, *arguments, check=True):
-        return subprocess.run([WITHOUT_IO_URING, SPILLWAY, command, "--dir", self.directory, *arguments],
-                              capture_output=True, text=True, check=check)
+from harness import PortBlock, eventually, read_metrics
+from harness.cluster import ClusterWithoutIoUring
 
 
 def test_without_io_uring_commits_outlive_every_node():

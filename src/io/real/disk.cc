@@ -22,17 +22,14 @@ namespace fs = std::filesystem;
 constexpr mode_t owner_only = 0600;
 constexpr size_t most_threads = 64;
 
-// These say nothing about the disk. io_uring gives the first on XFS now and then, and the last if it cannot
-// start a thread.
-bool was_not_attempted(int result) { return result == -EAGAIN || result == -EINTR || result == -ECANCELED; }
-
 int perform(const BlockingOperation& operation) {
   const DiskCall counted;
   int result = Ring::of_this_task().perform(operation);
   if (!was_not_attempted(result)) return result;
   // Asking the ring again would fail for as long as the process is at its limit of threads.
   static BlockingCalls second_attempts(most_threads);
-  second_attempts.run([&] { result = call_and_wait(operation); });
+  second_attempts.run(
+      [&] { result = static_cast<int>(retry_until_attempted([&] { return call_and_wait(operation); })); });
   return result;
 }
 

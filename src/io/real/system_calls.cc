@@ -6,7 +6,9 @@
 #include <sys/uio.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdio>
+#include <thread>
 
 namespace spillway::io {
 namespace {
@@ -68,6 +70,21 @@ int call_without_waiting(int socket, const SocketOperation& operation) {
 
 int call_and_wait(const BlockingOperation& operation) {
   return result_of(std::visit(WaitingCall{}, operation));
+}
+
+// io_uring gives the first on XFS now and then, and the last if it cannot start a thread.
+bool was_not_attempted(int64_t result) {
+  return result == -EAGAIN || result == -EINTR || result == -ECANCELED;
+}
+
+int64_t retry_until_attempted(absl::FunctionRef<int64_t()> call) {
+  using namespace std::chrono_literals;
+  int64_t result = call();
+  for (auto pause = 100us; was_not_attempted(result) && pause < 500ms; pause *= 2) {
+    std::this_thread::sleep_for(pause);
+    result = call();
+  }
+  return result;
 }
 
 }  // namespace spillway::io

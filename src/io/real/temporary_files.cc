@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "io/real/descriptor.h"
 #include "io/real/disk_call.h"
+#include "io/real/system_calls.h"
 
 namespace spillway::io {
 namespace {
@@ -26,8 +27,10 @@ template <typename Call>
 Result<int64_t> perform(BlockingCalls& calls, std::string_view action, const std::string& path, Call call) {
   const auto result = std::make_shared<int64_t>();
   const Status waited = calls.run_or_give_up(patience, [result, call = std::move(call)]() mutable {
-    *result = call();
-    if (*result < 0) *result = -errno;
+    *result = retry_until_attempted([&] {
+      const int64_t returned = call();
+      return returned < 0 ? -errno : returned;
+    });
   });
   if (!waited.ok()) return waited.with_context(fmt::format("{} {}", action, path));
   RETURN_IF_ERROR(check_disk_call(*result, action, path));
