@@ -1,16 +1,15 @@
 // CrawlPolicy decides when a primary that crawls hands over. It does no I/O. A wrong decision costs a
 // switchover, and never an answer.
 //   CP1. It takes a standby that did far better in the same trial, twice in a row. So one pause moves
-//   nothing,
-//        and neither does a quota or an overloaded host that both nodes share.
+//        nothing, and neither does a quota or an overloaded host that both nodes share.
 //   CP2. A node that has handed over for this reason does not offer itself for a while, which grows each
-//   time.
-//        So slowness that follows the lead around, as swapping would, does not make the lead bounce.
+//        time. So slowness that follows the lead around, as swapping would, does not make the lead bounce.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
+#include "cluster/election/processor_watch.h"
 #include "io/tasks/clock.h"
 
 namespace spillway::cluster {
@@ -22,7 +21,8 @@ class CrawlPolicy {
 
   // Both are shares of the processor. `own` is nothing if the primary does not crawl.
   bool should_hand_over(std::optional<double> own, double best_standby) {
-    const bool is_outdone = own && best_standby >= std::max(least_share_of_successor, least_gain * *own);
+    const bool is_outdone =
+        own && best_standby >= std::max(ProcessorWatch::crawling_share, least_gain * *own);
     times_outdone_ = is_outdone ? times_outdone_ + 1 : 0;
     return times_outdone_ >= 2;
   }
@@ -37,7 +37,6 @@ class CrawlPolicy {
   bool is_resting(io::Instant now) const { return rests_until_ && now < *rests_until_; }
 
  private:
-  static constexpr double least_share_of_successor = 0.5;
   static constexpr double least_gain = 3;
 
   int times_outdone_ = 0;

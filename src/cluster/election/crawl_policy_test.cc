@@ -19,8 +19,14 @@ TEST(CrawlPolicy, APrimaryHandsOverWhenItIsOutdoneTwiceInARow) {
 
 TEST(CrawlPolicy, ItStaysBesideAStandbyThatIsSlowToo) {
   CrawlPolicy policy;
-  for (int round = 0; round < 10; ++round) EXPECT_FALSE(policy.should_hand_over(0.05, 0.4));
+  for (int round = 0; round < 10; ++round) EXPECT_FALSE(policy.should_hand_over(0.05, 0.2));
   for (int round = 0; round < 10; ++round) EXPECT_FALSE(policy.should_hand_over(0.24, 0.6));
+}
+
+TEST(CrawlPolicy, AStandbyOnABusyMachineWillDoIfItDoesNotCrawl) {
+  CrawlPolicy policy;
+  EXPECT_FALSE(policy.should_hand_over(0.05, 0.4));
+  EXPECT_TRUE(policy.should_hand_over(0.05, 0.4));
 }
 
 TEST(CrawlPolicy, SlownessThatFollowsTheLeadMovesItOnlyAFewTimesAnHour) {
