@@ -11,14 +11,14 @@ Candidate::Decision Candidate::decide(const Observation& observation) {
   }
   if (!vacant_since_) vacant_since_ = observation.time;
 
-  const bool writer_has_vanished = led_at_ && *vacant_since_ - *led_at_ < grace;
-  const io::Duration patience = observation.gives_way ? head_start
-                                : writer_has_vanished ? second_look
-                                                      : grace;
+  const io::Duration patience = observation.rank == Rank::behind_a_rival ? head_start
+                                : has_writer_vanished()                  ? second_look
+                                                                         : grace;
   const io::Duration vacancy = observation.time - *vacant_since_;
   if (vacancy >= longest_deference + delay_without_etcd_) return Decision::take_over_without_claim;
   if (vacancy < patience || observation.time < rival_has_turn_until_) return Decision::wait;
   if (observation.claim) return Decision::claim;
+  if (needs_no_turn(observation.rank)) return Decision::take_over_without_claim;
   return vacancy < patience + delay_without_etcd_ ? Decision::wait : Decision::take_over_without_claim;
 }
 

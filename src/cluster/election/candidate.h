@@ -8,6 +8,8 @@
 //       gives the writer time when it is they that have been away.
 //   E5. etcd can hold it back for a few seconds only, whatever it says and however often that changes.
 //   E6. One that is cold gives a warm one a head start.
+//   E7. The only standby of a writer that has vanished needs no turn. The zone that took the writer has often
+//       taken etcd's leader too, and etcd then needs a second or more to elect another.
 #pragma once
 
 #include <optional>
@@ -32,14 +34,22 @@ class Candidate {
   static constexpr io::Duration turn = std::chrono::milliseconds(1500);
   // Of a vacancy. After that, etcd is as good as none.
   static constexpr io::Duration longest_deference = 3 * turn;
+  // For the claim of a node that needs none. It tells a writer that restarts to wait.
+  static constexpr io::Duration time_for_a_needless_claim = std::chrono::milliseconds(100);
   static constexpr io::Duration min_delay_without_etcd = std::chrono::milliseconds(300);
   static constexpr io::Duration max_delay_without_etcd = std::chrono::milliseconds(1200);
+
+  enum class Rank : uint8_t {
+    behind_a_rival,  // E6.
+    equal,
+    only_standby,  // E7.
+  };
 
   struct Observation {
     io::Instant time;
     log::Tenancy tenancy = log::Tenancy::doubtful;
     std::optional<Claim> claim;  // None if etcd does not answer.
-    bool gives_way = false;      // E6.
+    Rank rank = Rank::equal;
   };
 
   enum class Decision : uint8_t { wait, claim, take_over_without_claim };
@@ -49,8 +59,11 @@ class Candidate {
         delay_without_etcd_(random.between(min_delay_without_etcd, max_delay_without_etcd)) {}
 
   Decision decide(const Observation& observation);
+  // After a decision to claim.
+  bool needs_no_turn(Rank rank) const { return rank == Rank::only_standby && has_writer_vanished(); }
 
  private:
+  bool has_writer_vanished() const { return led_at_ && vacant_since_ && *vacant_since_ - *led_at_ < grace; }
   void note(const Claim& claim, io::Instant time);
 
   const std::string name_;

@@ -16,12 +16,13 @@ const Claim rival{.holder = "rival", .revision = Revision{11}};
 
 class Standby {
  public:
-  explicit Standby(uint64_t seed = 1) : random_(seed), candidate_("us", random_) {}
+  explicit Standby(uint64_t seed = 1, Candidate::Rank rank = Candidate::Rank::equal)
+      : rank_(rank), random_(seed), candidate_("us", random_) {}
 
   // Sees the same every 10 ms, until it acts or the time is up.
   Decision watch(io::Duration duration, log::Tenancy tenancy, const std::optional<Claim>& claim) {
     for (const io::Instant end = time_ + duration; time_ < end; time_ += 10ms) {
-      const Decision decision = candidate_.decide({time_, tenancy, claim});
+      const Decision decision = candidate_.decide({time_, tenancy, claim, rank_});
       if (decision != Decision::wait) return decision;
     }
     return Decision::wait;
@@ -30,6 +31,7 @@ class Standby {
   io::Instant time() const { return time_; }
 
  private:
+  const Candidate::Rank rank_;
   io::Random random_;
   Candidate candidate_;
   io::Instant time_{1h};
@@ -54,6 +56,21 @@ TEST(Candidate, NeedsOnlyASecondLookWhenTheWriterVanishes) {
   EXPECT_EQ(standby.watch(1s, led, old_primary), Decision::wait);
   EXPECT_EQ(standby.watch(Candidate::second_look, vacant, old_primary), Decision::wait);
   EXPECT_EQ(standby.watch(10ms, vacant, old_primary), Decision::claim);
+}
+
+TEST(Candidate, TheOnlyStandbyOfAWriterThatVanishesDoesNotWaitForEtcd) {
+  Standby standby(1, Candidate::Rank::only_standby);
+  EXPECT_EQ(standby.watch(1s, led, std::nullopt), Decision::wait);
+  EXPECT_EQ(standby.watch(Candidate::second_look, vacant, std::nullopt), Decision::wait);
+  EXPECT_EQ(standby.watch(10ms, vacant, std::nullopt), Decision::take_over_without_claim);
+}
+
+TEST(Candidate, ItDoesAfterAnOutageInWhichTheWriterMayHaveBecomeARival) {
+  Standby standby(1, Candidate::Rank::only_standby);
+  EXPECT_EQ(standby.watch(1s, led, std::nullopt), Decision::wait);
+  EXPECT_EQ(standby.watch(2s, doubtful, std::nullopt), Decision::wait);
+  EXPECT_EQ(standby.watch(Candidate::grace + Candidate::min_delay_without_etcd, vacant, std::nullopt),
+            Decision::wait);
 }
 
 TEST(Candidate, GivesTheWriterTimeToFindStorageNodesThatWereAway) {

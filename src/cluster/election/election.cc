@@ -22,8 +22,8 @@ constexpr io::Duration time_between_renewals = 500ms;
 
 }  // namespace
 
-Status Election::wait_for_turn(const std::function<bool()>& gives_way) {
-  RETURN_IF_ERROR(poll_until_turn(gives_way));
+Status Election::wait_for_turn(const std::function<Candidate::Rank()>& rank) {
+  RETURN_IF_ERROR(poll_until_turn(rank));
   change_ = {"is still trying to take over", io::now()};
   return {};
 }
@@ -56,7 +56,7 @@ std::string_view Election::trouble() const {
   return change_ && io::now() - change_->began > patience_with_a_change_of_role ? change_->trouble : "";
 }
 
-Status Election::poll_until_turn(const std::function<bool()>& gives_way) {
+Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
   io::Random random(environment_.random());
   Candidate candidate(options_.name, random);
   appointed_.reset();
@@ -70,20 +70,28 @@ Status Election::poll_until_turn(const std::function<bool()>& gives_way) {
     if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
-    if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful, gives_way())) return {};
+    if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful, rank())) return {};
     if (Status status = appointed_.wait(io::after(poll_interval)); !status.is(Code::timed_out)) return status;
   }
 }
 
-bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy, bool gives_way) {
+bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy, Candidate::Rank rank) {
   const std::optional<Claim> claim = watcher_.claim();
-  Candidate::Decision decision = candidate.decide({io::now(), tenancy, claim, gives_way});
+  Candidate::Decision decision = candidate.decide({io::now(), tenancy, claim, rank});
   if (handovers_under_way_ > 0) return false;
   if (claim && decision == Candidate::Decision::claim) {
+    if (candidate.needs_no_turn(rank)) {
+      Result<bool> won = true;
+      io::TaskGroup claiming(environment_);
+      claiming.spawn([&] { won = registry_.replace_claim(*claim, options_.name, Epoch{}); },
+                     io::StackSize::large);
+      claiming.join_until(io::after(Candidate::time_for_a_needless_claim)).ignore();
+      return won.ok() ? *won : !io::is_cancelled();
+    }
     const Result<bool> won = registry_.replace_claim(*claim, options_.name, Epoch{});
     if (won.ok()) return *won;
     // An etcd whose disk is full still answers reads, and is as good as none.
-    decision = candidate.decide({io::now(), tenancy, std::nullopt, gives_way});
+    decision = candidate.decide({io::now(), tenancy, std::nullopt, rank});
   }
   return decision == Candidate::Decision::take_over_without_claim;
 }

@@ -26,8 +26,8 @@ class Election {
   Election(io::Environment& environment, Options options, Registry& registry, Watcher& watcher)
       : environment_(environment), options_(std::move(options)), registry_(registry), watcher_(watcher) {}
 
-  // Fails only if cancelled. `gives_way` says whether another standby would do better (E6).
-  Status wait_for_turn(const std::function<bool()>& gives_way = [] { return false; });
+  // Fails only if cancelled.
+  Status wait_for_turn(const std::function<Candidate::Rank()>& rank = [] { return Candidate::Rank::equal; });
   // Ends that wait at once, for a planned switchover.
   void appoint() { appointed_.wake(); }
 
@@ -58,9 +58,9 @@ class Election {
   };
 
   void claim_turn_for(const std::string& successor);
-  Status poll_until_turn(const std::function<bool()>& gives_way);
+  Status poll_until_turn(const std::function<Candidate::Rank()>& rank);
   Result<log::Tenancy> ask_for_tenancy(io::Duration limit);
-  bool wins_turn(Candidate& candidate, log::Tenancy tenancy, bool gives_way);
+  bool wins_turn(Candidate& candidate, log::Tenancy tenancy, Candidate::Rank rank);
 
   io::Environment& environment_;
   const Options options_;

@@ -134,7 +134,14 @@ class DatabaseRole final : public Role {
     environment_.set_standing_by(true);
     io::TaskGroup following(environment_);
     following.spawn([this] { standby_.follow(); }, io::StackSize::large);
-    return election_.wait_for_turn([this] { return standby_.is_colder_than_a_rival(); });
+    return election_.wait_for_turn([this] { return rank(); });
+  }
+
+  // A node that is warm has been following the other, so two never both take themselves for the only standby.
+  Candidate::Rank rank() const {
+    if (standby_.is_colder_than_a_rival()) return Candidate::Rank::behind_a_rival;
+    const bool is_alone = standby_.is_warm() && watcher_.roster().nodes(NodeKind::database).size() == 2;
+    return is_alone ? Candidate::Rank::only_standby : Candidate::Rank::equal;
   }
 
   // O6.

@@ -29,6 +29,7 @@ class Standby {
   // For a node that has taken over.
   void reset();
 
+  bool is_warm() const { return follower_ != nullptr && seen_.why_cold.empty(); }
   // Whether another standby should have the first turn at a takeover.
   bool is_colder_than_a_rival() const { return has_warm_rival_ && !is_warm(); }
   // Neither suspends.
@@ -36,7 +37,6 @@ class Standby {
   void report(MetricsVisitor& visitor) const;
 
  private:
-  bool is_warm() const { return follower_ != nullptr && seen_.why_cold.empty(); }
   std::string why_cold() const;
   Result<txn::Briefing> ask_any_node();
   Result<txn::Briefing> ask(const NodeRecord& node);
