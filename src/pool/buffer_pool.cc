@@ -61,7 +61,9 @@ struct BufferPool::Parts {
         receiver(environment, parts_for_misses(), screen, loader),
         remote(environment, options.cluster, options.epoch, options.lineage, receiver, state->seating),
         trimmer(environment, options.directory, *state, forwarder, remote, counters),
-        refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second}, trimmer) {
+        refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second,
+                options.role != PoolRole::primary},
+               trimmer) {
     if (state->end != PageId{0}) versions.note_in_use(PageId{raw(state->end) - 1});
     forwarder.start();
   }

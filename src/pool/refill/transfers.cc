@@ -59,8 +59,7 @@ void Transfers::start(const Route& route, std::vector<PageId> ids) {
               route.stores
                   ? store_lists_[*route.stores]
                   : std::vector{route.twin ? *route.twin : parts_.remote.address_of(route.old_holder)}};
-  // Unbounded: each order that holds a source has a deadline.
-  Result<io::Address> source = sources_of(route).reserve(batch.sources, io::no_deadline);
+  Result<io::Address> source = reserve_source(batch);
   if (!source.ok()) {
     failure_ = source.status();
     promised_pages_[route.home] -= batch.ids.size();
@@ -70,8 +69,25 @@ void Transfers::start(const Route& route, std::vector<PageId> ids) {
   tasks_.spawn([this, batch = std::move(batch)]() mutable {
     if (Status outcome = transfer(batch); !outcome.ok()) failure_ = std::move(outcome);
     promised_pages_[batch.route.home] -= batch.ids.size();
-    sources_of(batch.route).release(batch.source);
+    release_source(batch);
   });
+}
+
+Result<io::Address> Transfers::reserve_source(const Batch& batch) {
+  const auto may_go = [&] { return !is_windowed(batch.route) || batches_in_window_ < window_.batches(); };
+  // Unbounded: each step of a batch has a deadline.
+  RETURN_IF_ERROR(window_opened_.wait_until(io::no_deadline, may_go));
+  // Unbounded: each order that holds a source has a deadline.
+  Result<io::Address> source = sources_of(batch.route).reserve(batch.sources, io::no_deadline);
+  if (source.ok() && is_windowed(batch.route)) ++batches_in_window_;
+  return source;
+}
+
+void Transfers::release_source(const Batch& batch) {
+  sources_of(batch.route).release(batch.source);
+  if (!is_windowed(batch.route)) return;
+  --batches_in_window_;
+  window_opened_.notify();
 }
 
 io::Instant Transfers::book_turn(const io::Address& node, const Batch& batch) {
@@ -101,7 +117,9 @@ Status Transfers::transfer(Batch& batch) {
 
   Status outcome = announce(batch, order);
   if (order.pages.empty()) return outcome;
+  const io::Instant ordered_at = io::now();
   if (outcome.ok()) outcome = give_order(batch, order);
+  if (outcome.ok() && is_windowed(route)) window_.on_delivery(io::now() - ordered_at);
   if (!outcome.ok() && route.twin) broken_twins_.insert(*route.twin);
   if (!outcome.ok()) working_paths_.erase({batch.source, order.destination});
   const Status settled = settle(route, order.pages);

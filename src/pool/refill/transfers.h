@@ -16,6 +16,7 @@
 //        the two costs no copy. If it lies between two memory nodes, the pages come from the stores.
 //   TF6. The copy in another pool may be missing, or lack redo that the home will not be sent. The home then
 //        gives it up like any stale copy, and the next sweep asks a store.
+//   TF7. A standby takes from the primary's pool only as fast as a CongestionWindow allows.
 #pragma once
 
 #include <map>
@@ -25,6 +26,7 @@
 
 #include "pool/eviction/forwarder.h"
 #include "pool/refill/census.h"
+#include "pool/refill/congestion_window.h"
 #include "pool/refill/other_pool.h"
 #include "pool/refill/sources.h"
 
@@ -38,7 +40,8 @@ class Transfers {
     const Forwarder& forwarder;
     ClusterId cluster;
     uint64_t pages_per_second;  // For each node.
-    bool displaces = false;     // A full home takes the pages all the same, and gives up colder ones.
+    bool is_standby = false;
+    bool displaces = false;  // A full home takes the pages all the same, and gives up colder ones.
   };
 
   explicit Transfers(const Context& context, const OtherPool* other_pool = nullptr)
@@ -73,6 +76,9 @@ class Transfers {
   };
 
   Sources& sources_of(const Route& route) { return route.stores ? stores_ : old_holders_; }
+  bool is_windowed(const Route& route) const { return route.twin && context_.is_standby; }
+  Result<io::Address> reserve_source(const Batch& batch);
+  void release_source(const Batch& batch);
   size_t stores_of(PageId id);
   void start(const Route& route, std::vector<PageId> ids);
   io::Instant book_turn(const io::Address& node, const Batch& batch);
@@ -101,6 +107,9 @@ class Transfers {
     PageId end{};
     size_t stores = 0;
   } last_location_;
+  CongestionWindow window_;
+  size_t batches_in_window_ = 0;
+  io::Signal window_opened_;
   Status failure_;
   io::TaskGroup tasks_;
 };
