@@ -29,7 +29,14 @@ On 12 cores at scale 2048, one run each:
 There is no flag to choose. Tests forbid the system call, as a runtime does.
 
 A disk request that ends with EAGAIN, EINTR or ECANCELED was never attempted. It is made again as a plain call on a thread. Asking the ring again would fail for
-as long as the process is at its limit of threads. No test provokes these results.
+as long as the process is at its limit of threads. We took one more attempt for enough. But without io_uring both attempts are the same call, so two such results in a row halted a keeper, and
+temporary files made no second attempt at all. Both now go on for a second. `test/operations/test_passing_disk_errors.py` fails three calls of every five.
+
+## The image
+
+No runtime would start a container on our machine: Docker had no engine, and Podman's `crun` does not support its hybrid cgroups. So the image has never been built.
+Each stage's commands were run in a fresh `debootstrap --variant=minbase` instead. The first installed its packages, configured the build and packed a program that had been
+compiled outside. The second installed that .deb, ran `set-up`, and served a cluster of three zones as the user `spillway` without io_uring. Neither lacked a package.
 
 ## The embedded database
 

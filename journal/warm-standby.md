@@ -58,3 +58,8 @@ so three times that is not yet reached.
 
 The cluster's simulation deals database and memory nodes out to zones, and loses them. It finds a takeover that does not catch up at seed 3, and a page that is not rolled forward at seed 24.
 It has not been run on separate machines.
+
+## On separate machines
+
+**The question.** Does the takeover stay warm with at least 25 GiB, when the primary's zone loses power behind a real partition? One machine cannot say: it has no room
+for two such pools and three copies, a frozen process still acknowledges packets, and all zones share its cores. The smallest cluster that holds the data has 18 machines.
