@@ -29,7 +29,8 @@ static int fails(const char* name, unsigned count) {
   return fails(#name, count++) ? -1 : ((__typeof__(name)*)dlsym(RTLD_NEXT, #name))(__VA_ARGS__); }
 ssize_t pread(int file, void* buffer, size_t size, off_t offset) FLAKY(pread, file, buffer, size, offset)
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) FLAKY(pwrite, file, bytes, size, offset)
-ssize_t pwritev2(int file, const struct iovec* pieces, int length, off_t offset, int flags) FLAKY(pwritev2, file, pieces, length, offset, flags)
+ssize_t pwritev2(int file, const struct iovec* pieces, int length, off_t offset, int flags)
+  FLAKY(pwritev2, file, pieces, length, offset, flags)
 int fdatasync(int file) FLAKY(fdatasync, file)
 int fsync(int file) FLAKY(fsync, file)
 int fallocate(int file, int mode, off_t offset, off_t size) FLAKY(fallocate, file, mode, offset, size)
@@ -39,7 +40,8 @@ ROWS = 100_000
 
 def test_no_node_halts_and_nothing_counts_as_damaged(tmp_path, monkeypatch):
     library, record = tmp_path / "flaky_disk.so", tmp_path / "failures"
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DRECORD="{record}"', "-xc", "-", "-o", library], input=FLAKY_DISK.encode(), check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DRECORD="{record}"', "-xc", "-", "-o", library],
+                   input=FLAKY_DISK.encode(), check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
     with ClusterWithoutIoUring(local_cache="4MiB", memory_nodes=0, standbys=0) as cluster:
         record.touch()
@@ -55,4 +57,5 @@ def test_no_node_halts_and_nothing_counts_as_damaged(tmp_path, monkeypatch):
             damage = {name: value for name, value in cluster.metrics(node["name"]).items() if "damage" in name}
             assert damage and not any(damage.values())
     failures = collections.Counter(record.read_text().split())
-    assert all(failures[f"{name}:{error}"] for name in ("pread", "pwritev2", "fdatasync") for error in (errno.EAGAIN, errno.ECANCELED, errno.EINTR))
+    assert all(failures[f"{name}:{error}"] for name in ("pread", "pwritev2", "fdatasync")
+               for error in (errno.EAGAIN, errno.ECANCELED, errno.EINTR))
