@@ -49,4 +49,30 @@ CREATE VIEW movement AS SELECT id, source AS account, -cents AS cents, made FROM
   UNION ALL SELECT id, target, cents, made FROM payment;
 CREATE VIEW running_total AS SELECT account, number, sum(cents) OVER (PARTITION BY account ORDER BY number) AS cents FROM entry;
 CREATE VIEW last_entry AS SELECT DISTINCT ON (account) account, number, cents FROM entry ORDER BY account, number DESC;
+-- Half of the postings belong to a few hundred accounts, and one tenant has most of them.
+CREATE TABLE posting (id bigint PRIMARY KEY, tenant int NOT NULL, account bigint NOT NULL, amount numeric(18, 2) NOT NULL,
+  kind varchar(10) NOT NULL, booked timestamptz NOT NULL, deleted timestamptz, details jsonb NOT NULL);
+INSERT INTO posting SELECT i, 200 / (i::bigint * 37 % 200 + 1), power({rows} / 10.0::float8, i::bigint * 7919 % 100003 / 100003.0::float8),
+  (i::bigint * 613 % 99991 - 50000) / 100.0, CASE WHEN i % 5003 = 0 THEN 'reversal' WHEN i % 9 = 0 THEN 'fee' ELSE 'transfer' END,
+  timestamptz '2020-01-01Z' + i::bigint * 1000000 / {rows} * interval '30 s', CASE WHEN i % 101 = 0 THEN timestamptz '2021-01-01Z' END,
+  jsonb_build_object('order', 'o' || i / 2, 'channel', 'c' || i % 4) FROM generate_series(1, {rows}) i;
+CREATE INDEX ON posting (account, booked, id);
+CREATE INDEX ON posting (tenant, booked) WHERE deleted IS NULL;
+CREATE INDEX ON posting (kind);
+CREATE INDEX ON posting ((details ->> 'order'));
+CREATE TABLE audit (id bigint, at timestamptz, actor int NOT NULL, payment bigint NOT NULL, PRIMARY KEY (id, at)) PARTITION BY RANGE (at);
+CREATE TABLE audit_1 PARTITION OF audit FOR VALUES FROM ('2020-01-01Z') TO ('2020-04-01Z');
+CREATE TABLE audit_2 PARTITION OF audit FOR VALUES FROM ('2020-04-01Z') TO ('2020-07-01Z');
+CREATE TABLE audit_3 PARTITION OF audit FOR VALUES FROM ('2020-07-01Z') TO ('2020-10-01Z');
+CREATE TABLE audit_4 PARTITION OF audit FOR VALUES FROM ('2020-10-01Z') TO ('2021-01-01Z');
+INSERT INTO audit SELECT i, timestamptz '2020-01-01Z' + i::bigint * 1000000 / {rows} * interval '60 s', 5000 / (i % 4999 + 1), i * 2
+  FROM generate_series(1, {rows} / 2) i;
+CREATE INDEX ON audit (at);
+CREATE INDEX ON audit (payment);
+CREATE VIEW live_posting AS SELECT * FROM posting WHERE deleted IS NULL;
+CREATE VIEW owned_posting AS SELECT p.*, a.customer, a.currency FROM live_posting p JOIN account a ON a.id = p.account;
+CREATE VIEW customer_total AS SELECT customer, currency, sum(amount) AS amount FROM owned_posting GROUP BY 1, 2;
+CREATE VIEW payment_page AS SELECT p.*, m.name AS shop, coalesce(r.cents, 0) AS refunded, c.email FROM payment p
+  LEFT JOIN merchant m ON m.id = p.merchant LEFT JOIN (SELECT payment, sum(cents) AS cents FROM refund GROUP BY 1) r ON r.payment = p.id
+  LEFT JOIN (account a JOIN customer c ON c.id = a.customer) ON a.id = p.source;
 VACUUM ANALYZE;
