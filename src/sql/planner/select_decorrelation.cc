@@ -1,0 +1,73 @@
+// The methods of SelectPlanner that make a subquery fit to be joined.
+#include <algorithm>
+
+#include "sql/expression/tree.h"
+#include "sql/planner/select_planner.h"
+
+namespace spillway::sql {
+namespace {
+
+// For EXISTS (... LIMIT n).
+Value admits_a_row(const Expression& node, EvaluationContext& context) {
+  const Value count = node.argument(0).evaluate(context);
+  if (count.integer() < 0) fail(sqlstate::invalid_row_count_in_limit, "LIMIT must not be negative");
+  return Value::of_bool(count.is_null() || count.integer() > 0);
+}
+
+}  // namespace
+
+std::optional<Conditions> SelectPlanner::decorrelate(const EnclosingQuery& passed, bool keeps_output) {
+  if (passed.arguments.empty())
+    return keeps_output && is_transparent() && source_of(0) != nullptr ? std::optional(Conditions())
+                                                                       : std::nullopt;
+  const auto position_of = [&](Slot slot) -> size_t {
+    return std::ranges::find(passed.argument_slots, slot) - passed.argument_slots.begin();
+  };
+  const auto is_argument = [&](Slot slot) { return position_of(slot) < passed.arguments.size(); };
+  if (!is_correlated_only_by_conditions(is_argument, keeps_output)) return std::nullopt;
+
+  Conditions on = from_.take_conditions(is_argument);
+  if (const Expression* count = std::exchange(window_.count, nullptr)) {
+    const Expression test{.kind = ExpressionKind::function,
+                          .type = TypeId::boolean,
+                          .evaluator = admits_a_row,
+                          .name = "LIMIT"};
+    from_.add_condition(make_node(test, {&count, 1}, planner_.arena()));
+  }
+  order_.clear();
+  targets_.resize(keeps_output ? 1 : 0);
+  for (const Expression* condition : on) {
+    sql::visit(*condition, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column && !is_argument(node.index))
+        targets_[find_or_add_target(&node)].name = node.name;
+      return true;
+    });
+  }
+  visible_ = targets_.size();
+  bind_outputs();
+  for (const Expression*& condition : on) {
+    condition = rewrite(*condition, planner_.arena(), [&](const Expression& node) -> const Expression* {
+      if (node.kind != ExpressionKind::column) return nullptr;
+      return is_argument(node.index) ? passed.arguments[position_of(node.index)]
+                                     : column(find_or_add_target(&node));
+    });
+  }
+  is_decorrelated_ = true;
+  return on;
+}
+
+bool SelectPlanner::is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot)> is_argument,
+                                                     bool keeps_output) const {
+  const auto is_correlated = [&](const Expression* value) { return reads_column(*value, is_argument); };
+  const auto is_joined_by_argument = [&](const JoinItem& item) {
+    return std::ranges::any_of(item.on, is_correlated);
+  };
+  return !has_side_effects_ && !is_correlated_in_from_ && !is_grouped() && !is_distinct_ &&
+         distinct_keys_ == 0 && windows_.empty() && sets_.empty() && with_.empty() &&
+         window_.offset == nullptr &&
+         (window_.count == nullptr || (!keeps_output && !is_correlated(window_.count))) &&
+         std::ranges::none_of(targets_, is_correlated, &NamedValue::value) &&
+         std::ranges::none_of(from_.group().items, is_joined_by_argument);
+}
+
+}  // namespace spillway::sql
