@@ -23,9 +23,12 @@ def create_tables(twins):
                         nullif('w' || i % 41, 'w2'), timestamp '2021-10-30' + nullif(i % 400, 9) * interval '10 min'
                         FROM generate_series(1, {rows}) i""")
     for index in ["large (a, b DESC)", "large (b NULLS FIRST)", "large (flag, c, id)", "large (made)", "large (word)",
-                  "large (c) WHERE b > 50", "small (a)", "small (c DESC, b)", "heap (b, a)", "parted (a DESC)", "parted (b, c)"]:
+                  "large (c) WHERE b > 50", "small (a)", "small (c DESC, b)", "heap (b, a)", "parted (a DESC)", "parted (b, c)",
+                  "parted (flag, made)"]:
         twins.check(f"CREATE INDEX ON {index}")
     twins.check("CREATE UNIQUE INDEX ON small (b, id)")
+    twins.check("""CREATE VIEW joined AS SELECT l.id, s.a, g.b, coalesce(s.c, l.c) AS c, l.flag, s.word, l.made FROM parted l
+                   LEFT JOIN small s ON s.id = l.a LEFT JOIN (SELECT a, max(b) AS b FROM heap GROUP BY a) g ON g.a = l.b""")
     twins.check("ANALYZE")
 
 
@@ -46,6 +49,12 @@ class Queries:
 
     def number(self):
         return self.pick(*map(str, self.random.choices(range(12), k=8)), "49", "70", "150", "2400", "NULL", "2.5", "6.0")
+
+    def numbers(self, count):
+        return ", ".join(self.number() for _ in range(count))
+
+    def known_test(self):
+        return self.pick(f"{self.number()} IS NULL", f"{self.number()} < {self.number()}")
 
     def column(self, aliases):
         return f"{self.pick(*aliases)}.{self.pick(*NUMBERS)}"
@@ -71,6 +80,16 @@ class Queries:
             lambda: "({0} AND {1} OR {2} AND {0})".format(*(self.simple_test(aliases) for _ in range(3))),
             lambda: f"{column} IS {self.pick('', 'NOT ')}NULL",
             lambda: f"coalesce({column}, 1) = 1",
+            *[lambda: f"NOT ({self.simple_test(aliases)})"] * 2,
+            lambda: f"({self.simple_test(aliases)}) {self.pick('=', '<>')} {self.pick('true', 'false', f'({self.known_test()})')}",
+            lambda: f"{one} IN ({self.numbers(3)}) AND {other} IN ({self.numbers(self.pick(2, 20))})",
+            lambda: f"{column} {self.pick('= ANY', '<> ALL')} ('{{{self.numbers(20)}}}'::numeric[])",
+            lambda: f"{column} = {self.number()} AND {column} {self.pick('', 'NOT')} IN ({self.numbers(6)})",
+            lambda: f"({self.known_test()} OR {self.simple_test(aliases)})",
+            lambda: f"({self.known_test()} AND {self.simple_test(aliases)} OR {self.known_test()} AND {x}.id IS NULL)",
+            lambda: f"CASE WHEN {self.known_test()} THEN {self.known_test()} ELSE {self.simple_test(aliases)} END",
+            lambda: f"{column} = coalesce({self.number()}, {column})",
+            lambda: f"{x}.word " + self.pick("~ '^w1'", "~ '^w12?'", "~ '^w1|2'", "~ '^w1*2'", "^@ 'w2'", "^@ 'w_'", r"LIKE '\w1%'"),
             lambda: f"{column} {self.pick('=', '<>', '<', 'IS DISTINCT FROM')} {self.column(aliases)}",
             lambda: self.pick("{}", "NOT {}", "{} IS FALSE", "{} IS NOT TRUE").format(f"{x}.flag"),
             lambda: f"{x}.word LIKE 'w{self.random.randrange(5)}%'",
@@ -82,8 +101,14 @@ class Queries:
         y = self.alias()
         tests = [self.test(self.pick([y], [y], [y, *aliases]), depth - 1) for _ in range(self.random.randrange(3))]
         source = f"FROM {self.relation(depth - 1)} {y} WHERE {' AND '.join(tests) or 'true'}"
-        exists = f"EXISTS (SELECT 1 {source} AND {self.column([y])} = {self.column(aliases)}{self.pick('', '', '', ' LIMIT 1')})"
+        match = f"{self.column([y])} = {self.column(aliases)}"
+        exists = f"EXISTS (SELECT {self.pick('1', 'DISTINCT 1')} {source} AND {match}{self.pick('', '', '', ' LIMIT 1')})"
         member = f"IN (SELECT {self.column([y])} {source})"
+        row, pair = f"({self.column(aliases)}, {self.column(aliases)})", f"SELECT {self.column([y])}, {self.column([y])} {source}"
+        pairs = f"({pair} {self.pick('', '', 'GROUP BY 1, 2', 'ORDER BY 1, 2 LIMIT 40')})"
+        if self.random.random() < 0.25:
+            return self.pick(f"{row} IN {pairs}", f"{row} IN {pairs}", f"{row} NOT IN {pairs}", f"({row} IN {pairs}) IS NULL",
+                             f"{row} {self.comparison()} ({pair} ORDER BY 1, 2 LIMIT 1)")
         return self.pick(exists, exists, f"NOT {exists}", f"({exists} OR {self.simple_test(aliases)})",
                          *[f"{self.column(aliases)} {member}"] * 2, f"{self.column(aliases)} NOT {member}")
 
@@ -96,6 +121,8 @@ class Queries:
         return "({})".format(self.pick(
             f"SELECT {plain} {source}",
             f"SELECT DISTINCT {plain} {source}",
+            f"SELECT id, l.a, r.b, c, l.flag, r.word, l.made FROM {self.pick(*SIZES)} l FULL JOIN {self.pick(*SIZES)} r USING (id, c)",
+            "SELECT * FROM joined",
             f"SELECT DISTINCT ON (2) {plain} {source} ORDER BY 2, 1, 3, 4, 5, 6, 7",
             f"SELECT {plain} {source} ORDER BY 1, 2, 3, 4, 5, 6, 7 LIMIT 30",
             f"SELECT {plain} {source} UNION {self.pick('ALL', 'ALL', '')} SELECT * FROM {self.pick(*SIZES)}",
@@ -119,7 +146,7 @@ class Queries:
             on = f"{added[0]}.{self.pick('id', 'id', 'a')} = {self.column(aliases)}"
             aliases += added
             on += self.pick("", "", f" AND {self.simple_test(aliases)}")
-            text += f" {self.pick('', '', 'LEFT', 'LEFT', 'RIGHT')} JOIN {right} ON {on}"
+            text += f" {self.pick('', '', 'LEFT', 'LEFT', 'RIGHT', 'FULL')} JOIN {right} ON {on}"
         tests = [self.test(aliases, depth) for _ in range(self.pick(0, 1, 1, 2))]
         return f"{text} WHERE {' AND '.join(tests) or 'true'}", aliases
 
@@ -132,8 +159,23 @@ class Queries:
                          f"SELECT {one}, {self.pick(*aliases)}.word {source} {page}",
                          f"SELECT {one}, sum({other}) OVER (ORDER BY {one}{self.direction()}) {source} {page}",
                          f"SELECT {one}, {other}, (SELECT max(c) FROM small WHERE a = {one}) {source} {page}",
+                         f"SELECT sum((SELECT count(word) FROM large WHERE a = {one} AND b = {other})) {source}",
+                         f"SELECT o.id, (SELECT sum({other}) {source} AND {one} = o.a) FROM tiny o ORDER BY 1",
+                         f"SELECT o.id, l.* FROM tiny o, LATERAL (SELECT {other} {source} AND {one} = o.id) l {page}",
+                         f"SELECT o.id, l.* FROM tiny o LEFT JOIN LATERAL (SELECT {other} {source} AND {one} = o.a) l ON true {page}",
+                         f"SELECT {one}, {other} {source} ORDER BY CASE WHEN {self.known_test()} THEN {other} END, 1, 2 LIMIT 9",
+                         self.page_of_list,
                          f"SELECT {one}, sum({other}) {source} GROUP BY 1 {page}")
         return Statement(text, ordered=True)
+
+    def page_of_list(self):
+        flags, words = "flag IN (true, NULL, false, true)", f"word IN ('w1', 'w{self.random.randrange(41)}', 'none')"
+        table, listed, order = self.pick(("large", flags, "c, id"), ("large", flags, "c DESC, id DESC"), ("large", words, "id"),
+                                         ("large", flags, "flag DESC, c, id"), ("large", f"b IN ({self.numbers(4)})", "id DESC"),
+                                         ("large", "(b = 1 OR b = 9 OR b = 1)", "id"),
+                                         ("parted", flags, "made, id"), ("parted", flags, "made DESC, id"))
+        return (f"SELECT x.id, x.{self.pick('id', 'a')} FROM {table} x WHERE {listed} "
+                f"AND {self.pick('true', self.test(['x'], 1))} ORDER BY {order} LIMIT {self.pick(1, 3, 10)}")
 
     def write(self):
         table, tests = self.pick(*SIZES), f"{self.test(['x'], 2)} AND {self.test(['x'], 1)}"
@@ -142,6 +184,7 @@ class Queries:
                                    f"DELETE FROM {table} x WHERE {tests} RETURNING x.id",
                                    f"UPDATE {table} x SET a = x.a + 1 FROM {joined} RETURNING x.id, x.a",
                                    f"DELETE FROM {table} x USING {joined} RETURNING x.id",
+                                   f"SELECT x.id, s.word FROM {table} x LEFT JOIN small s ON s.id = x.b WHERE {tests} FOR UPDATE OF x",
                                    f"SELECT x.id, x.word FROM {table} x WHERE {tests} ORDER BY b, id LIMIT 9 FOR UPDATE"))
 
 
@@ -156,7 +199,7 @@ def tables(twins):
 def require_same(outcomes):
     differences = [difference(*outcome)[:3000] for outcome in outcomes if outcome[1] != outcome[2]]
     assert not differences, f"{len(differences)} differ\n" + "\n".join(sorted(differences, key=len)[:8])
-    assert not any(theirs.sqlstate for _, _, theirs in outcomes)
+    assert not [(theirs.sqlstate, statement.text) for statement, _, theirs in outcomes if theirs.sqlstate]
 
 
 def test_queries(tables, seed):
@@ -164,7 +207,8 @@ def test_queries(tables, seed):
     statements = [queries.select() for _ in range(600)]
     require_same([(statement, *tables.run(statement)) for statement in statements])
     plans = "\n".join(line for statement in statements for (line,) in tables.spillway.execute(f"EXPLAIN {statement.text}"))
-    for step in ["Semi Join", "Anti Join", "Left Join", "Hash Lookup", "Hashed After", "Presorted Batches"]:
+    for step in ["Semi Join", "Anti Join", "Left Join", "Hash Lookup", "Hashed After", "Presorted Batches", "Full Join",
+                 "For Each Of"]:
         assert step in plans
 
 
@@ -220,6 +264,21 @@ def test_an_index_alone_gives_the_values_of_the_row(twins, direction):
         twins.check(f"CREATE INDEX ON t (v {direction})")
         twins.check(Statement(f"SELECT v, k, id FROM t ORDER BY v {direction}, k, id LIMIT 39", ordered=True))
         twins.check("DROP TABLE t")
+
+
+def test_a_plan_that_has_left_out_a_condition_runs_only_for_such_parameters(tables):
+    tables.check("PREPARE form (int, int, boolean, int[]) AS SELECT id FROM large WHERE ($1 IS NULL OR a = $1) AND "
+                 "c = coalesce($2, c) AND (b > 50) <> $3 AND (cardinality($4) = 0 OR b = ANY ($4)) "
+                 "ORDER BY CASE WHEN $3 THEN made END, id LIMIT 9")
+    tables.check("CREATE FUNCTION counts() RETURNS SETOF bigint LANGUAGE plpgsql AS $$ DECLARE list int[] := '{}'; BEGIN "
+                 "FOR i IN 1..40 LOOP list := list || (97 - i); RETURN NEXT (SELECT count(*) FROM heap WHERE c = ANY (list) "
+                 "AND (i % 3 = 0 OR a < i)); END LOOP; END $$")
+    assert tables.check(Statement("SELECT * FROM counts()", ordered=True)).sqlstate is None
+    pick = Random(0).choice
+    for _ in range(200):
+        values = [pick(["NULL", "NULL", "37"]), pick(["NULL", "NULL", "7"]), pick(["true", "false", "NULL"]),
+                  pick(["NULL", "'{}'", "'{1,9,81}'", f"ARRAY{list(range(90, 0, -1))}"])]
+        assert tables.check(Statement(f"EXECUTE form ({', '.join(values)})", ordered=True)).sqlstate is None
 
 
 def test_each_way_to_run_a_query_follows_its_parameters(tables):

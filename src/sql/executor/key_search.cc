@@ -13,6 +13,15 @@ namespace spillway::sql {
 
 namespace {
 
+// What all texts that match a pattern of LIKE begin with.
+std::string fixed_start_of(std::string_view pattern) {
+  std::string start;
+  for (size_t i = 0; i < pattern.size() && pattern[i] != '%' && pattern[i] != '_'; ++i) {
+    if (pattern[i] != '\\' || ++i < pattern.size()) start += pattern[i];
+  }
+  return start;
+}
+
 void append_value_of(const KeyPart& part, Value value, std::string& key) {
   if (part.is_row_key) [[unlikely]] {
     key.append(value.bytes());
@@ -76,6 +85,21 @@ void KeyRanges::compute(const KeySearch& search, EvaluationContext& context) {
   prefixes_.clear();
   if (!search.any_of.empty()) return compute_union(search.any_of, context);
   if (!search.ranged || compute_edges(search, context)) compute_prefixes(search.equal, context);
+  if (search.ranged_list != nullptr) combine_with_list(search, context);
+}
+
+void KeyRanges::combine_with_list(const KeySearch& search, EvaluationContext& context) {
+  constexpr size_t few_ranges = 1024;
+  KeyRanges second;
+  second.compute_prefixes({{KeyPart{*search.ranged, search.ranged_list, /*is_list=*/true}}}, context);
+  if (size() * second.size() > few_ranges + 4 * std::max(size(), second.size())) return;
+  for (const std::string& prefix : std::exchange(prefixes_, {})) {
+    for (const std::string& suffix : second.prefixes_) {
+      check_for_interrupts();
+      prefixes_.push_back(prefix + suffix);
+    }
+  }
+  first_ = last_ = {};
 }
 
 void KeyRanges::compute_union(std::span<const KeySearch> searches, EvaluationContext& context) {
@@ -144,8 +168,7 @@ bool KeyRanges::compute_edges(const KeySearch& search, EvaluationContext& contex
     const Value pattern = search.like_pattern->evaluate(context);
     if (pattern.is_null()) return false;
     first_.suffix.clear();
-    append_text_prefix(field, pattern.bytes().substr(0, pattern.bytes().find_first_of("%_\\")),
-                       first_.suffix);
+    append_text_prefix(field, fixed_start_of(pattern.bytes()), first_.suffix);
     last_ = first_;
     return true;
   }

@@ -58,6 +58,8 @@ struct KeySearch {
   KeyBound upper;
   const Expression* like_pattern = nullptr;
   std::vector<FurtherBound> further_bounds;
+  // In place of the bounds: a second list. It is left to the filter if the two have too many combinations.
+  const Expression* ranged_list = nullptr;
 
   std::vector<KeySearch> any_of;  // In place of all the above: the keys that any of these wants.
 };
@@ -105,6 +107,7 @@ class KeyRanges {
   bool compute_edges(const KeySearch& search, EvaluationContext& context);
   static bool compute_edge(const KeySearch& search, bool is_first, EvaluationContext& context, Edge& edge);
   void compute_union(std::span<const KeySearch> searches, EvaluationContext& context);
+  void combine_with_list(const KeySearch& search, EvaluationContext& context);
   void sort_prefixes();
 
   absl::InlinedVector<std::string, 1> prefixes_;

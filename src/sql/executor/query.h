@@ -50,12 +50,12 @@ class InnerQuery final : public Subquery {
     }
   }
 
-  void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const override {
+  void run(EvaluationContext& context, absl::FunctionRef<bool(const Value*)> consume) const override {
     check_stack_depth();
     Execution& execution = Execution::of(context);
     const std::unique_ptr<Rows> rows = root_->open(execution);
     for (rows->start(); rows->next();) {
-      if (!consume(execution.frame()[first_])) return;
+      if (!consume(execution.frame() + first_)) return;
     }
   }
 

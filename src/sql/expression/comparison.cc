@@ -97,9 +97,7 @@ Value quantify_by_test(const Expression& node, EvaluationContext& context) {
 }
 
 // IN and NOT IN over a sorted array, whose NULLs come last.
-Value quantify_by_search(const Expression& node, EvaluationContext& context) {
-  const Value left = node.argument(0).evaluate(context);
-  const Array array(node.argument(1).evaluate(context));
+Value search_sorted(const Expression& node, Value left, Array array) {
   const bool deciding = node.kind == any;
   if (array.size() == 0) return Value::of_bool(!deciding);
   if (left.is_null()) return left;
@@ -114,6 +112,34 @@ Value quantify_by_search(const Expression& node, EvaluationContext& context) {
     }
   }
   return array[array.size() - 1].is_null() ? Value::null() : Value::of_bool(!deciding);
+}
+
+Value quantify_by_search(const Expression& node, EvaluationContext& context) {
+  const Value left = node.argument(0).evaluate(context);
+  return search_sorted(node, left, Array(node.argument(1).evaluate(context)));
+}
+
+constexpr size_t longest_scanned_list = 16;
+
+// For an array that stays the same throughout the statement, as a parameter does.
+Value quantify_after_sorting(const Expression& node, EvaluationContext& context) {
+  const Value given = node.argument(1).kind == parameter ? node.argument(1).evaluate(context) : Value::null();
+  if (context.cache == nullptr || (!given.is_null() && Array(given).size() <= longest_scanned_list))
+    return quantify_by_scan(node, context);
+  const Value left = node.argument(0).evaluate(context);
+  const Value sorted = context.cache->once(&node, [&] {
+    const Value array = node.argument(1).evaluate(context);
+    return array.is_null() ? array : sorted_array(node.argument(1).type.element(), array, *context.arena);
+  });
+  return sorted.is_null() ? sorted : search_sorted(node, left, Array(sorted));
+}
+
+bool is_worth_sorting(const Expression& array) {
+  if (array.kind == cast) return is_worth_sorting(array.argument(0));
+  if (!array.depends_on.same_for_all_rows()) return false;
+  // A setting may change while the statement runs.
+  return array.kind == subquery || (!array.depends_on.statement &&
+                                    (array.name != "ARRAY" || array.arguments.size() > longest_scanned_list));
 }
 
 Value evaluate_is_distinct(const Expression& node, EvaluationContext& context) {
@@ -162,12 +188,16 @@ const Expression* make_quantified(ExpressionKind kind, Comparison comparison, co
     array = make_constant(array->type, sorted_array(array->type.element(), array->constant, arena), arena);
   }
   const bool is_sorted = is_known || (array->kind == subquery && array->element != nullptr);
-  return make_node({.kind = kind,
-                    .comparison = comparison,
-                    .type = TypeId::boolean,
-                    .evaluator = is_membership && is_sorted ? quantify_by_search : quantify_by_scan,
-                    .name = symbol_of(comparison)},
-                   std::array{left, array}, arena);
+  return make_node(
+      {.kind = kind,
+       .comparison = comparison,
+       .type = TypeId::boolean,
+       .evaluator = !is_membership                                         ? quantify_by_scan
+                    : is_sorted                                            ? quantify_by_search
+                    : left->depends_on.columns && is_worth_sorting(*array) ? quantify_after_sorting
+                                                                           : quantify_by_scan,
+       .name = symbol_of(comparison)},
+      std::array{left, array}, arena);
 }
 
 const Expression* make_quantified_test(ExpressionKind kind, const Expression* test, const Expression* left,

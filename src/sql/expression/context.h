@@ -52,9 +52,9 @@ class Subquery {
 
   // Before each run of a correlated one: the values of the outer query that it refers to.
   virtual void pass(std::span<const Expression* const> /*arguments*/, EvaluationContext& /*context*/) const {}
-  // Passes the first column of each row to `consume`, until that returns false. It is called when
+  // Passes the columns of each row to `consume`, until that returns false. It is called when
   // the result is first needed, and may be called again after StatementCache::clear().
-  virtual void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const = 0;
+  virtual void run(EvaluationContext& context, absl::FunctionRef<bool(const Value*)> consume) const = 0;
 };
 
 // A function that needs the catalog or the transaction, such as nextval. Its plan owns it.

@@ -15,11 +15,11 @@ using testing::ElementsAre;
 
 class CountingSubquery : public Subquery {
  public:
-  void run(EvaluationContext& context, absl::FunctionRef<bool(Value)> consume) const override {
+  void run(EvaluationContext& context, absl::FunctionRef<bool(const Value*)> consume) const override {
     ++runs;
     for (const Value row : rows) {
       context.arena->reset();
-      if (!consume(row)) return;
+      if (!consume(&row)) return;
     }
   }
 

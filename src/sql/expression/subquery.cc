@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/expression/arrays.h"
+#include "sql/expression/row_subquery.h"
 #include "sql/expression/tree.h"
 #include "sql/types/array.h"
 #include "sql/types/compare.h"
@@ -12,11 +12,20 @@ namespace spillway::sql {
 namespace {
 
 // The subquery gets an arena of its own: it may reset it, and the caller's holds live values.
+// Each row is converted by the node's element, if it has one, and lasts only while it is consumed.
 void run(const Expression& node, EvaluationContext context, absl::FunctionRef<bool(Value)> consume) {
   Arena scratch;
   context.arena = &scratch;
   node.subquery->pass(node.arguments, context);
-  node.subquery->run(context, consume);
+  Arena converted;
+  EvaluationContext converting = context;
+  converting.arena = &converted;
+  node.subquery->run(context, [&](const Value* row) {
+    if (node.element == nullptr) return consume(*row);
+    converted.reset();
+    converting.row = row;
+    return consume(node.element->evaluate(converting));
+  });
 }
 
 Value find_any_row(const Expression& node, EvaluationContext& context, Arena& /*results*/) {
@@ -41,12 +50,9 @@ Value find_only_row(const Expression& node, EvaluationContext& context, Arena& r
 }
 
 std::vector<Value> all_rows(const Expression& node, EvaluationContext& context, Arena& results) {
-  EvaluationContext converting = context;
-  converting.arena = &results;
   std::vector<Value> rows;
   run(node, context, [&](Value value) {
-    value = value.copy_to(results);
-    rows.push_back(node.element == nullptr ? value : convert_element(*node.element, value, converting));
+    rows.push_back(value.copy_to(results));
     if (rows.size() * sizeof(Value) + results.reserved_bytes() > max_value_bytes) {
       fail(sqlstate::program_limit_exceeded, "the result of a subquery exceeds {} bytes", max_value_bytes);
     }
@@ -61,8 +67,11 @@ Value list_rows(const Expression& node, EvaluationContext& context, Arena& resul
 
 Value collect_rows(const Expression& node, EvaluationContext& context, Arena& results) {
   std::vector<Value> rows = all_rows(node, context, results);
-  std::ranges::sort(rows,
-                    [&](Value left, Value right) { return compare(node.element->type, left, right) < 0; });
+  const bool are_packed = is_packed_row(*node.element);
+  std::ranges::sort(rows, [&](Value left, Value right) {
+    return are_packed ? packed_row_precedes(*node.element, left, right)
+                      : compare(node.element->type, left, right) < 0;
+  });
   return Array::pack(rows, results);
 }
 
@@ -94,6 +103,11 @@ const Expression* make_exists(const PlannedSubquery& planned, Arena& arena) {
 
 const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena) {
   return make_subquery(planned, planned.column_types[0], once_if_possible<find_only_row>, nullptr, arena);
+}
+
+const Expression* make_row_subquery(const PlannedSubquery& planned, const Expression* conversion,
+                                    Arena& arena) {
+  return make_subquery(planned, conversion->type, once_if_possible<find_only_row>, conversion, arena);
 }
 
 const Expression* make_array_subquery(const PlannedSubquery& planned, Arena& arena) {

@@ -20,9 +20,12 @@ struct PlannedSubquery {
 const Expression* make_exists(const PlannedSubquery& planned, Arena& arena);
 // NULL if there is no row; 21000 if there are several.
 const Expression* make_scalar_subquery(const PlannedSubquery& planned, Arena& arena);
+// The same for the result of `conversion`, which reads the columns of the row (row_subquery.h).
+const Expression* make_row_subquery(const PlannedSubquery& planned, const Expression* conversion,
+                                    Arena& arena);
 // ARRAY(SELECT ...).
 const Expression* make_array_subquery(const PlannedSubquery& planned, Arena& arena);
-// A sorted array of the results of `conversion`, which reads each row as column 0.
+// A sorted array of the results of `conversion`, for each row.
 const Expression* make_subquery_set(const PlannedSubquery& planned, const Expression* conversion,
                                     Arena& arena);
 

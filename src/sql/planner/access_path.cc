@@ -4,11 +4,15 @@
 #include <cmath>
 
 #include "sql/executor/operators/alternatives.h"
+#include "sql/executor/operators/range_merge.h"
+#include "sql/executor/operators/sources.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/implied_conditions.h"
 #include "sql/planner/index_matching.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
+#include "sql/planner/simplified_conditions.h"
 
 namespace spillway::sql {
 namespace {
@@ -40,12 +44,17 @@ class PathChooser {
         table_(*slots.table),
         request_(request),
         paths_(paths_through_indexes(planner, slots, request)) {
+    if (std::ranges::none_of(paths_, &AccessPath::has_unique_keys)) {  // PV3.
+      simplify_conditions();
+      std::erase_if(paths_, [&](const AccessPath& path) { return merges_too_many(path); });
+    }
     if (table_.is_partitioned())
       pruning_ =
           search_of(planner, slots, request.conditions, use_partition_map(table_, planner.plan()).key());
   }
 
   AccessPath choose(bool may_split = true) {
+    if (is_empty_) return {.is_empty = true};
     // A list of whole keys is as long as the client or a subquery has made it, and no index is likely to beat
     // it.
     const auto by_keys = std::ranges::find_if(paths_, &AccessPath::has_unique_keys);
@@ -53,7 +62,7 @@ class PathChooser {
     if (std::optional<AccessPath> by_ctid = path_by_ctid(slots_, request_.conditions))
       return *std::move(by_ctid);
     const auto is_ideal = [&](const AccessPath& path) {
-      return path.remaining.empty() && path.ordered_keys >= request_.order.size() &&
+      return path.remaining.empty() && path.merged_by.empty() && path.ordered_keys >= request_.order.size() &&
              (!fetches_rows(path) ||
               (request_.is_limited() && request_.window.offset == nullptr && !request_.counts_groups));
     };
@@ -82,10 +91,16 @@ class PathChooser {
   }
 
   Estimate estimate(const AccessPath& path) {
+    if (path.is_empty) return {.rows = 0, .total = cost::passed_row};
     Estimate estimate{.rows = rows(),
                       .startup = cost::descent,
                       .total = cost_of_all_rows(path),
                       .ordered_keys = path.ordered_keys};
+    if (!path.merged_by.empty()) {
+      const double opening = count_ranges(path.search) * cost::merged_range;
+      estimate.startup += opening;
+      estimate.total += opening + estimate.rows * cost::row_of_top_sort;
+    }
     if (path.ordered_keys > 0 && path.ordered_keys < request_.order.size()) {
       // The rows with the first value must all be read before any of them is given.
       const Expression* key = request_.order[path.ordered_keys - 1].value;
@@ -103,8 +118,34 @@ class PathChooser {
   }
 
  private:
-  bool fetches_rows(const AccessPath& path) const {
-    return path.index != nullptr && !path.index->is_primary() && !reader_of_entries(slots_, path, planner_);
+  bool fetches_rows(const AccessPath& path) const { return sql::fetches_rows(slots_, path, planner_); }
+
+  void simplify_conditions() {
+    for (const Expression* condition : request_.conditions) {
+      const Expression* simple = simplified_condition(*condition, planner_, &slots_);
+      // The ranges of a list can be merged.
+      if (request_.is_limited() && !request_.order.empty()) simple = as_list_test(*simple, planner_.arena());
+      if (simple->kind == ExpressionKind::constant) {
+        is_empty_ |= !simple->constant.is_true();
+      } else {
+        std::ranges::copy(conjuncts_of(*simple), std::back_inserter(simplified_));
+      }
+    }
+    for (const OrderKey& key : request_.order)
+      simplified_order_.emplace_back(key).value = simplified_key(*key.value, planner_);
+    if (std::ranges::equal(simplified_, request_.conditions) && same_order(simplified_order_, request_.order))
+      return;
+    const Expressions as_written = std::exchange(request_.conditions, simplified_);
+    request_.order = simplified_order_;
+    paths_ = paths_through_indexes(planner_, slots_, request_, as_written);
+  }
+
+  // Each range has a cursor of its own.
+  bool merges_too_many(const AccessPath& path) {
+    constexpr size_t most_merged_ranges = 50;
+    return !path.merged_by.empty() &&
+           !estimator_.has_at_most(most_merged_ranges,
+                                   *std::ranges::find(path.search.equal, true, &KeyPart::is_list)->value);
   }
 
   double cost_of(const AccessPath& path) {
@@ -134,7 +175,8 @@ class PathChooser {
     double ranges = search.any_of.empty() ? 1 : 0;
     for (const KeySearch& one : search.any_of) ranges += count_ranges(one);
     for (const KeyPart& part : search.equal) ranges *= part.is_list ? estimator_.list_length(*part.value) : 1;
-    return ranges;
+    return search.ranged_list == nullptr ? ranges
+                                         : std::max(ranges, estimator_.list_length(*search.ranged_list));
   }
 
   double unpruned_rows() {
@@ -169,12 +211,22 @@ class PathChooser {
     }
     const std::optional<double> per_prefix =
         std::ranges::none_of(search.equal, &KeyPart::finds_null)
-            ? estimator_.rows_per_prefix(table_, *path.index, search.equal.size())
+            ? estimator_.rows_per_prefix(table_, *path.index,
+                                         search.equal.size() + (search.ranged_list == nullptr ? 0 : 1))
             : std::nullopt;
     const double all = estimator_.table_rows(table_);
     const double equal =
         per_prefix ? count_ranges(search) * *per_prefix : all * estimator_.selectivity(equalities, &slots_);
     return std::min(all, equal) * estimator_.selectivity(bounds, &slots_);
+  }
+
+  // Then the other relation has been restricted to the same value (JG3), and every row passes.
+  bool joins_fixed_column(const Expression& condition) const {
+    return condition.kind == ExpressionKind::comparison && condition.comparison == Comparison::equal &&
+           std::ranges::count(condition.arguments, ExpressionKind::column, &Expression::kind) == 2 &&
+           std::ranges::any_of(condition.arguments, [&](const Expression* column) {
+             return is_fixed_by(request_.conditions, *column);
+           });
   }
 
   // Those that pass all conditions. The narrowest probe speaks for the conditions that it has searched.
@@ -195,6 +247,7 @@ class PathChooser {
       }
     }
     Conditions others(request_.conditions.begin(), request_.conditions.end());
+    std::erase_if(others, [&](const Expression* each) { return joins_fixed_column(*each); });
     if (narrowest != nullptr)
       std::erase_if(
           others, [&](const Expression* each) { return std::ranges::count(narrowest->searched, each) > 0; });
@@ -247,11 +300,28 @@ class PathChooser {
   Estimator& estimator_;
   const TableSlots slots_;
   const Table& table_;
-  const RowRequest request_;
-  const std::vector<AccessPath> paths_;
+  RowRequest request_;
+  std::vector<AccessPath> paths_;
+  Conditions simplified_;
+  std::vector<OrderKey> simplified_order_;
+  bool is_empty_ = false;
   std::optional<double> rows_;
   KeySearch pruning_;  // What the conditions ask of the partition key.
 };
+
+OperatorPointer make_range_merge(const TableSlots& slots, std::string_view alias, AccessPath path,
+                                 Planner& planner) {
+  auto merge = std::make_unique<RangeMerge>();
+  for (const auto& [value, descending, nulls_first] : std::exchange(path.merged_by, {}))
+    merge->key.push_back({{value->type, true, descending, nulls_first}, value});
+  for (Slot i = 0; i < TableSlots::count(*slots.table); ++i) merge->slots.push_back(slots.first + i);
+  KeyPart& part = *std::ranges::find(path.search.equal, true, &KeyPart::is_list);
+  merge->list = part.value;
+  merge->element = planner.add_slots(1);
+  part = {part.field, make_column(merge->element, merge->list->type.element(), {}, planner.arena())};
+  merge->scan = make_scan(slots, alias, path, planner);
+  return merge;
+}
 
 }  // namespace
 
@@ -262,8 +332,9 @@ bool AccessPath::finds_one_row() const {
 }
 
 KeyHint AccessPath::hint() const {
-  if (index == nullptr || search.like_pattern != nullptr || !search.any_of.empty() ||
-      !search.further_bounds.empty() || std::ranges::any_of(search.equal, &KeyPart::is_list)) {
+  if (index == nullptr || search.like_pattern != nullptr || search.ranged_list != nullptr ||
+      !search.any_of.empty() || !search.further_bounds.empty() ||
+      std::ranges::any_of(search.equal, &KeyPart::is_list)) {
     return {};
   }
   return {index->tree, search, finds_one_row(), direction, index->is_primary() ? std::nullopt : row_tree};
@@ -284,8 +355,16 @@ bool fixes_unique_key(Planner& planner, const TableSlots& slots, Expressions con
   return std::ranges::any_of(paths_through_indexes(planner, slots, {conditions}), &AccessPath::finds_one_row);
 }
 
+bool fetches_rows(const TableSlots& slots, const AccessPath& path, const Planner& planner) {
+  return path.index != nullptr && !path.index->is_primary() && !reader_of_entries(slots, path, planner);
+}
+
 OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
                           Planner& planner) {
+  if (path.is_empty)
+    return with_filter(one_empty_row(),
+                       make_constant(TypeId::boolean, Value::of_bool(false), planner.arena()));
+  if (!path.merged_by.empty()) return make_range_merge(slots, alias, path, planner);
   if (!path.alternatives.empty()) {
     auto all = std::make_unique<Alternatives>();
     all->parts = path.parts;

@@ -27,7 +27,9 @@ struct AccessPath {
   // In place of all the above: a path for each part of an OR.
   Expressions parts = {};
   std::vector<AccessPath> alternatives = {};
-  std::optional<TreeId> row_tree = {};  // For hint().
+  std::optional<TreeId> row_tree = {};   // For hint().
+  std::vector<OrderKey> merged_by = {};  // If the order comes from merging the ranges of its list.
+  bool is_empty = false;                 // No row can pass the conditions.
 };
 
 // Any other table that the conditions name has its row in the frame when the scan starts.
@@ -39,6 +41,9 @@ bool fixes_unique_key(Planner& planner, const TableSlots& slots, Expressions con
 
 // What the conditions ask of a key on these columns of the table. It need not have such an index.
 KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions conditions, const Index& key);
+
+// Whether it reads a secondary index, and then the row of each entry.
+bool fetches_rows(const TableSlots& slots, const AccessPath& path, const Planner& planner);
 
 OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const AccessPath& path,
                           Planner& planner);

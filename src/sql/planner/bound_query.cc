@@ -32,7 +32,10 @@ struct SharedOperator final : Operator {
 class OpaqueQuery final : public BoundQuery {
  public:
   OpaqueQuery(PlannedQuery query, Planner& planner)
-      : BoundQuery(planner), root_(std::move(query.root)), estimate_(std::move(query.estimate)) {
+      : BoundQuery(planner),
+        root_(std::move(query.root)),
+        estimate_(std::move(query.estimate)),
+        entries_(std::move(query.entries)) {
     first = query.first;
     columns = std::move(query.columns);
   }
@@ -42,11 +45,12 @@ class OpaqueQuery final : public BoundQuery {
     return estimate_ ? estimate_() : listed_rows(100);
   }
   Joined plan_accepted(const RowRequest& /*request*/) override {
-    return {std::make_unique<SharedOperator>(root_)};
+    return {.root = std::make_unique<SharedOperator>(root_), .entries = entries_};
   }
 
   const std::shared_ptr<const Operator> root_;
   const std::function<Estimate()> estimate_;
+  const LookaheadTargets entries_;
 };
 
 class ProjectedQuery final : public BoundQuery {
@@ -104,7 +108,8 @@ bool is_infallible_step(const Expression& node) {
             (is_integer(from) && (node.type.is(TypeId::numeric) || node.type.is(TypeId::float8))));
   }
   if (node.kind != operation && node.kind != function) return node.kind != subquery && node.kind != external;
-  constexpr auto names = std::to_array<std::string_view>({"~~", "~~*", "lower", "upper"});
+  constexpr auto names =
+      std::to_array<std::string_view>({"~~", "~~*", "lower", "upper", "^@", "starts_with"});
   const bool reads_jsonb =
       (node.name == "->" || node.name == "->>") && node.argument(0).type.is(TypeId::jsonb);
   return reads_jsonb || node.name.starts_with("IS ") || std::ranges::count(names, node.name) > 0;
@@ -178,7 +183,9 @@ Joined BoundQuery::plan(const RowRequest& request) {
 }
 
 PlannedQuery plan_whole(const BoundPointer& query) {
-  return {query->plan({}).root, query->first, query->columns, [query] { return query->estimate({}); }};
+  Joined rows = query->plan({});
+  return {std::move(rows.root), query->first, query->columns, [query] { return query->estimate({}); },
+          std::move(rows.entries)};
 }
 
 BoundPointer as_bound_query(PlannedQuery query, Planner& planner) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "sql/executor/operator.h"
+#include "sql/executor/operators/lookahead.h"
 #include "sql/planner/cost.h"
 #include "sql/planner/planner.h"
 
@@ -20,10 +21,9 @@ namespace spillway::sql {
 
 struct Joined {
   OperatorPointer root;
-  bool has_one_row = false;            // At most, for each start.
-  size_t ordered_keys = 0;             // As in Estimate.
-  KeyHint entry = {};                  // If it begins with a lookup by the outer row.
-  std::optional<Slot> is_hashed = {};  // True once a hash table has taken the place of that lookup.
+  bool has_one_row = false;       // At most, for each start.
+  size_t ordered_keys = 0;        // As in Estimate.
+  LookaheadTargets entries = {};  // If it begins with lookups by the outer row.
 };
 
 // It leaves each result in consecutive slots.
@@ -32,6 +32,7 @@ struct PlannedQuery {
   Slot first = 0;
   std::vector<ResultColumn> columns;
   std::function<Estimate()> estimate = {};  // Empty if nothing is known.
+  LookaheadTargets entries = {};            // As in Joined.
 };
 
 class BoundQuery {
@@ -46,6 +47,8 @@ class BoundQuery {
   // Whether the condition would be tested inside. Any other is tested on its results.
   virtual bool accepts(const Expression& /*condition*/) { return false; }
   virtual std::optional<double> distinct_values(size_t /*column*/) { return std::nullopt; }
+  // Whether no two of its rows agree in all of these slots, and nothing is lost if it does not run.
+  virtual bool is_unique_by(absl::FunctionRef<bool(Slot)> /*is_fixed*/) const { return false; }
   // For a reader that has marked all the outputs that it uses.
   virtual void drop_unused_outputs() {}
 

@@ -16,6 +16,7 @@
 #include "sql/planner/set_calls.h"
 #include "sql/planner/stored_aggregates.h"
 #include "sql/planner/stored_calls.h"
+#include "sql/planner/subquery_lookahead.h"
 #include "sql/planner/table_rules.h"
 #include "sql/planner/variables.h"
 #include "sql/planner/views.h"
@@ -251,8 +252,11 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
 }
 
 PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
-  return bind_subquery(
-      select, [](const BoundPointer& query, InnerQuery& inner) { inner.set_root(query->plan({}).root); });
+  return bind_subquery(select, [&](const BoundPointer& query, InnerQuery& inner) {
+    Joined rows = query->plan({});
+    inner.set_root(
+        planner_.subquery_lookahead().add(inner, planner_.enclosing_queries().back(), std::move(rows)));
+  });
 }
 
 PlannedSubquery Clause::bind_subquery(

@@ -28,7 +28,11 @@ inline constexpr double hash_probe = 80;
 inline constexpr double sorted_row = 800;  // With the risk that the sort spills.
 inline constexpr double row_of_top_sort = 60;
 inline constexpr double subquery_start = 600;
+inline constexpr double merged_range = 3000;  // A scan of its own, and its first rows.
 }  // namespace cost
+
+// More seldom fit into a statement's memory.
+inline constexpr double most_hashed_rows = 700'000;
 
 inline constexpr size_t all_keys = SIZE_MAX;
 

@@ -50,8 +50,9 @@ bool is_probeable(const KeySearch& search) {
          std::ranges::all_of(search.equal, is_known_at_start, &KeyPart::value) &&
          std::ranges::all_of(search.further_bounds,
                              [](const FurtherBound& one) { return is_known_at_start(one.bound.value); }) &&
-         std::ranges::all_of(std::array{search.lower.value, search.upper.value, search.like_pattern},
-                             is_known_at_start);
+         std::ranges::all_of(
+             std::array{search.lower.value, search.upper.value, search.like_pattern, search.ranged_list},
+             is_known_at_start);
 }
 
 // Whether it is quick enough to be tried on a whole sample at each run.
@@ -142,7 +143,7 @@ double guess_selectivity(const Expression& condition) {
 
 const std::shared_ptr<const TableStatistics>& Estimator::statistics_of(const Table& table) {
   const auto [entry, is_new] = statistics_.try_emplace(&table);
-  has_guessed_ |= run_ == nullptr;
+  note_guess();
   if (!is_new || run_ == nullptr) return entry->second;
   Transaction& transaction = run_->session.transaction;
   const Table& sampled =
@@ -173,7 +174,7 @@ const TableStatistics::OfTree* Estimator::statistics_of(const Table& table, cons
 }
 
 double Estimator::observe(const std::string& subject, double guess, const Measure& measure) {
-  has_guessed_ |= run_ == nullptr;
+  note_guess();
   if (run_ == nullptr) return guess;
   if (const auto known = observed_.find(subject); known != observed_.end()) return known->second;
   // The statement raises the error itself, if it gets that far.
@@ -418,6 +419,32 @@ double Estimator::cost_of(const Estimate& estimate, const RowRequest& request) {
   return estimate.startup + share * (estimate.total - estimate.startup);
 }
 
+std::optional<bool> Estimator::observe_exactly(std::string_view kind, const Expression& value,
+                                               const std::function<bool(Value)>& test) {
+  constexpr double rows_for_unknown = 1e4;  // Far from both answers.
+  if (value.kind == ExpressionKind::constant) return test(value.constant);
+  if (value.depends_on.statement || !is_known_at_start(&value)) return std::nullopt;
+  const double rows = observe(
+      fmt::format("{} {}", kind, fmt::ptr(&value)), rows_for_unknown,
+      [&value, test](RunContext& run) { return test(value.evaluate(run.evaluation)) ? rows_for_yes : 0; });
+  return rows == rows_for_unknown ? std::nullopt : std::optional(rows == rows_for_yes);
+}
+
+std::optional<bool> Estimator::answer(Question question, const Expression& value) {
+  return question == Question::is_true ? observe_exactly("true", value, &Value::is_true)
+                                       : observe_exactly("null", value, &Value::is_null);
+}
+
+bool Estimator::has_at_most(size_t elements, const Expression& array) {
+  if (array.kind == ExpressionKind::cast && array.argument(0).type.is_array)
+    return has_at_most(elements, array.argument(0));
+  if (array.kind == ExpressionKind::function && array.name == "ARRAY")
+    return array.arguments.size() <= elements;
+  return observe_exactly(fmt::format("at most {}", elements), array, [elements](Value list) {
+           return list.is_null() || Array(list).size() <= elements;
+         }) == true;
+}
+
 bool Estimator::may_prefer_whole_table() {
   return observe("enable_seqscan", 0, [](RunContext& run) {
            return run.session.setting("enable_seqscan") == "off" ? rows_for_yes : 0;
@@ -434,7 +461,7 @@ bool Estimator::implies(Expressions conditions, const Expression& predicate, Slo
   });
   if (std::ranges::none_of(relevant, [](const Expression* one) { return one->depends_on.parameters; }))
     return false;
-  has_guessed_ |= run_ == nullptr;
+  note_guess();
   if (run_ == nullptr) return false;
 
   const auto measure = [relevant, &predicate, first](RunContext& run) {

@@ -25,6 +25,7 @@ class Estimator {
 
   bool is_measuring() const { return run_ != nullptr; }
   bool has_guessed() const { return has_guessed_; }
+  void note_guess() { has_guessed_ |= run_ == nullptr; }
 
   void add_table(const TableSlots& slots) { tables_.emplace(slots.first, slots.table); }
   void add_subquery(const Subquery& subquery, std::function<Estimate()> estimate) {
@@ -57,6 +58,11 @@ class Estimator {
   double cost_of(const Estimate& estimate, const RowRequest& request);
   // As implies_predicate(), for the values that the parameters have.
   bool implies(Expressions conditions, const Expression& predicate, Slot first);
+  // Nothing unless the parameters alone decide it. Unlike a count, it then holds exactly in each run.
+  enum class Question : uint8_t { is_true, is_null };
+  std::optional<bool> answer(Question question, const Expression& value);
+  // Likewise, but false if that is not known.
+  bool has_at_most(size_t elements, const Expression& array);
   // The setting enable_seqscan.
   bool may_prefer_whole_table();
 
@@ -69,6 +75,9 @@ class Estimator {
   Probe make_probe(const Table& table, const Index* index, const KeySearch& search, const KeySearch& pruning);
   // The same `subject` is measured only once. An error counts as `guess`.
   double observe(const std::string& subject, double guess, const Measure& measure);
+
+  std::optional<bool> observe_exactly(std::string_view kind, const Expression& value,
+                                      const std::function<bool(Value)>& test);
 
   // `count` is told which rows of the sample pass, and returns a number of them. This scales it to the table.
   double observe_sample(std::string_view kind, Expressions conditions, const TableSlots& table,

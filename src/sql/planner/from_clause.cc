@@ -11,6 +11,7 @@
 #include "sql/planner/estimator.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/select.h"
+#include "sql/planner/subquery_lookahead.h"
 #include "sql/planner/system_relations.h"
 #include "sql/planner/with.h"
 
@@ -51,6 +52,16 @@ RelationSet JoinGroup::members() const {
   return all;
 }
 
+Conditions JoinGroup::conditions_of_all_rows() const {
+  Conditions all;
+  for (const JoinItem& item : items) {
+    if (!item.sides.empty())
+      std::ranges::copy(item.sides[0].conditions_of_all_rows(), std::back_inserter(all));
+  }
+  std::ranges::copy(conditions, std::back_inserter(all));
+  return all;
+}
+
 void JoinGroup::merge(JoinGroup other) {
   std::ranges::move(other.items, std::back_inserter(items));
   conditions.insert(conditions.end(), other.conditions.begin(), other.conditions.end());
@@ -67,6 +78,21 @@ void FromClause::add_semi_join(SemiJoin join) {
   group_.merge(add_query(std::move(join.query), {}, {}).group);
   group_.items.back().kind = join.kind;
   group_.items.back().on = std::move(join.on);
+}
+
+void FromClause::add_join(JoinKind kind, BoundPointer outer, BoundPointer inner, const Conditions& on) {
+  JoinGroup left = add_query(std::move(outer), {}, {}).group;
+  if (kind == JoinKind::anti) {
+    group_.merge(std::move(left));
+    add_semi_join({kind, std::move(inner), on});
+  } else {
+    JoinGroup right = add_query(std::move(inner), {}, {}).group;
+    right.conditions = on;
+    group_.items.push_back(
+        {.members = left.members() | right.members(), .sides = {std::move(left), std::move(right)}});
+  }
+  // The two were bound earlier, so the queries that enclose us now say nothing about them.
+  for (Relation& relation : relations_) relation.is_uncorrelated = false;
 }
 
 Conditions FromClause::take_conditions(absl::FunctionRef<bool(Slot)> is_read) {
@@ -88,7 +114,6 @@ void FromClause::join_target(const TableSlots& slots, std::string alias, const E
   add_target(slots, std::move(alias));
   add_condition(on);
   if (!keeps_unmatched) return group_.merge(std::move(source));
-  has_outer_join_ = true;
   JoinGroup target = std::exchange(group_, {});
   group_.items.push_back(
       {.members = source.members() | target.members(), .sides = {std::move(source), std::move(target)}});
@@ -105,12 +130,25 @@ std::optional<SlotOrigin> FromClause::origin_of(const Expression& value) const {
   return relation == nullptr ? std::nullopt : std::optional(relation->origin_of(value.index));
 }
 
+std::optional<double> FromClause::distinct_values(const Expression& value) const {
+  const Relation* relation = value.kind == ExpressionKind::column ? relation_holding(value.index) : nullptr;
+  return relation != nullptr && relation->query
+             ? relation->query->distinct_values(value.index - relation->first)
+             : planner_.estimator().distinct_values(value);
+}
+
+RelationSet FromClause::relations_holding(Slot slot) const {
+  RelationSet found = 0;
+  for (size_t i = 0; i < relations_.size(); ++i) {
+    if (relations_[i].holds(slot)) found |= RelationSet{1} << i;
+  }
+  return found;
+}
+
 RelationSet FromClause::relations_in(const Expression& expression) const {
   RelationSet found = 0;
   sql::visit(expression, [&](const Expression& node) {
-    for (size_t i = 0; node.kind == ExpressionKind::column && i < relations_.size(); ++i) {
-      if (relations_[i].holds(node.index)) found |= RelationSet{1} << i;
-    }
+    if (node.kind == ExpressionKind::column) found |= relations_holding(node.index);
     return node.depends_on.columns;
   });
   return found;
@@ -140,27 +178,59 @@ FromClause::Part FromClause::read(const ast::FromItem& item) {
 }
 
 FromClause::Part FromClause::read(const ast::SubqueryRef& subselect) {
-  const auto plan = [&] { return plan_query(*subselect.select, planner_); };
-  return subselect.lateral ? read_lateral(plan, {}, subselect.alias)
-                           : add_query(bind_query(*subselect.select, planner_), {}, subselect.alias);
+  const ast::SelectStmt& select = *subselect.select;
+  if (!subselect.lateral) return add_query(bind_query(select, planner_), {}, subselect.alias);
+  return beside_left_items([&] {
+    const std::shared_ptr<BoundSelect> query = bind_query(select, planner_);
+    const EnclosingQuery passed = planner_.enclosing_queries().back();
+    // One that reads the items to its left only in its WHERE is a plain inner join.
+    const bool may_join = !passed.arguments.empty() && !select.distinct && select.order_by.empty() &&
+                          !query->columns.empty() && !is_on_nullable_side_ && !is_right_of_outer_join_ &&
+                          around_ == nullptr && planner_.view_context().uses == nullptr;
+    const size_t width = query->columns.size();
+    std::optional<Conditions> on = may_join ? query->decorrelate(passed, width) : std::nullopt;
+    if (!on) return add_lateral(plan_whole(query), {}, subselect.alias);
+
+    NamedValues columns = output_of(*query, planner_.arena());
+    columns.resize(width);
+    Part part = add_relation({.first = query->first, .width = query->columns.size(), .query = query},
+                             std::move(columns), subselect.alias);
+    for (const Expression* test : *on) planner_.mark_used(*test);
+    part.group.conditions = *std::move(on);
+    note_lateral_inputs(passed.arguments);
+    return part;
+  });
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
-  Part part = read_lateral([&] { return plan_table_function(function, planner_); },
-                           ast::column_name({function.call}), function.alias);
+  Part part = beside_left_items([&] {
+    return add_lateral(plan_table_function(function, planner_), ast::column_name({function.call}),
+                       function.alias);
+  });
   if (part.names.columns().size() == 1) part.names.set_shape(Names::Shape::scalar);
   return part;
 }
 
-// It is planned like a correlated subquery, whose outer query is all that stands to its left.
-FromClause::Part FromClause::read_lateral(absl::FunctionRef<PlannedQuery()> plan, std::string name,
-                                          const ast::Alias& alias) {
+// A LATERAL item is read like a correlated subquery, whose outer query is all that stands to its left.
+FromClause::Part FromClause::beside_left_items(absl::FunctionRef<Part()> read_item) {
   Names to_the_left = names_;
   for (const Names* side : left_sides_) to_the_left.add(*side);
   planner_.enclosing_queries().push_back({&to_the_left, /*is_lateral=*/true});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
-  PlannedQuery query = plan();
+  return read_item();
+}
 
+void FromClause::note_lateral_inputs(Expressions values) {
+  for (const Expression* value : values) {
+    sql::visit(*value, [&](const Expression& node) {
+      const Relation* holder = node.kind == ExpressionKind::column ? relation_holding(node.index) : nullptr;
+      if (holder != nullptr && holder->table != nullptr) lateral_inputs_.push_back(&node);
+      return true;
+    });
+  }
+}
+
+FromClause::Part FromClause::add_lateral(PlannedQuery query, std::string name, const ast::Alias& alias) {
   const EnclosingQuery& own = planner_.enclosing_queries().back();
   std::vector<Assignment> arguments;
   RelationSet needs = 0;
@@ -170,12 +240,10 @@ FromClause::Part FromClause::read_lateral(absl::FunctionRef<PlannedQuery()> plan
     }
     arguments.push_back({own.argument_slots[arguments.size()], argument});
     needs |= relations_in(*argument);
-    sql::visit(*argument, [&](const Expression& node) {
-      const Relation* read = node.kind == ExpressionKind::column ? relation_holding(node.index) : nullptr;
-      if (read != nullptr && read->table != nullptr) lateral_inputs_.push_back(&node);
-      return true;
-    });
   }
+  note_lateral_inputs(own.arguments);
+  query.entries =
+      over_arguments(std::move(query.entries), own.argument_slots, own.arguments, planner_.arena());
   query.root = with_arguments(std::move(query.root), std::move(arguments));
   Part part = add_query(std::move(query), std::move(name), alias);
   relations_.back().needs = needs;
@@ -189,7 +257,10 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
   Part left = read(join.left);
   is_on_nullable_side_ = is_nullable || join.kind == ast::JoinRef::Kind::left;
   left_sides_.push_back(&left.names);
+  const bool was_right = std::exchange(is_right_of_outer_join_,
+                                       is_right_of_outer_join_ || join.kind != ast::JoinRef::Kind::inner);
   Part right = read(join.right);
+  is_right_of_outer_join_ = was_right;
   left_sides_.pop_back();
   is_on_nullable_side_ = is_nullable;
   if (join.kind == ast::JoinRef::Kind::right &&
@@ -217,7 +288,8 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
     joined.group.merge(std::move(right.group));
     return joined;
   }
-  has_outer_join_ = true;
+  nullable_ |= right.group.members();
+  note_lateral_inputs(right.group.conditions);
   if (was_unread) nullable->uses_by_own_join = count_uses();
   joined.group.items.push_back({.members = left.group.members() | right.group.members(),
                                 .sides = {std::move(left.group), std::move(right.group)}});
@@ -272,6 +344,8 @@ FromClause::Part FromClause::add_relation(Relation relation, NamedValues columns
     fail(sqlstate::statement_too_complex, "a query may join at most {} tables", max_relations);
   }
   if (!alias.name.empty()) relation.alias = alias.name;
+  relation.is_uncorrelated =
+      relation.table != nullptr || (!planner_.may_vary() && planner_.side_effects() == 0);
   if (relation.table != nullptr) planner_.estimator().add_table(relation.table_slots());
   rename_columns(columns, alias);
 

@@ -43,6 +43,7 @@ struct Relation {
   std::vector<SlotOrigin> origins = {};  // For each slot, if it is a FULL JOIN.
   // For the right side of a left join that nothing had read before its ON: how often that reads it.
   std::optional<size_t> uses_by_own_join = {};
+  bool is_uncorrelated = false;  // It has the same rows in each run of a correlated subquery.
 };
 
 struct JoinGroup;
@@ -66,6 +67,8 @@ struct SemiJoin {
 // Items that may be joined in any order.
 struct JoinGroup {
   RelationSet members() const;
+  // With those of the left sides of its left joins.
+  Conditions conditions_of_all_rows() const;
   void merge(JoinGroup other);
 
   std::vector<JoinItem> items;
@@ -80,6 +83,8 @@ class FromClause {
   // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
   void add_unnamed(BoundPointer query);
   void add_semi_join(SemiJoin join);
+  // A left or an anti join.
+  void add_join(JoinKind kind, BoundPointer outer, BoundPointer inner, const Conditions& on);
   void add_folded_conditions(Expressions folded) {
     group_.conditions.insert(group_.conditions.end(), folded.begin(), folded.end());
   }
@@ -94,13 +99,16 @@ class FromClause {
   const Names& names() const { return names_; }
   const JoinGroup& group() const { return group_; }
   const std::deque<Relation>& relations() const { return relations_; }
-  bool has_outer_join() const { return has_outer_join_; }
-  // The columns of its tables that its LATERAL items read.
+  // Whether an outer join may give rows without it.
+  bool is_nullable(const Relation& table) const { return (relations_holding(table.first) & nullable_) != 0; }
+  // The columns of its tables that its LATERAL items, or the ON clauses of its outer joins, read.
   const std::vector<const Expression*>& lateral_inputs() const { return lateral_inputs_; }
 
   const Relation* relation_holding(Slot slot) const;
   // Nothing unless the value is a column of one of its relations.
   std::optional<SlotOrigin> origin_of(const Expression& value) const;
+  std::optional<double> distinct_values(const Expression& value) const;
+  RelationSet relations_holding(Slot slot) const;
   RelationSet relations_in(const Expression& expression) const;
   // The other relations that must be joined before these can be.
   RelationSet needed_by(RelationSet members) const;
@@ -120,7 +128,9 @@ class FromClause {
   Part read(const ast::SubqueryRef& subselect);
   Part read(const ast::FunctionRef& function);
   Part read(const ast::JoinRef& join);
-  Part read_lateral(absl::FunctionRef<PlannedQuery()> plan, std::string name, const ast::Alias& alias);
+  Part beside_left_items(absl::FunctionRef<Part()> read_item);
+  Part add_lateral(PlannedQuery query, std::string name, const ast::Alias& alias);
+  void note_lateral_inputs(Expressions values);
   Part add_query(BoundPointer query, std::string name, const ast::Alias& alias);
   Part add_query(PlannedQuery query, std::string name, const ast::Alias& alias) {
     return add_query(as_bound_query(std::move(query), planner_), std::move(name), alias);
@@ -144,10 +154,11 @@ class FromClause {
   std::deque<Relation> relations_;
   JoinGroup group_;
   Names names_;
-  bool has_outer_join_ = false;
-  bool is_on_nullable_side_ = false;  // Of an outer join, for the item that is being read.
-  size_t computing_levels_ = 0;       // The merged views around that item that compute columns.
-  size_t merged_relations_ = 0;       // How many more there are because views have been merged.
+  RelationSet nullable_ = 0;
+  bool is_on_nullable_side_ = false;     // Of an outer join, for the item that is being read.
+  bool is_right_of_outer_join_ = false;  // Likewise.
+  size_t computing_levels_ = 0;          // The merged views around that item that compute columns.
+  size_t merged_relations_ = 0;          // How many more there are because views have been merged.
   std::vector<const Expression*> lateral_inputs_;
   std::vector<const Names*> left_sides_;  // Of the joins whose right side is being read.
   const FromClause* around_ = nullptr;    // The one with the FULL JOIN, if this is a side of one.

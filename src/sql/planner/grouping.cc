@@ -75,6 +75,15 @@ std::vector<const Expression*> Grouping::keys() const {
   return values;
 }
 
+std::vector<const Expression*> Grouping::inputs() const {
+  std::vector<const Expression*> values = keys();
+  for (const Aggregate& aggregate : aggregates_) {
+    values.push_back(aggregate.call.argument);
+    if (aggregate.call.filter != nullptr) values.push_back(aggregate.call.filter);
+  }
+  return values;
+}
+
 Estimate Grouping::estimate(const RowRequest& of_rows) const {
   if (const std::optional<double> total = cost_of_extremes(of_rows.conditions)) return {1, *total, *total};
   Estimate estimate = estimate_joins(from_, of_rows, planner_);

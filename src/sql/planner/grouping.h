@@ -38,6 +38,8 @@ class Grouping {
   // The reverse. Null if the value needs an aggregate.
   const Expression* over_rows(const Expression& expression) const;
   std::vector<const Expression*> keys() const;
+  // The keys, and the arguments of the aggregates.
+  std::vector<const Expression*> inputs() const;
 
   // Rows that give the same minima and maxima as all do. Null unless that is all that is wanted, and indexes
   // hold them in order.

@@ -1,11 +1,15 @@
 #include "sql/planner/implied_conditions.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "sql/expression/arrays.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/comparison.h"
+#include "sql/expression/row_subquery.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/datetime.h"
@@ -95,7 +99,60 @@ void add_bounds_inside_cast(const Expression& cast, Comparison comparison, const
   if (comparison != greater && comparison != greater_or_equal) add(less_or_equal, inverse->highest);
 }
 
+// What all matches of a regular expression begin with, as far as that is plain to see.
+std::string_view anchored_start_of(std::string_view regex) {
+  if (!regex.starts_with('^') || regex.find('|') != std::string_view::npos) return {};
+  regex.remove_prefix(1);
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(static_cast<unsigned char>(c)) || absl::StrContains("_-:/@", c);
+  };
+  size_t length = std::ranges::find_if_not(regex, is_plain) - regex.begin();
+  // A quantifier may make the last one optional, even from behind a comment in parentheses.
+  if (length > 0 && length < regex.size() && absl::StrContains("*?{(\\", regex[length])) --length;
+  return regex.substr(0, length);
+}
+
+template <bool is_regex>
+Value like_pattern_for(const Expression& node, EvaluationContext& context) {
+  const Value given = node.argument(0).evaluate(context);
+  if (given.is_null()) return given;
+  std::string pattern;
+  for (const char c : is_regex ? anchored_start_of(given.bytes()) : given.bytes()) {
+    if (absl::StrContains("%_\\", c)) pattern += '\\';
+    pattern += c;
+  }
+  return Value::of_bytes(context.arena->copy(pattern + '%'));
+}
+
+// It is only for matching an index, and cannot be evaluated.
+const Expression* as_like(const Expression& condition, Evaluator make_pattern, Arena& arena) {
+  const Expression* pattern = make_node(
+      {.kind = ExpressionKind::function, .type = TypeId::text, .evaluator = make_pattern, .name = "PREFIX"},
+      condition.arguments.subspan(1), arena);
+  return make_node({.kind = ExpressionKind::operation, .type = TypeId::boolean, .name = "~~"},
+                   std::array{condition.arguments[0], pattern}, arena);
+}
+
+void add_list_for_each_field(const Expression& membership, Arena& arena, Conditions& implied) {
+  for (size_t i = 0; i + 1 < membership.arguments.size(); ++i) {
+    if (membership.argument(i).type.is_array) continue;
+    implied.push_back(make_quantified(ExpressionKind::any, Comparison::equal, membership.arguments[i],
+                                      make_field_list(membership.arguments.back(), i, arena), arena));
+  }
+}
+
 }  // namespace
+
+bool is_fixed_by(Expressions conditions, const Expression& value) {
+  const auto fixes = [&](const Expression* condition) {
+    if (condition->kind != ExpressionKind::comparison || condition->comparison != Comparison::equal)
+      return false;
+    const size_t side = condition->argument(0).depends_on.same_for_all_rows() ? 1 : 0;
+    return condition->argument(1 - side).depends_on.same_for_all_rows() &&
+           equivalent(condition->argument(side), value);
+  };
+  return value.depends_on.same_for_all_rows() || std::ranges::any_of(conditions, fixes);
+}
 
 Conditions conditions_implied_by(const Expression& condition, Arena& arena) {
   using enum ExpressionKind;
@@ -118,6 +175,13 @@ Conditions conditions_implied_by(const Expression& condition, Arena& arena) {
         inverse->bound(inverse->lowest, make_column(0, list->type.element(), {}, arena), arena);
     implied.push_back(make_quantified(any, Comparison::equal, condition.argument(0).arguments[0],
                                       make_array_cast(list, element, arena), arena));
+  } else if (is_row_membership(condition)) {
+    add_list_for_each_field(condition, arena, implied);
+  } else if (condition.kind == operation && condition.name == "~" && condition.arguments.size() == 2) {
+    implied.push_back(as_like(condition, like_pattern_for<true>, arena));
+  } else if (condition.kind == operation ? condition.name == "^@"
+                                         : condition.kind == function && condition.name == "starts_with") {
+    implied.push_back(as_like(condition, like_pattern_for<false>, arena));
   } else if (condition.kind == logical_not) {
     add_flag(condition.argument(0), false);
   } else if (condition.kind == operation && (condition.name == "IS TRUE" || condition.name == "IS FALSE")) {

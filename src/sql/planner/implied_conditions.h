@@ -10,4 +10,7 @@ namespace spillway::sql {
 // `NOT sent` gives `sent = false`, and `made::timestamptz > now()` a bound on `made`. Most give nothing.
 Conditions conditions_implied_by(const Expression& condition, Arena& arena);
 
+// Whether the value is plainly the same in all rows that pass the conditions.
+bool is_fixed_by(Expressions conditions, const Expression& value);
+
 }  // namespace spillway::sql

@@ -96,7 +96,7 @@ class IndexedValues {
 };
 
 bool may_have_prefix(const Expression& pattern) {
-  return pattern.kind != ExpressionKind::constant || pattern.constant.bytes().find_first_of("%_\\") != 0;
+  return pattern.kind != ExpressionKind::constant || pattern.constant.bytes().find_first_of("%_") != 0;
 }
 
 std::optional<Restriction> as_restriction(const IndexedValues& values, const Expression& condition,
@@ -213,9 +213,12 @@ class SearchBuilder {
 
  private:
   const Restriction* use(size_t column, Test test) {
-    const auto found = std::ranges::find_if(restrictions_, [&](const Restriction& restriction) {
-      return restriction.column == column && restriction.test == test;
+    const auto fits = [&](const Restriction& one) { return one.column == column && one.test == test; };
+    // Of `a = other.a AND a = 1`, only the second lets the rows be counted.
+    auto found = std::ranges::find_if(restrictions_, [&](const Restriction& one) {
+      return fits(one) && (test != Test::equal || !one.bound.value->depends_on.columns);
     });
+    if (found == restrictions_.end()) found = std::ranges::find_if(restrictions_, fits);
     if (found == restrictions_.end()) return nullptr;
     used.push_back(*found);
     return &*found;
@@ -236,10 +239,21 @@ class SearchBuilder {
   void add_range(std::span<const IndexColumn> columns) {
     size_t bounded = 0;
     while (bounded < columns.size() && add_bounds(columns[bounded], bounded)) ++bounded;
+    if (bounded == 0 && add_second_list(columns.front())) return;
     const Restriction* like = bounded > 0 ? nullptr : use(columns.front().column, Test::like);
     if (like != nullptr) search.like_pattern = like->bound.value;
     if (bounded > 0 || like != nullptr || use(columns.front().column, Test::not_null) != nullptr)
       search.ranged = key_field(table_, columns.front());
+  }
+
+  bool add_second_list(const IndexColumn& column) {
+    if (std::ranges::count(used, column.column, &Restriction::column) > 0 ||
+        use(column.column, Test::in_list) == nullptr)
+      return false;
+    used.back().is_exact = false;
+    search.ranged = key_field(table_, column);
+    search.ranged_list = used.back().bound.value;
+    return true;
   }
 
   bool add_bounds(const IndexColumn& column, size_t distance) {
@@ -305,6 +319,18 @@ class PathBuilder {
     return path;
   }
 
+  // The same search as a merge of one scan for each value of its list. Nothing unless that helps a LIMIT.
+  std::optional<AccessPath> merged(const AccessPath& plain) const {
+    const auto list = std::ranges::find(plain.search.equal, true, &KeyPart::is_list);
+    if (!request_.is_limited() || list == plain.search.equal.end() || plain.has_unique_keys())
+      return std::nullopt;
+    AccessPath path = plain;
+    add_order(path, ordering_columns(*path.index)[list - plain.search.equal.begin()].column);
+    if (path.ordered_keys <= plain.ordered_keys) return std::nullopt;
+    std::ranges::copy(request_.order.first(path.ordered_keys), std::back_inserter(path.merged_by));
+    return path;
+  }
+
  private:
   struct Alternative {
     Conditions conditions;
@@ -358,9 +384,10 @@ class PathBuilder {
     return columns;
   }
 
-  void add_order(AccessPath& path) const {
+  void add_order(AccessPath& path, std::optional<size_t> merged_column = {}) const {
     if (request_.order.empty()) return;
     std::vector<bool> settled(values_.count());
+    if (merged_column) settled[*merged_column] = true;
     for (const Restriction& restriction : restrictions_) {
       if (restriction.test == Test::equal || restriction.test == Test::null) {
         settled[restriction.column] = true;
@@ -371,6 +398,7 @@ class PathBuilder {
     size_t keys = 0;
     for (; keys < request_.order.size(); ++keys) {
       const OrderKey& key = request_.order[keys];
+      if (key.value->kind == ExpressionKind::constant) continue;
       const std::optional<size_t> column = values_.number_of(*key.value);
       if (!column) break;
       if (settled[*column]) continue;
@@ -453,19 +481,22 @@ KeySearch search_of(Planner& planner, const TableSlots& slots, Expressions condi
 }
 
 std::vector<AccessPath> paths_through_indexes(Planner& planner, const TableSlots& slots,
-                                              const RowRequest& request) {
+                                              const RowRequest& request, Expressions as_written) {
   const IndexedValues values(slots, planner);
   const PathBuilder builder(values, request, planner.arena());
   std::vector<AccessPath> paths;
   for (const Index& index : slots.table->indexes) {
     if (!index.is_built() || planner.schema().hides(index)) continue;
     const Expression* predicate = planner.plan().format_of(*slots.table, index).predicate();
-    if (predicate != nullptr && !planner.estimator().implies(request.conditions, *predicate, slots.first))
+    if (predicate != nullptr && !planner.estimator().implies(request.conditions, *predicate, slots.first) &&
+        !planner.estimator().implies(as_written, *predicate, slots.first))
       continue;
     AccessPath path = builder.through(index);
     if (path.finds_one_row()) return {std::move(path)};
+    std::optional<AccessPath> merged = builder.merged(path);
     if (!path.searched.empty() || path.ordered_keys > 0 || predicate != nullptr)
       paths.push_back(std::move(path));
+    if (merged) paths.push_back(*std::move(merged));
   }
   // A variant comes too late for that, and its plan has had the chance.
   if (planner.parameters().stand_for_literals && !planner.estimator().is_measuring() &&

@@ -8,9 +8,10 @@
 
 namespace spillway::sql {
 
-// One for each index that narrows the rows down or gives some of the order.
+// One for each index that narrows the rows down or gives some of the order. If the conditions have been
+// simplified, the predicate of a partial index may still be spelled like those `as_written`.
 std::vector<AccessPath> paths_through_indexes(Planner& planner, const TableSlots& slots,
-                                              const RowRequest& request);
+                                              const RowRequest& request, Expressions as_written = {});
 
 // For `ctid =` and `ctid IN`.
 std::optional<AccessPath> path_by_ctid(const TableSlots& slots, Expressions conditions);

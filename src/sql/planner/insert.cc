@@ -243,7 +243,7 @@ class InsertPlanner {
       if (parts_.query) {
         KeyHint place = place_of(*arbiter, parts_.rows.front());
         if (place.is_empty() || !is_query_pure_) continue;
-        parts_.query = with_lookahead(std::move(parts_.query), query_slots_, std::move(place), demand);
+        parts_.query = with_lookahead(std::move(parts_.query), query_slots_, {{std::move(place)}}, demand);
       } else if (parts_.rows.size() > 1) {
         std::vector<KeyHint> places;
         for (const std::vector<Assignment>& row : parts_.rows) places.push_back(place_of(*arbiter, row));

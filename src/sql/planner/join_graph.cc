@@ -7,6 +7,7 @@
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/simplified_conditions.h"
 
 namespace spillway::sql {
 namespace {
@@ -15,22 +16,39 @@ namespace {
 constexpr size_t max_equal_columns = 8;
 constexpr size_t max_copied_conditions = 16;
 
-bool is_null_without(const Expression& value, RelationSet relations, const FromClause& from) {
+bool is_null_without(const Expression& value, absl::FunctionRef<bool(Slot)> is_missing) {
   check_for_interrupts();
-  if (value.kind == ExpressionKind::column) return (from.relations_in(value) & relations) != 0;
+  if (value.kind == ExpressionKind::column) return is_missing(value.index);
   return value.is_strict && std::ranges::any_of(value.arguments, [&](const Expression* argument) {
-           return is_null_without(*argument, relations, from);
+           return is_null_without(*argument, is_missing);
          });
 }
 
-// Whether it fails for a row in which all columns of these relations are NULL.
-bool rejects_nulls_of(const Expression& condition, RelationSet relations, const FromClause& from) {
-  using enum ExpressionKind;
-  const auto rejects = [&](const Expression* part) { return rejects_nulls_of(*part, relations, from); };
-  if (condition.kind == logical_and) return std::ranges::any_of(condition.arguments, rejects);
-  if (condition.kind == logical_or) return std::ranges::all_of(condition.arguments, rejects);
-  const bool tests_operand = condition.kind == is_not_null || condition.kind == any;
-  return is_null_without(tests_operand ? condition.argument(0) : condition, relations, from);
+// Whether no row that the right side of a left join matches has a NULL there.
+bool is_set_in_every_match(Slot slot, const JoinGroup& right) {
+  const auto has_it_in_key = [&](const JoinItem& item) {
+    const Table* table = item.relation == nullptr ? nullptr : item.relation->table;
+    const Index* key = table == nullptr ? nullptr : table->primary_key();
+    return key != nullptr && item.relation->holds(slot) &&
+           std::ranges::count(key->columns, slot - item.relation->first, &IndexColumn::column) > 0;
+  };
+  const auto needs_it = [&](const Expression* test) {
+    return rejects_nulls_in(*test, [&](Slot read) { return read == slot; });
+  };
+  return std::ranges::any_of(right.items, has_it_in_key) || std::ranges::any_of(right.conditions, needs_it);
+}
+
+// Whether the conditions leave the subquery one row at most.
+bool fix_its_keys(Expressions conditions, const Relation& relation) {
+  const auto is_own = [&](Slot slot) { return relation.holds(slot); };
+  return relation.query && relation.query->is_unique_by([&](Slot slot) {
+    return std::ranges::any_of(conditions, [&](const Expression* test) {
+      if (test->kind != ExpressionKind::comparison || test->comparison != Comparison::equal) return false;
+      const size_t own = reads_column(test->argument(0), is_own) ? 0 : 1;
+      return test->argument(own).kind == ExpressionKind::column && test->argument(own).index == slot &&
+             !reads_column(test->argument(1 - own), is_own);
+    });
+  });
 }
 
 bool equates_columns(const Expression& test) {
@@ -81,7 +99,8 @@ class GraphBuilder {
     }
   }
 
-  // If a column is to equal two values, as when an ORM chains two scopes, no row is read unless they agree.
+  // If a column is to equal a value and pass another test, as when an ORM chains two scopes, no row is read
+  // unless the two agree.
   void note_fixed_values() {
     for (const JoinCondition& condition : graph_.conditions) {
       const Expression& test = *condition.test;
@@ -94,6 +113,19 @@ class GraphBuilder {
       const auto [earlier, is_first] = fixed_values_.emplace(test.argument(side).index, value);
       if (!is_first)
         graph_.gate.push_back(make_comparison(Comparison::equal, earlier->second, value, planner_.arena()));
+    }
+    for (const JoinCondition& condition : graph_.conditions) {
+      const Expression& test = *condition.test;
+      const bool restricts =
+          test.kind == ExpressionKind::any || test.kind == ExpressionKind::all ||
+          (test.kind == ExpressionKind::comparison && test.comparison != Comparison::equal);
+      if (!restricts || test.argument(0).kind != ExpressionKind::column ||
+          !test.argument(1).depends_on.same_for_all_rows() || test.depends_on.statement)
+        continue;
+      if (const Expression* value = fixed_value_of(test.argument(0)))
+        graph_.gate.push_back(rewrite(test, planner_.arena(), [&](const Expression& node) {
+          return &node == test.arguments[0] ? value : nullptr;
+        }));
     }
   }
 
@@ -204,8 +236,10 @@ class GraphBuilder {
       if ((condition.relations & item.members) == 0) continue;
       if (condition.test->depends_on.is_volatile) {
         condition.relations |= item.members;  // It is drawn once for each row of the join.
-      } else {
-        is_inner = is_inner || rejects_nulls_of(*condition.test, right.members(), from_);
+      } else if (!is_inner && (condition.relations & right.members()) != 0) {
+        is_inner = rejects_nulls_in(*simplified_condition(*condition.test, planner_), [&](Slot slot) {
+          return (from_.relations_holding(slot) & right.members()) != 0;
+        });
       }
     }
     if (is_inner) add_conditions(right.conditions);
@@ -217,6 +251,14 @@ class GraphBuilder {
                   .right = std::make_shared<JoinGraph>(from_, right, Expressions(), planner_)};
     const RelationSet named = relations_in(right.conditions) & left.members();
     part.needs = (from_.needed_by(part.members) | (named == 0 ? left.members() : named)) & graph_.members;
+    part.stops_at_match = planner_.side_effects() == 0 &&
+                          std::ranges::any_of(graph_.conditions, [&](const JoinCondition& condition) {
+                            const Expression& test = *condition.test;
+                            return test.kind == ExpressionKind::is_null &&
+                                   (condition.relations & part.members) != 0 &&
+                                   test.argument(0).kind == ExpressionKind::column &&
+                                   is_set_in_every_match(test.argument(0).index, right);
+                          });
     if (!is_needless(part, right)) return graph_.parts.push_back(std::move(part));
     graph_.members &= ~part.members;
     planner_.forget_uses(right.items.front().relation->first, right.items.front().relation->width);
@@ -232,7 +274,7 @@ class GraphBuilder {
            std::ranges::none_of(graph_.conditions, names_it) &&
            std::ranges::none_of(right.conditions,
                                 [](const Expression* test) { return test->depends_on.is_volatile; }) &&
-           graph_.finds_one_row(part, 0, planner_);
+           (graph_.finds_one_row(part, 0, planner_) || fix_its_keys(right.conditions, *relation));
   }
 
   // True if one of them fixes the columns' value.
@@ -289,6 +331,15 @@ class GraphBuilder {
 };
 
 }  // namespace
+
+bool rejects_nulls_in(const Expression& condition, absl::FunctionRef<bool(Slot)> is_missing) {
+  using enum ExpressionKind;
+  const auto rejects = [&](const Expression* part) { return rejects_nulls_in(*part, is_missing); };
+  if (condition.kind == logical_and) return std::ranges::any_of(condition.arguments, rejects);
+  if (condition.kind == logical_or) return std::ranges::all_of(condition.arguments, rejects);
+  const bool tests_operand = condition.kind == is_not_null || condition.kind == any;
+  return is_null_without(tests_operand ? condition.argument(0) : condition, is_missing);
+}
 
 JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, Expressions pushed, Planner& planner)
     : members(group.members()) {

@@ -5,7 +5,9 @@
 //        column nor repeat a row is left out.
 //   JG3. What holds for one of several equal columns is tested for each, so that any of them may come first.
 //   JG4. What all parts of an OR over several relations say, of one of them or of their join, is tested alone
-//   too.
+//        too.
+//   JG5. A left join of which IS NULL keeps only the rows without a match looks no further than the first
+//   match.
 #pragma once
 
 #include <memory>
@@ -27,7 +29,11 @@ struct JoinPart {
   Conditions on = {};                           // Of a semi or an anti join.
   bool may_lead =
       false;  // A semi join that may come before what it needs, as an inner join of its distinct rows.
+  bool stops_at_match = false;  // JG5.
 };
+
+// Whether it fails for a row in which all of these slots are NULL.
+bool rejects_nulls_in(const Expression& condition, absl::FunctionRef<bool(Slot)> is_missing);
 
 struct JoinCondition {
   const Expression* test;

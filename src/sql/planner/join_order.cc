@@ -14,9 +14,6 @@
 namespace spillway::sql {
 namespace {
 
-// More seldom fit into a statement's memory.
-constexpr double most_hashed_rows = 700'000;
-
 // A semi join that comes before what it needs is an inner one.
 JoinKind kind_after(const JoinPart& part, RelationSet joined) {
   return (part.needs & ~joined) == 0 ? part.kind : JoinKind::inner;
@@ -56,6 +53,7 @@ class JoinSearch {
   }
 
   JoinOrder best(Starts starts) {
+    may_end_early_ = request_.is_limited() || starts.is_limited;
     const size_t most_kept = !planner_.has_effort_left() ? 1 : graph_.parts.size() <= 10 ? 48 : 4;
     std::vector<Prefix> prefixes{
         {.estimate = {.rows = starts.expected, .ordered_keys = all_keys}, .has_one_row = starts.is_once}};
@@ -164,7 +162,7 @@ class JoinSearch {
     Estimate each{approach.matches, build, build / starts + probe};
     if (lookup && planner_.has_effort_left() && (uses_index || lookup->total < 4 * each.total)) {
       // Where hashing is cheaper it begins at once, unless the key is unique: one common value can cost more.
-      const double gain = request_.is_limited() ? 1 : lookup->total / each.total;
+      const double gain = may_end_early_ ? 1 : lookup->total / each.total;
       hashed.lookups_before_hashing =
           gain > 1 && !approach.finds_one_row ? 0 : build / lookup->total / std::max(gain, 1.0);
       if (!uses_index) each.total = std::min(each.total, lookup->total);
@@ -182,7 +180,8 @@ class JoinSearch {
     const JoinKind kind = kind_after(*step.part, outer.joined);
     double factor = each.rows;
     if (kind == JoinKind::left)
-      factor = std::max(factor, 1.0) * estimator_.selectivity(graph_.tests_of(*step.part, outer.joined));
+      factor = (step.part->stops_at_match ? 1 : std::max(factor, 1.0)) *
+               estimator_.selectivity(graph_.tests_of(*step.part, outer.joined));
     if (kind == JoinKind::semi) factor = std::min(factor, 1.0);
     if (kind == JoinKind::anti) factor = std::max(1 - factor, 0.05);
 
@@ -208,7 +207,7 @@ class JoinSearch {
     if (!is_new) return entry->second;
     planner_.spend_effort();
     const Estimate all = choose_join_order(*step.part->right, step.takes_request ? request_ : RowRequest(),
-                                           {starts, starts_once}, from_, planner_)
+                                           {starts, starts_once, may_end_early_}, from_, planner_)
                              .estimate;
     return entry->second = {all.rows / starts, all.startup, all.total / starts, all.ordered_keys};
   }
@@ -345,6 +344,7 @@ class JoinSearch {
   const FromClause& from_;
   Planner& planner_;
   Estimator& estimator_;
+  bool may_end_early_ = false;
   std::map<const JoinPart*, RelationSet> neighbours_;
   std::map<std::tuple<const JoinPart*, RelationSet, bool>, Approach> approaches_;
   std::map<std::pair<const JoinPart*, double>, Estimate> right_sides_;

@@ -13,7 +13,8 @@ namespace spillway::sql {
 // How often some joins are started.
 struct Starts {
   double expected = 1;
-  bool is_once = true;  // For certain.
+  bool is_once = true;      // For certain.
+  bool is_limited = false;  // A LIMIT may leave far fewer than expected.
 };
 
 struct JoinStep {

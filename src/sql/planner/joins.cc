@@ -9,7 +9,9 @@
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/join_hashing.h"
 #include "sql/planner/join_order.h"
+#include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
 namespace {
@@ -32,13 +34,15 @@ class JoinBuilder {
     for (const JoinStep& step : *steps) {
       const JoinPart& part = *step.part;
       const Conditions tests = graph.tests_of(part, members);
-      const Starts inner_starts{step.starts, starts.is_once && joined.has_one_row};
+      const Starts inner_starts{step.starts, starts.is_once && joined.has_one_row,
+                                starts.is_limited || request.is_limited()};
       const RowRequest of_part = request_for(step, members, part.right ? Expressions() : tests, request);
-      const Hashing hashing = part.right ? Hashing::none : hashing_for(step, of_part, inner_starts.is_once);
+      const std::optional<Hashing> hashing =
+          part.right ? std::nullopt : choose_hashing(step, of_part, inner_starts.is_once, from_, planner_);
       Joined inner = part.right                     ? build(*part.right, of_part, inner_starts)
                      : (part.needs & ~members) != 0 ? read_distinct(step, of_part)
-                     : hashing == Hashing::none     ? look_up(*part.relation, of_part, inner_starts.is_once)
-                                                    : read_through_hash(step, of_part, hashing);
+                     : !hashing                     ? look_up(*part.relation, of_part, inner_starts.is_once)
+                                                    : read_through_hash(step, of_part, *hashing);
       join(joined, members, inner, step);
       if (part.right) joined.root = with_filter(std::move(joined.root), planner_.all_of(tests));
       members |= part.members;
@@ -48,8 +52,6 @@ class JoinBuilder {
   }
 
  private:
-  enum class Hashing : uint8_t { none, for_join, for_statement };
-
   // The outer side's order holds, or the inner side's if there is only one outer row.
   [[gnu::noinline]] void join(Joined& outer, RelationSet outer_members, Joined& inner,
                               const JoinStep& step) const {
@@ -64,14 +66,15 @@ class JoinBuilder {
     }
     auto loop = std::make_unique<NestedLoop>();
     loop->outer = outer.root ? std::move(outer.root) : one_empty_row();
-    loop->inner = std::move(inner.root);
+    loop->inner =
+        with_limit(std::move(inner.root),
+                   step.part->stops_at_match && !inner.has_one_row ? first_row_only() : RowWindow());
     loop->kind = kind;
     if (kind != JoinKind::inner) loop->inner_slots = from_.used_slots(step.part->members);
-    KeyHint entry = inner.entry.cut_down_to(is_safe_to_look_ahead);
-    if (!outer.has_one_row && !entry.is_empty()) {
-      const Demand demand = demand_for(entry);
-      loop->outer = with_lookahead(std::move(loop->outer), from_.used_slots(outer_members), std::move(entry),
-                                   demand, inner.is_hashed);
+    if (!outer.has_one_row && !inner.entries.empty()) {
+      const Demand demand = demand_for(inner.entries.front().hint);
+      loop->outer = with_lookahead(std::move(loop->outer), from_.used_slots(outer_members),
+                                   std::move(inner.entries), demand);
     }
     outer.root = std::move(loop);
     if (outer.has_one_row && kind <= JoinKind::left) {
@@ -86,32 +89,11 @@ class JoinBuilder {
     return target_->takes_any_order ? Demand::all_rows_in_any_order : Demand::all_rows;
   }
 
-  [[gnu::noinline]] Hashing hashing_for(const JoinStep& step, const RowRequest& request,
-                                        bool starts_once) const {
-    const Relation& relation = *step.part->relation;
-    if (step.is_hashed) return relation.is_fixed ? Hashing::for_statement : Hashing::for_join;
-    if ((!relation.is_fixed && (relation.table == nullptr || !starts_once)) ||
-        HashedTests(*step.part, request.conditions, from_, /*lasts=*/true).equalities.empty()) {
-      return Hashing::none;
-    }
-    if (relation.is_fixed) return Hashing::for_statement;
-    // A correlated subquery would otherwise read the same rows in each of its runs.
-    const AccessPath path = choose_access_path(planner_, relation.table_slots(), request);
-    return path.searched.empty() && path.alternatives.empty() && path.ordered_keys == 0
-               ? Hashing::for_statement
-               : Hashing::none;
-  }
-
-  [[gnu::noinline]] Joined read_through_hash(JoinStep step, const RowRequest& request, Hashing hashing) {
+  [[gnu::noinline]] Joined read_through_hash(const JoinStep& step, const RowRequest& request,
+                                             Hashing hashing) {
     const Relation& relation = *step.part->relation;
     auto lookup = std::make_unique<HashLookup>();
-    lookup->lasts_for_statement = hashing == Hashing::for_statement;
-    if (lookup->lasts_for_statement && relation.table != nullptr) {
-      const double each =
-          planner_.estimator().cost_of(estimate_access(planner_, relation.table_slots(), request), request);
-      step.lookups_before_hashing =
-          2 + planner_.estimator().table_rows(*relation.table) * cost::hashed_row / each;
-    }
+    lookup->lasts_for_statement = hashing.lasts_for_statement;
     const HashedTests tests(*step.part, request.conditions, from_, lookup->lasts_for_statement);
     lookup->input = look_up(relation, {tests.on_input}, /*starts_once=*/true).root;
     lookup->filter = planner_.all_of(tests.on_matches);
@@ -125,13 +107,16 @@ class JoinBuilder {
       hashed.push_back(test);
     }
     lookup->condition = planner_.all_of(hashed);
-    if (!step.lookups_before_hashing) return {std::move(lookup)};
+    if (!hashing.lookups_before) return {std::move(lookup)};
 
     Joined fallback = look_up(relation, request, /*starts_once=*/false);
     const Slot flag = planner_.add_slots(1);
     lookup->fallback = HashLookup::Fallback{
-        std::move(fallback.root), static_cast<uint64_t>(std::min(*step.lookups_before_hashing, 1e18)), flag};
-    return {.root = std::move(lookup), .entry = std::move(fallback.entry), .is_hashed = flag};
+        std::move(fallback.root), static_cast<uint64_t>(std::min(*hashing.lookups_before, 1e18)), flag};
+    for (LookaheadTarget& entry : fallback.entries) entry.until = flag;
+    return {.root = std::move(lookup),
+            .has_one_row = fallback.has_one_row,
+            .entries = std::move(fallback.entries)};
   }
 
   Joined look_up(const Relation& relation, const RowRequest& request, bool starts_once) {
@@ -143,9 +128,44 @@ class JoinBuilder {
   }
 
   [[gnu::noinline]] Joined scan(const Relation& relation, const RowRequest& request) {
-    const AccessPath path = choose_access_path(planner_, relation.table_slots(), request);
-    return {make_scan(relation.table_slots(), relation.alias, path, planner_), path.finds_one_row(),
-            path.ordered_keys, path.depends_on_outer_row ? path.hint() : KeyHint()};
+    AccessPath path = choose_access_path(planner_, relation.table_slots(), request);
+    Joined rows{.has_one_row = path.finds_one_row(), .ordered_keys = path.ordered_keys};
+    add_entries(relation, path, request, rows.entries);
+    LookaheadTargets of_subqueries =
+        rows.has_one_row ? LookaheadTargets() : planner_.subquery_lookahead().targets_in(path.remaining);
+    const Conditions later = of_subqueries.empty() ? Conditions() : take_from_first_subquery(path.remaining);
+    rows.root = make_scan(relation.table_slots(), relation.alias, path, planner_);
+    if (later.empty()) return rows;
+    rows.root =
+        with_lookahead(std::move(rows.root), from_.used_slots(from_.relations_holding(relation.first)),
+                       std::move(of_subqueries));
+    rows.root = with_filter(std::move(rows.root), planner_.all_of(later));
+    return rows;
+  }
+
+  // It leaves those that cannot fail. Any other may be guarded by the subquery.
+  Conditions take_from_first_subquery(Conditions& conditions) const {
+    Conditions taken;
+    for (const Expression* condition : std::exchange(conditions, {})) {
+      const bool stays = taken.empty() ? planner_.subquery_lookahead().targets_in({&condition, 1}).empty()
+                                       : never_fails_on(*condition, [](Slot) { return true; });
+      (stays ? conditions : taken).push_back(condition);
+    }
+    return taken;
+  }
+
+  void add_entries(const Relation& relation, const AccessPath& path, const RowRequest& request,
+                   LookaheadTargets& entries) const {
+    constexpr size_t most_entries = 4;
+    for (const AccessPath& one : path.alternatives) add_entries(relation, one, request, entries);
+    if (!path.depends_on_outer_row || entries.size() == most_entries) return;
+    LookaheadTarget target{path.hint(), relation.table, path.index};
+    // As many as the first batches of the scan would ask for.
+    constexpr size_t first_batch = next_batch_size(0);
+    if (!target.hint.is_whole_key && !relation.table->is_partitioned() &&
+        fetches_rows(relation.table_slots(), path, planner_))
+      target.rows = first_batch + (request.is_limited() ? 0 : next_batch_size(first_batch));
+    add_safe_part(std::move(target), entries);
   }
 
   // For a semi join that leads.

@@ -20,12 +20,12 @@ RowLockMode mode_of(ast::LockingClause::Strength strength) {
 }
 
 void check_clause(const ast::LockingClause& clause, const FromClause& from) {
-  reject(from.has_outer_join(), "FOR UPDATE with an outer join");
   for (const ast::ObjectName& name : clause.tables) {
     if (!name.schema.empty()) {
       fail(sqlstate::syntax_error, "FOR UPDATE must specify unqualified relation names");
     }
-    if (from.names().has_table(name.name)) continue;
+    if (std::ranges::count(from.relations(), name.name, &Relation::alias) > 0) continue;
+    reject(from.names().has_table(name.name), "FOR UPDATE of a side of a FULL JOIN");
     fail(sqlstate::undefined_table, R"(relation "{}" in FOR UPDATE clause not found in FROM clause)",
          name.name);
   }
@@ -53,7 +53,8 @@ std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const
       }
     }
     if (!policy) continue;
-    reject(relation.table == nullptr, "FOR UPDATE of a subquery or a function");
+    reject(relation.table == nullptr, "FOR UPDATE of a subquery, a function or a FULL JOIN");
+    reject(from.is_nullable(relation), "FOR UPDATE of the nullable side of an outer join");
     locks.push_back(with_partitions(RowLock(relation.table_slots(), policy_of(*policy), mode,
                                             !planner.schema().foreign_keys_to(relation.table->id).empty()),
                                     planner));

@@ -125,7 +125,8 @@ FromClause::Part FromClause::merge_view(const ast::SelectStmt& query) {
   JoinGroup own_group = std::exchange(group_, {});
 
   for (const ast::FromItem& item : query.from) add(item);
-  NamedValues columns = Clause(planner_, names_, "SELECT").bind_targets(query.targets);
+  NamedValues columns;
+  planner_.without_marking([&] { columns = Clause(planner_, names_, "SELECT").bind_targets(query.targets); });
   for (NamedValue& column : columns) column.value = planner_.binder().resolve(column.value);
   add_condition(Clause(planner_, names_, "WHERE").bind_condition(query.where));
 

@@ -8,6 +8,7 @@
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/inlined_calls.h"
+#include "sql/planner/subquery_lookahead.h"
 #include "sql/planner/views.h"
 
 namespace spillway::sql {
@@ -21,7 +22,8 @@ Planner::Planner(Plan& plan, ParameterTypes& parameters, RunContext* run)
     : plan_(plan),
       parameters_(parameters),
       binder_(plan.arena, parameters, this),
-      estimator_(std::make_unique<Estimator>(plan, run)) {
+      estimator_(std::make_unique<Estimator>(plan, run)),
+      subquery_lookahead_(std::make_unique<SubqueryLookahead>(*this)) {
   if (const std::optional<ObjectId> database = plan.search_path.database())
     binder_.set_case_rules(case_rules_of(*plan.schema, *database));
 }
@@ -140,6 +142,21 @@ size_t Planner::count_uses(Slot first, size_t slots) const {
 
 void Planner::forget_uses(Slot first, size_t slots) {
   for (size_t slot = first; slot < std::min(first + slots, uses_.size()); ++slot) uses_[slot] = 0;
+}
+
+void Planner::drop_use(Slot slot) {
+  if (is_used(slot)) --uses_[slot];
+}
+
+void Planner::without_marking(absl::FunctionRef<void()> bind) {
+  std::vector<size_t> before = uses_;
+  bind();
+  uses_ = std::move(before);
+}
+
+bool Planner::may_vary() const {
+  return (!enclosing_queries_.empty() && !enclosing_queries_.back().arguments.empty()) ||
+         std::ranges::count(common_tables_, CommonTableName::Stage::in_step, &CommonTableName::stage) > 0;
 }
 
 void Planner::note_if_volatile(const Expression* value) {

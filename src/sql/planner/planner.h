@@ -16,6 +16,7 @@ namespace spillway::sql {
 
 class Estimator;
 class Names;
+class SubqueryLookahead;
 enum class RequirementId : uint32_t;
 struct NamedValue;
 struct CommonQuery;
@@ -69,6 +70,7 @@ class Planner final : public EnumCatalog {
   ParameterTypes& parameters() { return parameters_; }
   Estimator& estimator() { return *estimator_; }
   bool has_guessed() const;
+  SubqueryLookahead& subquery_lookahead() { return *subquery_lookahead_; }
 
   // Comparing the ways to plan a subquery multiplies with each level. Once the effort is spent, one is tried.
   void spend_effort() { ++effort_; }
@@ -123,6 +125,10 @@ class Planner final : public EnumCatalog {
   // How often any of these slots has been marked.
   size_t count_uses(Slot first, size_t slots) const;
   void forget_uses(Slot first, size_t slots);
+  // Undoes one mark_used().
+  void drop_use(Slot slot);
+  // For binding values that their readers will mark.
+  void without_marking(absl::FunctionRef<void()> bind);
 
   // For each value that is bound. Null is allowed.
   void note_if_volatile(const Expression* value);
@@ -145,6 +151,8 @@ class Planner final : public EnumCatalog {
 
   // Outermost first.
   std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
+  // Whether what is planned now may depend on the row of an outer query, or on the round of a recursion.
+  bool may_vary() const;
   // Has each subquery from that level inward take the value as an argument, so that it is known to depend on
   // it. Returns the column in which the innermost finds it.
   const Expression* pass_inward(const Expression* value, std::string_view name, size_t level);
@@ -173,6 +181,7 @@ class Planner final : public EnumCatalog {
   std::vector<EnclosingQuery> enclosing_queries_;
   std::vector<CommonTableName> common_tables_;
   std::unique_ptr<Estimator> estimator_;
+  std::unique_ptr<SubqueryLookahead> subquery_lookahead_;
 };
 
 // Whether computing it once more, and early, changes nothing: it runs no subquery and draws no number.

@@ -89,6 +89,22 @@ TEST(Plans, AStatementAboutFewRowsReadsFewRows) {
             "SELECT * FROM both_ways WHERE shop = 7",
             "SELECT * FROM both_ways ORDER BY id DESC LIMIT 5",
             "SELECT max(id) FROM both_ways",
+            "SELECT * FROM payout WHERE (1 = 1 OR cents = 1) AND (7 IS NULL OR shop = 7)",
+            "SELECT * FROM payout WHERE shop = coalesce(7, shop)",
+            "SELECT * FROM payout WHERE NOT (shop <> 7 OR cents IS NULL)",
+            "SELECT * FROM payout WHERE id = 7 OR id IS NULL",
+            "SELECT * FROM payout WHERE cents IN (1, 2) AND cents = 3",
+            "SELECT * FROM payout WHERE state ~ '^fail' OR starts_with(state, 'ne')",
+            "SELECT * FROM payout WHERE state LIKE 'do\\_%'",
+            "SELECT * FROM payout ORDER BY CASE WHEN 1 = 2 THEN cents END, CASE WHEN 1 = 1 THEN made END "
+            "LIMIT 5",
+            "SELECT * FROM payout WHERE (state, made) IN (SELECT state, made FROM payout LIMIT 3)",
+            "SELECT * FROM payout WHERE (id, cents) IN (SELECT payout, 5 FROM dispute)",
+            "SELECT * FROM dispute FULL JOIN payout ON id = payout WHERE id = 5",
+            "SELECT * FROM payout p FULL JOIN payout q USING (id) WHERE id = 5",
+            "SELECT (SELECT count(*) FROM shop s FULL JOIN payout p ON s.id = shop WHERE p.id = payout) FROM "
+            "dispute",
+            "SELECT * FROM payout p, LATERAL (SELECT * FROM shop WHERE id = p.shop) s WHERE name = 'shop 7'",
             "WITH done AS (SELECT * FROM payout WHERE state = 'done') SELECT * FROM done WHERE shop = 7",
             "WITH t AS (SELECT * FROM total) UPDATE shop SET region = sum FROM t WHERE shop = id AND id = 7",
             "DELETE FROM payout WHERE ctid IN (SELECT ctid FROM payout WHERE id > 50 LIMIT 2)",
@@ -119,6 +135,13 @@ TEST(Plans, WhatReadsMostOfATableScansOrHashesIt) {
     EXPECT_THAT(
         sql("EXPLAIN ANALYZE SELECT * FROM payout p JOIN shop s ON s.id = shop WHERE cents + region < 0 "
             "ORDER BY p.id LIMIT 1"),
+        testing::AllOf(HasSubstr("Hashed After"), Not(testing::ContainsRegex("shop_pkey[^;]*loops=20000"))));
+    sql.must(
+        "CREATE VIEW page AS SELECT p.id, name, sum FROM payout p LEFT JOIN shop s ON s.id = shop LEFT JOIN "
+        "total USING (shop)");
+    EXPECT_THAT(sql("EXPLAIN SELECT count(*) FROM (SELECT id, name FROM page) p"), Not(HasSubstr("Join")));
+    EXPECT_THAT(
+        sql("EXPLAIN ANALYZE SELECT sum((SELECT region FROM shop WHERE id = shop)) FROM payout"),
         testing::AllOf(HasSubstr("Hashed After"), Not(testing::ContainsRegex("shop_pkey[^;]*loops=20000"))));
     sql.must("SET enable_seqscan = off");
     EXPECT_THAT(sql(of_most), HasSubstr("by_state"));

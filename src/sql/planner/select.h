@@ -17,9 +17,10 @@ class BoundSelect : public BoundQuery {
   using BoundQuery::BoundQuery;
 
   // Makes the subquery of an EXISTS or an IN independent of its outer query, and returns the conditions that
-  // tied the two. They are over that query's values and its own new outputs, of which an IN keeps the first.
+  // tied the two. They are over that query's values and its own new outputs, of which an IN keeps its own.
+  // It may drop DISTINCT and ORDER BY.
   // Nothing, and no change, if that cannot be done or no condition could be pushed into it.
-  virtual std::optional<Conditions> decorrelate(const EnclosingQuery& passed, bool keeps_output) = 0;
+  virtual std::optional<Conditions> decorrelate(const EnclosingQuery& passed, size_t kept_outputs) = 0;
 };
 
 std::shared_ptr<BoundSelect> bind_query(const ast::SelectStmt& select, Planner& planner,

@@ -52,6 +52,7 @@ void SelectPlanner::bind_targets() {
                                                          planner_));
     is_correlated_in_from_ = has_arguments();
     targets_.assign(from_.names().columns().begin(), from_.names().columns().end());
+    for (const NamedValue& target : targets_) planner_.mark_used(*target.value);
   } else {
     for (const ast::FromItem& item : select_.from) from_.add(item);
     is_correlated_in_from_ = has_arguments();

@@ -16,15 +16,18 @@ Value admits_a_row(const Expression& node, EvaluationContext& context) {
 
 }  // namespace
 
-std::optional<Conditions> SelectPlanner::decorrelate(const EnclosingQuery& passed, bool keeps_output) {
-  if (passed.arguments.empty())
-    return keeps_output && is_transparent() && source_of(0) != nullptr ? std::optional(Conditions())
-                                                                       : std::nullopt;
+std::optional<Conditions> SelectPlanner::decorrelate(const EnclosingQuery& passed, size_t kept_outputs) {
+  if (passed.arguments.empty()) {
+    for (size_t i = 0; i < kept_outputs && is_transparent(); ++i) {
+      if (source_of(i) != nullptr) return Conditions();
+    }
+    return std::nullopt;
+  }
   const auto position_of = [&](Slot slot) -> size_t {
     return std::ranges::find(passed.argument_slots, slot) - passed.argument_slots.begin();
   };
   const auto is_argument = [&](Slot slot) { return position_of(slot) < passed.arguments.size(); };
-  if (!is_correlated_only_by_conditions(is_argument, keeps_output)) return std::nullopt;
+  if (!is_correlated_only_by_conditions(is_argument, kept_outputs > 0)) return std::nullopt;
 
   Conditions on = from_.take_conditions(is_argument);
   if (const Expression* count = std::exchange(window_.count, nullptr)) {
@@ -35,7 +38,8 @@ std::optional<Conditions> SelectPlanner::decorrelate(const EnclosingQuery& passe
     from_.add_condition(make_node(test, {&count, 1}, planner_.arena()));
   }
   order_.clear();
-  targets_.resize(keeps_output ? 1 : 0);
+  is_distinct_ = false;
+  targets_.resize(kept_outputs);
   for (const Expression* condition : on) {
     sql::visit(*condition, [&](const Expression& node) {
       if (node.kind == ExpressionKind::column && !is_argument(node.index))
@@ -62,9 +66,8 @@ bool SelectPlanner::is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot
   const auto is_joined_by_argument = [&](const JoinItem& item) {
     return std::ranges::any_of(item.on, is_correlated);
   };
-  return !has_side_effects_ && !is_correlated_in_from_ && !is_grouped() && !is_distinct_ &&
-         distinct_keys_ == 0 && windows_.empty() && sets_.empty() && with_.empty() &&
-         window_.offset == nullptr &&
+  return !has_side_effects_ && !is_correlated_in_from_ && !is_grouped() && distinct_keys_ == 0 &&
+         windows_.empty() && sets_.empty() && with_.empty() && window_.offset == nullptr &&
          (window_.count == nullptr || (!keeps_output && !is_correlated(window_.count))) &&
          std::ranges::none_of(targets_, is_correlated, &NamedValue::value) &&
          std::ranges::none_of(from_.group().items, is_joined_by_argument);

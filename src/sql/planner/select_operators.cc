@@ -9,8 +9,10 @@
 #include "sql/executor/operators/sort.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/implied_conditions.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/select_planner.h"
+#include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
 namespace {
@@ -19,18 +21,6 @@ namespace {
 bool has_volatile_call(const Expression& node) {
   if (node.stability == Stability::volatile_call && node.kind != ExpressionKind::subquery) return true;
   return std::ranges::any_of(node.arguments, [](const Expression* one) { return has_volatile_call(*one); });
-}
-
-// Whether the value is plainly the same in all rows that pass the conditions.
-bool is_fixed(const Expression& value, const Conditions& conditions) {
-  const auto fixes = [&](const Expression* condition) {
-    if (condition->kind != ExpressionKind::comparison || condition->comparison != Comparison::equal)
-      return false;
-    const size_t side = condition->argument(0).depends_on.same_for_all_rows() ? 1 : 0;
-    return condition->argument(1 - side).depends_on.same_for_all_rows() &&
-           equivalent(condition->argument(side), value);
-  };
-  return value.depends_on.same_for_all_rows() || std::ranges::any_of(conditions, fixes);
 }
 
 bool runs_subquery_for_each_row(const Expression& node) {
@@ -63,6 +53,10 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
           ? !has_side_effects_ && windows_leave_sorted(demand.sorted)
           : sets_.empty() && (has_one_group || (!merges_rows && presorted_keys == demand.sorted.size()));
 
+  if (!rows.has_one_row && is_grouped()) {
+    rows.root = with_lookahead(std::move(rows.root), from_.used_slots(from_.group().members()),
+                               planner_.subquery_lookahead().targets_in(grouping_.inputs()));
+  }
   std::unique_ptr<PresortedBatches> batches;
   if (presorted_keys > 0 && !is_sorted && !rows.has_one_row && windows_.empty()) {
     batches = std::make_unique<PresortedBatches>(
@@ -79,7 +73,10 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
   };  // BQ2.
   std::vector<Assignment> postponed;
   if (counts_as_sorted(is_sorted, rows.has_one_row)) postponed = postpone_outputs();
-  root = with_projection(std::move(root), outputs_);
+  std::optional<std::vector<Slot>> input_slots;
+  if (!rows.has_one_row && windows_.empty() && sets_.empty())
+    input_slots = is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members());
+  root = with_outputs_computed(std::move(root), outputs_, std::move(input_slots));
   if (is_distinct_) root = with_distinct(std::move(root));
   if (!demand.sorted.empty() && !is_sorted) root = with_sort(std::move(root), demand.sorted);
   if (batches) {
@@ -88,7 +85,10 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
   }
   if (distinct_keys_ > 0) root = with_first_of_each(std::move(root));
   if (!locks_.empty()) root = with_locks(std::move(root));
-  rows.root = with_.around(with_limit(with_projection(std::move(root), std::move(postponed)), window_));
+  if (!postponed.empty())
+    root = with_outputs_computed(std::move(root), std::move(postponed),
+                                 rows.has_one_row ? std::nullopt : std::optional(sorted_slots()));
+  rows.root = with_.around(with_limit(std::move(root), window_));
   check_depth(*rows.root);
 }
 
@@ -98,7 +98,7 @@ bool SelectPlanner::counts_as_sorted(bool is_sorted, bool has_one_row) const {
   if (order_.empty() || is_distinct_) return false;
   if (!is_sorted) return true;
   return has_one_row && !std::ranges::all_of(order_, [&](const SortedTarget& key) {
-           return is_fixed(*outputs_[key.target].value, from_.group().conditions);
+           return is_fixed_by(from_.group().conditions, *outputs_[key.target].value);
          });
 }
 
@@ -150,6 +150,18 @@ OperatorPointer SelectPlanner::with_groups_and_windows(OperatorPointer rows, boo
   return rows;
 }
 
+// With the slots of the rows, it reads ahead for the sake of the subqueries among the outputs.
+OperatorPointer SelectPlanner::with_outputs_computed(OperatorPointer rows, std::vector<Assignment> outputs,
+                                                     std::optional<std::vector<Slot>> input_slots) const {
+  if (input_slots) {
+    Conditions values;
+    for (const Assignment& output : outputs) values.push_back(output.value);
+    rows = with_lookahead(std::move(rows), *std::move(input_slots),
+                          planner_.subquery_lookahead().targets_in(values));
+  }
+  return with_projection(std::move(rows), std::move(outputs));
+}
+
 const Expression* SelectPlanner::output(size_t target) {
   const auto& [slot, value] = outputs_[target];
   return make_column(slot, value->type, label_of(*value), planner_.arena());
@@ -191,17 +203,24 @@ OperatorPointer SelectPlanner::with_sort(OperatorPointer input, std::span<const 
   } else if (distinct_keys_ == 0 && !varies(window_.count) && !varies(window_.offset)) {
     sort->window = window_;
   }
-  for (size_t i = 0; i < outputs_.size(); ++i) {
-    if (i < visible_ || i >= targets_.size() || distinct_keys_ > 0) sort->slots.push_back(outputs_[i].slot);
-  }
+  std::ranges::copy(sorted_slots(), std::back_inserter(sort->slots));
   return sort;
+}
+
+// The outputs that are still needed after the sort.
+std::vector<Slot> SelectPlanner::sorted_slots() const {
+  std::vector<Slot> slots;
+  for (size_t i = 0; i < outputs_.size(); ++i) {
+    if (i < visible_ || i >= targets_.size() || distinct_keys_ > 0) slots.push_back(outputs_[i].slot);
+  }
+  return slots;
 }
 
 OperatorPointer SelectPlanner::with_locks(OperatorPointer input) {
   auto lock_rows = std::make_unique<LockRows>();
   lock_rows->input = std::move(input);
   lock_rows->locks = locks_;
-  Conditions conditions = from_.group().conditions;
+  Conditions conditions = from_.group().conditions_of_all_rows();
   conditions.insert(conditions.end(), rechecks_.begin(), rechecks_.end());
   lock_rows->recheck = Recheck(planner_.all_of(conditions), from_.lateral_inputs());
   lock_rows->outputs = outputs_;

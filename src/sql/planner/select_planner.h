@@ -25,8 +25,9 @@ class SelectPlanner final : public BoundSelect {
   void bind_other_clauses(std::span<const Type> destinations);
   bool accepts(const Expression& condition) override;
   std::optional<double> distinct_values(size_t position) override;
+  bool is_unique_by(absl::FunctionRef<bool(Slot)> is_fixed) const override;
   void drop_unused_outputs() override;
-  std::optional<Conditions> decorrelate(const EnclosingQuery& passed, bool keeps_output) override;
+  std::optional<Conditions> decorrelate(const EnclosingQuery& passed, size_t kept_outputs) override;
 
  private:
   struct SortedTarget {
@@ -87,10 +88,13 @@ class SelectPlanner final : public BoundSelect {
   std::vector<Assignment> postpone_outputs();
   const Expression* volatile_key_like(const Expression& node);
   OperatorPointer with_groups_and_windows(OperatorPointer rows, bool is_presorted);
+  OperatorPointer with_outputs_computed(OperatorPointer rows, std::vector<Assignment> outputs,
+                                        std::optional<std::vector<Slot>> input_slots) const;
   const Expression* output(size_t target);
   OperatorPointer with_distinct(OperatorPointer input);
   OperatorPointer with_first_of_each(OperatorPointer input);
   OperatorPointer with_sort(OperatorPointer input, std::span<const SortedTarget> order);
+  std::vector<Slot> sorted_slots() const;
   OperatorPointer with_locks(OperatorPointer input);
 
   const ast::SelectStmt& select_;  // Only while binding (BQ1).
@@ -100,7 +104,7 @@ class SelectPlanner final : public BoundSelect {
   Grouping grouping_;
   Windows windows_;
   SetCalls sets_;
-  const bool is_distinct_;
+  bool is_distinct_;
   NamedValues targets_;  // The visible ones, and then those that only ORDER BY needs.
   size_t visible_ = 0;
   const Expression* having_ = nullptr;

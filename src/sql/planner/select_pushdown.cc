@@ -24,19 +24,28 @@ bool SelectPlanner::accepts(const Expression& condition) {
 
 std::optional<double> SelectPlanner::distinct_values(size_t position) {
   const Expression* source = source_of(position);
-  if (source == nullptr) return std::nullopt;
-  const Relation* relation =
-      source->kind == ExpressionKind::column ? from_.relation_holding(source->index) : nullptr;
-  return relation != nullptr && relation->query
-             ? relation->query->distinct_values(source->index - relation->first)
-             : planner_.estimator().distinct_values(*source);
+  return source == nullptr ? std::nullopt : from_.distinct_values(*source);
+}
+
+bool SelectPlanner::is_unique_by(absl::FunctionRef<bool(Slot)> is_fixed) const {
+  if (has_side_effects_ || !sets_.empty() || !grouping_.has_plain_keys()) return false;
+  return std::ranges::all_of(grouping_.keys(), [&](const Expression* key) {
+    return std::ranges::any_of(std::span(outputs_).first(visible_), [&](const Assignment& output) {
+      const Expression* source = is_fixed(output.slot) ? grouping_.over_rows(*output.value) : nullptr;
+      return source != nullptr && equivalent(*source, *key);
+    });
+  });
 }
 
 void SelectPlanner::drop_unused_outputs() {
   for (size_t i = 0; i < visible_ && !is_distinct_ && !has_side_effects_; ++i) {
     auto& [slot, value] = outputs_[i];
-    if (!planner_.is_used(slot) && std::ranges::count(order_, i, &SortedTarget::target) == 0)
-      value = make_constant(value->type, Value::null(), planner_.arena());
+    if (planner_.is_used(slot) || std::ranges::count(order_, i, &SortedTarget::target) > 0) continue;
+    // So that count(*) over a SELECT * can do with an index alone, and without its left joins.
+    const Relation* relation =
+        value->kind == ExpressionKind::column ? from_.relation_holding(value->index) : nullptr;
+    if (relation != nullptr && relation->table != nullptr) planner_.drop_use(value->index);
+    value = make_constant(value->type, Value::null(), planner_.arena());
   }
 }
 

@@ -1,15 +1,23 @@
 #include "sql/planner/where_clause.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/expression/comparison.h"
+#include "sql/expression/row_subquery.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
 namespace {
 
 // Beyond this the search for an order would cost more than it saves.
 constexpr size_t max_relations_with_semi_joins = 16;
+
+bool tests_membership(const Expression& condition) {
+  return condition.kind == ExpressionKind::any || is_row_membership(condition);
+}
 
 // Whether the query may run many times, in all of which a subquery without arguments is computed only once.
 bool may_run_often(Planner& planner) {
@@ -56,7 +64,7 @@ WhereClause::Parts WhereClause::split(Joins joins, const FromClause& from) {
   Parts parts{conjuncts_of(*planner_.fold(condition_))};
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     const auto condition = std::ranges::find_if(parts.conditions, [&](const Expression* each) {
-      const bool wraps = each->kind == ExpressionKind::logical_not || each->kind == ExpressionKind::any;
+      const bool wraps = each->kind == ExpressionKind::logical_not || tests_membership(*each);
       return (wraps ? each->arguments.back() : each)->subquery == candidate.inner;
     });
     const bool may_join = joins != Joins::none && condition != parts.conditions.end() &&
@@ -64,9 +72,12 @@ WhereClause::Parts WhereClause::split(Joins joins, const FromClause& from) {
                           from.relations().size() + parts.joins.size() < max_relations_with_semi_joins;
     std::optional<SemiJoin> join = may_join ? as_join(**condition, candidate) : std::nullopt;
     if (!join) {
+      planner_.enclosing_queries().push_back(candidate.passed);
+      const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
+      Joined rows =
+          candidate.query->plan({.window = candidate.link->left == nullptr ? first_row_only() : RowWindow()});
       candidate.inner->set_root(
-          candidate.query->plan({.window = candidate.link->left == nullptr ? first_row_only() : RowWindow()})
-              .root);
+          planner_.subquery_lookahead().add(*candidate.inner, candidate.passed, std::move(rows)));
       continue;
     }
     parts.conditions.erase(condition);
@@ -87,19 +98,20 @@ bool WhereClause::reads_own_row(const Expression& value) const {
 
 std::optional<SemiJoin> WhereClause::as_join(const Expression& condition, const Candidate& candidate) {
   const Expressions arguments = candidate.passed.arguments;
-  const bool is_membership = condition.kind == ExpressionKind::any;
+  const size_t fields = tests_membership(condition) ? condition.arguments.size() - 1 : 0;
   if (condition.depends_on.is_volatile || !reads_own_row(condition) ||
       (arguments.empty() && may_run_often(planner_)))
     return std::nullopt;
-  std::optional<Conditions> on =
-      candidate.query->decorrelate(candidate.passed, /*keeps_output=*/is_membership);
+  std::optional<Conditions> on = candidate.query->decorrelate(candidate.passed, fields);
   if (!on) return std::nullopt;
-  if (is_membership) {
-    const Expression* output = candidate.query->column(0);
-    const Expression* member = rewrite(
-        *condition.argument(1).element, planner_.arena(),
-        [&](const Expression& node) { return node.kind == ExpressionKind::column ? output : nullptr; });
-    on->push_back(make_comparison(Comparison::equal, condition.arguments[0], member, planner_.arena()));
+  for (size_t i = 0; i < fields; ++i) {
+    const Expression& conversion = *condition.arguments.back()->element;
+    const Expression* member =
+        rewrite(is_packed_row(conversion) ? conversion.argument(i) : conversion, planner_.arena(),
+                [&](const Expression& node) {
+                  return node.kind == ExpressionKind::column ? candidate.query->column(node.index) : nullptr;
+                });
+    on->push_back(make_comparison(Comparison::equal, condition.arguments[i], member, planner_.arena()));
   }
   for (const Expression* test : *on) planner_.mark_used(*test);
   return SemiJoin{condition.kind == ExpressionKind::logical_not ? JoinKind::anti : JoinKind::semi,

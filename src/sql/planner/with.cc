@@ -67,13 +67,6 @@ bool is_plain_union(const ast::SelectStmt& select) {
          select.locking.empty();
 }
 
-// What is planned here may depend on the row of an outer query, or on the round of a recursion.
-bool may_vary(Planner& planner) {
-  const std::vector<EnclosingQuery>& enclosing = planner.enclosing_queries();
-  return (!enclosing.empty() && !enclosing.back().arguments.empty()) ||
-         std::ranges::count(planner.common_tables(), in_step, &CommonTableName::stage) > 0;
-}
-
 void check_readable(const CommonTableName& table, std::span<const EnclosingQuery> between) {
   const auto refuse = [&](std::string_view place) {
     fail(sqlstate::invalid_recursion, R"(recursive reference to query "{}" must not appear {})", table.name,
@@ -194,7 +187,7 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
   } else {
     common->query = bind_query(*entry.statement->as<ast::SelectStmt>(), planner_);
     common->may_be_inlined =
-        !entry.is_materialized && planner_.side_effects() == earlier_side_effects && !may_vary(planner_);
+        !entry.is_materialized && planner_.side_effects() == earlier_side_effects && !planner_.may_vary();
   }
   const bool may_lock = !plan.writes_as.empty();
   if (!wrote_as.empty()) plan.writes_as = wrote_as;
@@ -208,7 +201,7 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
                                         renamed(command ? command->columns() : common->query->columns, entry),
                                         handle,
                                         planner_.enclosing_queries().size(),
-                                        may_vary(planner_),
+                                        planner_.may_vary(),
                                         /*reads=*/0,
                                         common};
   queries_.push_back(common);

@@ -1,6 +1,7 @@
 #include "sql/executor/operators/full_join.h"
 
 #include "sql/executor/explanation.h"
+#include "sql/executor/operators/streaming.h"
 #include "sql/executor/workspace.h"
 #include "sql/types/hash_table.h"
 
@@ -107,7 +108,40 @@ class FullJoinRows final : public Rows {
   size_t next_unmatched_ = 0;
 };
 
+struct ClosedAtItsEnd final : Operator {
+  struct Running final : Rows {
+    Running(const Operator& its_plan, Execution& running) : plan(its_plan), execution(running) {}
+
+    void start() override {
+      rows = plan.open(execution);
+      rows->start();
+    }
+    bool next() override {
+      if (!rows->next()) rows.reset();
+      return rows != nullptr;
+    }
+
+    const Operator& plan;
+    Execution& execution;
+    std::unique_ptr<Rows> rows;
+  };
+
+  explicit ClosedAtItsEnd(OperatorPointer rows) : input(std::move(rows)) {}
+  std::unique_ptr<Rows> make_rows(Execution& execution) const override {
+    return std::make_unique<Running>(*input, execution);
+  }
+  void explain(Explanation& explanation) const override { input->explain(explanation); }
+  size_t depth() const override { return 1 + input->depth(); }
+
+  OperatorPointer input;
+};
+
 }  // namespace
+
+OperatorPointer one_at_a_time(std::vector<OperatorPointer> passes) {
+  for (OperatorPointer& pass : passes) pass = std::make_unique<ClosedAtItsEnd>(std::move(pass));
+  return concatenate(std::move(passes));
+}
 
 std::unique_ptr<Rows> FullJoin::make_rows(Execution& execution) const {
   return std::make_unique<FullJoinRows>(*this, execution);

@@ -22,4 +22,7 @@ struct FullJoin final : Operator {
   const Expression* condition = nullptr;
 };
 
+// The rows of each pass in turn. Only one is open at a time, so that their hash tables do not add up.
+OperatorPointer one_at_a_time(std::vector<OperatorPointer> passes);
+
 }  // namespace spillway::sql

@@ -56,7 +56,7 @@ class JoinTable {
     Bytes key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes}; }
     Bytes packed() const { return {key().end(), packed_bytes}; }
 
-    Entry* next;
+    Entry* next;  // After the last of a key comes its first.
     uint32_t key_bytes;
     uint32_t packed_bytes;
   };
@@ -65,7 +65,8 @@ class JoinTable {
 
   // If memory runs out, this is false if `may_decline`, and fails with 53200 otherwise.
   bool add(Bytes key, Bytes packed, bool may_decline) {
-    const auto chain = chains_.find(key);
+    const HashedKey hashed(key);
+    const auto chain = chains_.find(hashed);
     const size_t bytes = sizeof(Entry) + key.size() + packed.size();
     const size_t charge = bytes + (chain == chains_.end() ? 2 * sizeof(*chain) : 0);
     if (!may_decline) {
@@ -78,52 +79,74 @@ class JoinTable {
         new (room) Entry{nullptr, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(packed.size())};
     std::ranges::copy(packed, std::ranges::copy(key, room + sizeof(Entry)).out);
     if (chain == chains_.end()) {
-      chains_.emplace(entry, entry);
+      entry->next = entry;
+      chains_.insert({hashed.hash, entry});
     } else {
-      std::exchange(chain->second, entry)->next = entry;
+      entry->next = std::exchange(chain->last->next, entry);
+      chain->last = entry;
     }
     return true;
   }
 
+  // The last with that key.
   const Entry* find(Bytes key) const {
-    const auto chain = chains_.find(key);
-    return chain == chains_.end() ? nullptr : chain->first;
+    const auto chain = chains_.find(HashedKey(key));
+    return chain == chains_.end() ? nullptr : chain->last;
   }
 
  private:
+  struct HashedKey {
+    explicit HashedKey(Bytes its_bytes) : hash(absl::Hash<Bytes>()(its_bytes)), bytes(its_bytes) {}
+    Bytes key() const { return bytes; }
+
+    size_t hash;
+    Bytes bytes;
+  };
+
+  // It holds the hash, so that the set can grow without a cache miss for each entry.
+  struct Chain {
+    Bytes key() const { return last->key(); }
+
+    size_t hash;
+    mutable Entry* last;
+  };
+
   struct ByKey {
     using is_transparent = void;
-    static Bytes key_of(Bytes key) { return key; }
-    static Bytes key_of(const Entry* entry) { return entry->key(); }
-    size_t operator()(const auto& keyed) const { return absl::Hash<Bytes>()(key_of(keyed)); }
-    bool operator()(const auto& left, const auto& right) const { return key_of(left) == key_of(right); }
+    size_t operator()(const auto& keyed) const { return keyed.hash; }
+    bool operator()(const auto& left, const auto& right) const {
+      return left.hash == right.hash && left.key() == right.key();
+    }
   };
 
   MemoryGrant memory_;
   Arena arena_;
-  HashMap<const Entry*, Entry*, ByKey, ByKey> chains_;  // From the first of each key to the last.
+  HashSet<Chain, ByKey, ByKey> chains_;
 };
 
 class HashLookupRows final : public Rows {
  public:
   HashLookupRows(const HashLookup& lookup, Execution& execution)
       : lookup_(lookup), execution_(execution), evaluation_(execution) {
-    if (!lookup.fallback) return;
-    fallback_ = lookup.fallback->lookup->open(execution);
-    execution.frame()[lookup.fallback->is_hashed] = Value::of_bool(false);
+    if (lookup.fallback) execution.frame()[lookup.fallback->is_hashed] = Value::of_bool(false);
   }
 
   void start() override {
     if (table_ == nullptr) build_when_due();
-    if (table_ == nullptr) return fallback_->start();
-    next_ = encode(lookup_.probe) ? table_->find(key_) : nullptr;
+    if (table_ == nullptr) {
+      if (!fallback_) fallback_ = lookup_.fallback->lookup->open(execution_);
+      return fallback_->start();
+    }
+    last_ = encode(lookup_.probe) ? table_->find(key_) : nullptr;
+    next_ = last_ == nullptr ? nullptr : last_->next;
   }
 
   bool next() override {
     if (table_ == nullptr) return fallback_->next();
     while (next_ != nullptr) {
       check_for_interrupts();
-      unpack_slots(std::exchange(next_, next_->next)->packed(), lookup_.slots, execution_.frame());
+      unpack_slots(std::exchange(next_, next_ == last_ ? nullptr : next_->next)->packed(), lookup_.slots,
+                   execution_.frame());
       evaluation_.reset();
       if (evaluation_.holds(lookup_.filter)) return true;
     }
@@ -147,10 +170,10 @@ class HashLookupRows final : public Rows {
     if (!progress_)
       progress_ =
           lookup_.lasts_for_statement ? execution_.cache().object_of<Progress>(&lookup_, make) : make();
-    if (!progress_->table && (!fallback_ || progress_->starts++ == lookup_.fallback->first_starts))
+    if (!progress_->table && (!lookup_.fallback || progress_->starts++ == lookup_.fallback->first_starts))
       progress_->table = build();
     table_ = progress_->table.get();
-    if (fallback_) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
+    if (lookup_.fallback) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
   }
 
   // Null if it does not fit, and there is a fallback.
@@ -161,7 +184,7 @@ class HashLookupRows final : public Rows {
     for (input->start(); input->next();) {
       if (!encode(lookup_.key) || (!lookup_.keeps_duplicates && table->find(key_) != nullptr)) continue;
       pack_slots(execution_.frame(), lookup_.slots, packed);
-      if (!table->add(key_, packed, /*may_decline=*/fallback_ != nullptr)) return nullptr;
+      if (!table->add(key_, packed, /*may_decline=*/lookup_.fallback.has_value())) return nullptr;
     }
     return table;
   }
@@ -174,6 +197,7 @@ class HashLookupRows final : public Rows {
   const JoinTable* table_ = nullptr;
   std::string key_;
   const JoinTable::Entry* next_ = nullptr;
+  const JoinTable::Entry* last_ = nullptr;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "sql/executor/operators/row_prefetcher.h"
 #include "sql/executor/plan.h"
 #include "sql/types/error.h"
 
@@ -19,15 +20,18 @@ struct Lookahead final : Operator {
 
   OperatorPointer input;
   std::vector<Slot> slots;
-  KeyHint hint;
+  LookaheadTargets targets;
   Demand demand = Demand::some_rows;
-  std::optional<Slot> until;
 };
 
 class LookaheadRows final : public Rows {
  public:
   LookaheadRows(const Lookahead& plan, Execution& execution)
-      : plan_(plan), execution_(execution), input_(plan.input->open(execution)), evaluation_(execution) {}
+      : plan_(plan),
+        execution_(execution),
+        input_(plan.input->open(execution)),
+        evaluation_(execution),
+        prefetcher_(execution) {}
 
   void start() override {
     input_->start();
@@ -42,12 +46,16 @@ class LookaheadRows final : public Rows {
     if (taken_ == batch_.size()) {
       if (sorts_ && !last_read_.empty())
         unpack_slots(std::exchange(last_read_, {}), plan_.slots, execution_.frame());
-      if (has_more_input_ && plan_.until && execution_.frame()[*plan_.until].is_true()) return input_->next();
+      if (has_more_input_ && std::ranges::all_of(plan_.targets, [&](const LookaheadTarget& target) {
+            return is_hashed(target);
+          }))
+        return input_->next();
       read_batch();
     }
     if (batch_.empty() && input_error_) throw SqlError(*input_error_);
     if (batch_.empty()) return false;
     if (sorts_ && taken_ % lookahead == 0) fetch_next_rows();
+    prefetcher_.advance_to(taken_);
     unpack_slots(batch_[taken_++].slots, plan_.slots, execution_.frame());
     return true;
   }
@@ -59,6 +67,10 @@ class LookaheadRows final : public Rows {
     Bytes key = {};
   };
 
+  bool is_hashed(const LookaheadTarget& target) const {
+    return target.until && execution_.frame()[*target.until].is_true();
+  }
+
   // The frame holds the last row of the old batch, as the input left it, but with its bytes in that
   // batch. A join in the input may keep part of that row, so those bytes must outlast the reading.
   void read_batch() {
@@ -67,6 +79,7 @@ class LookaheadRows final : public Rows {
     batch_.clear();
     taken_ = 0;
     if (sorts_) return read_and_sort();
+    prefetcher_.begin_batch();
     KeyBatch keys(execution_.transaction());
     while (batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes && read_row()) add_hint_to(keys);
     keys.fetch();
@@ -88,7 +101,7 @@ class LookaheadRows final : public Rows {
     evaluation_.reset();
     buffer_.clear();
     try {
-      append_key_parts(plan_.hint.search.equal, evaluation_.context(), buffer_);
+      append_key_parts(plan_.targets.front().hint.search.equal, evaluation_.context(), buffer_);
     } catch (const SqlError&) {
       return {};
     }
@@ -106,7 +119,11 @@ class LookaheadRows final : public Rows {
 
   void add_hint_to(KeyBatch& keys) {
     evaluation_.reset();
-    plan_.hint.add_to(keys, evaluation_.context(), execution_.plan());
+    for (const LookaheadTarget& target : plan_.targets) {
+      if (is_hashed(target)) continue;
+      target.hint.add_to(keys, evaluation_.context(), execution_.plan());
+      prefetcher_.add(target, batch_.size() - 1, evaluation_.context());
+    }
   }
 
   bool read_row() {
@@ -132,6 +149,7 @@ class LookaheadRows final : public Rows {
   const bool sorts_ = plan_.demand == Demand::all_rows_in_any_order && !execution_.plan().calls_functions;
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
+  RowPrefetcher prefetcher_;
   bool has_more_input_ = false;
   std::unique_ptr<SqlError> input_error_;
   Arena rows_;
@@ -147,14 +165,14 @@ std::unique_ptr<Rows> Lookahead::make_rows(Execution& execution) const {
 
 }  // namespace
 
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint, Demand demand,
-                               std::optional<Slot> until) {
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, LookaheadTargets targets,
+                               Demand demand) {
+  if (targets.empty()) return input;
   auto reader = std::make_unique<Lookahead>();
   reader->input = std::move(input);
   reader->slots = std::move(slots);
-  reader->demand = hint.is_whole_key ? demand : std::min(demand, Demand::all_rows);
-  reader->hint = std::move(hint);
-  reader->until = until;
+  reader->demand = targets.front().hint.is_whole_key ? demand : std::min(demand, Demand::all_rows);
+  reader->targets = std::move(targets);
   return reader;
 }
 

@@ -1,6 +1,6 @@
 // A lookahead passes its input on, but reads a batch ahead, and starts to fetch the page that
-// each row will lead a join or an upsert to. Those misses then overlap instead of following one another.
-// An error in the input is raised only when its row's turn has come.
+// each row will lead a join, a subquery or an upsert to. Those misses then overlap instead of following one
+// another. An error in the input is raised only when its row's turn has come.
 #pragma once
 
 #include <algorithm>
@@ -21,8 +21,19 @@ constexpr size_t next_batch_size(size_t last) { return std::clamp<size_t>(4 * la
 // kept after all if a function or a trigger could tell it.
 enum class Demand : uint8_t { some_rows, all_rows, all_rows_in_any_order };
 
-// `slots` are those of the input that are used. It stops reading ahead once the slot `until` is true.
-OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, KeyHint hint, Demand demand,
-                               std::optional<Slot> until = {});
+struct LookaheadTarget {
+  KeyHint hint;
+  // For a range of a secondary index: the rows of so many of its first entries are fetched too.
+  const Table* table = nullptr;
+  const Index* index = nullptr;
+  size_t rows = 0;
+  std::optional<Slot> until = {};  // It is true once a hash table has taken the place of the lookup.
+};
+
+using LookaheadTargets = std::vector<LookaheadTarget>;
+
+// `slots` are those of the input that are used.
+OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, LookaheadTargets targets,
+                               Demand demand = Demand::some_rows);
 
 }  // namespace spillway::sql

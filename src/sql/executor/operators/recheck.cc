@@ -13,8 +13,8 @@ const Expression* semi_join_in(const Expression& condition) {
   if (condition.kind == ExpressionKind::logical_not) {
     return condition.argument(0).is_semi_join ? &condition.argument(0) : nullptr;
   }
-  if (condition.arguments.size() != 2) return nullptr;
-  const Expression* rows = &condition.argument(1);  // Of IN or ANY.
+  if (condition.arguments.size() < 2) return nullptr;
+  const Expression* rows = condition.arguments.back();  // Of IN or ANY.
   while (rows->kind == ExpressionKind::cast) rows = &rows->argument(0);
   return rows->is_semi_join && rows->type.is_array ? &condition : nullptr;
 }
@@ -74,7 +74,8 @@ bool Recheck::passes(Evaluation& evaluation, const ScannedVersions& scanned) con
     return scanned.differ_for(*reader, evaluation.context().row);
   };
   if (std::ranges::any_of(lateral_inputs_, has_changed)) {
-    fail(Status(Code::conflict, "a column that a LATERAL item has read was changed"));  // RK2.
+    fail(Status(Code::conflict,
+                "a column that a LATERAL item or an outer join has read was changed"));  // RK2.
   }
   const char* doubt = nullptr;
   for (const auto& [condition, semi_join] : conjuncts_) {

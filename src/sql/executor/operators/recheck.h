@@ -6,7 +6,8 @@
 //        it although `NOT EXISTS (SELECT FROM account WHERE id = src AND frozen)` does not. Which inner row
 //        it has depends on its plan. So if such a subquery finds a row for a column that has changed, that is
 //        a 40001, unless another part of the condition rules the row out. If it finds none, both agree.
-//   RK2. LATERAL items are not computed again, so a change to a column that they have read is a 40001.
+//   RK2. LATERAL items and outer joins are not computed again, so a change to a column that they have read is
+//        a 40001.
 //   RK3. A ctid is the row's key here, but in PostgreSQL each version has its own. So a changed row equals no
 //        ctid that was read before, and any other use of its ctid is a 40001.
 #pragma once

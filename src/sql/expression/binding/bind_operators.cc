@@ -6,6 +6,7 @@
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/row_subquery.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/subquery.h"
 #include "sql/expression/tree.h"
@@ -72,6 +73,18 @@ Type array_comparison_type(std::string_view symbol, const Expression* left, cons
 }
 
 int64_t zero_if_finite(Value /*number*/) { return 0; }
+
+std::vector<const Expression*> columns_to_match(Expressions fields, const PlannedSubquery& planned,
+                                                Arena& arena) {
+  if (planned.column_types.size() != fields.size())
+    fail(sqlstate::syntax_error, "subquery has too {} columns",
+         planned.column_types.size() > fields.size() ? "many" : "few");
+  reject(fields.empty(), "comparing rows without fields");
+  std::vector<const Expression*> columns;
+  for (const Type type : planned.column_types)
+    columns.push_back(make_column(static_cast<uint32_t>(columns.size()), type, "", arena));
+  return columns;
+}
 
 bool is_semi_join(const ast::SubqueryExpr& link, const PlannedSubquery& planned) {
   using Kind = ast::SubqueryExpr::Kind;
@@ -143,9 +156,11 @@ const Expression* NodeBinder::bind(const ast::AnyOrAll& test) {
 const Expression* NodeBinder::bind_binary(std::string_view symbol, const ast::Expr& left,
                                           const ast::Expr& right) {
   if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>() && comparison_with_symbol(symbol)) {
-    return compare_rows(symbol, *left.as<ast::RowExpr>(), *right.as<ast::RowExpr>());
+    const Operands lefts = bind_all(left.as<ast::RowExpr>()->fields);
+    return compare_rows(symbol, lefts, bind_all(right.as<ast::RowExpr>()->fields));
   }
-  reject(left.is<ast::RowExpr>() && right.is<ast::SubqueryExpr>(), "comparing a row with a subquery");
+  if (left.is<ast::RowExpr>() && right.is<ast::SubqueryExpr>())
+    return compare_row_with_subquery(symbol, *left.as<ast::RowExpr>(), *right.as<ast::SubqueryExpr>());
   if ((sign_of_infinity(left) != 0 || sign_of_infinity(right) != 0) && comparison_with_symbol(symbol)) {
     return compare_with_infinity(symbol, left, right);
   }
@@ -172,10 +187,8 @@ const Expression* NodeBinder::compare_with_infinity(std::string_view symbol, con
   return binder_.apply_operator(symbol, first, sign_of(right));
 }
 
-const Expression* NodeBinder::compare_rows(std::string_view symbol, const ast::RowExpr& left,
-                                           const ast::RowExpr& right) {
-  const Operands lefts = bind_all(left.fields);
-  const Operands rights = bind_all(right.fields);
+const Expression* NodeBinder::compare_rows(std::string_view symbol, const Operands& lefts,
+                                           const Operands& rights) {
   if (lefts.size() != rights.size()) {
     fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
   }
@@ -287,6 +300,8 @@ const Expression* NodeBinder::bind_is_distinct(const ast::Expr& left, const ast:
     for (const ast::Expr& field : lefts) tests.push_back(bind_is_distinct(field, rights[tests.size()]));
     return make_connective(logical_or, tests, arena_);
   }
+  reject(left.is<ast::RowExpr>() && right.is<ast::SubqueryExpr>(),
+         "this comparison of a row with a subquery");
   const Expressions sides = bind_binary("=", left, right)->arguments;
   return make_is_distinct(sides[0], sides[1], arena_);
 }
@@ -303,12 +318,43 @@ const Expression* NodeBinder::bind(const ast::NullIf& call) {
                    std::array{equal, make_constant(subject->type, Value::null(), arena_), subject}, arena_);
 }
 
+const Expression* NodeBinder::compare_row_with_subquery(std::string_view symbol, const ast::RowExpr& left,
+                                                        const ast::SubqueryExpr& link) {
+  reject(link.kind != ast::SubqueryExpr::Kind::scalar || !comparison_with_symbol(symbol),
+         "this comparison of a row with a subquery");
+  const PlannedSubquery planned = scope_.subquery(*link.select);
+  const Operands lefts = bind_all(left.fields);
+  const Expression* row =
+      make_row_subquery(planned, make_packed_row(columns_to_match(lefts, planned, arena_), arena_), arena_);
+  // A correlated one runs once for each field.
+  reject(row->depends_on.is_volatile, "comparing a row with a volatile subquery");
+  Operands rights;
+  for (size_t i = 0; i < lefts.size(); ++i) rights.push_back(make_packed_field(row, i, arena_));
+  return compare_rows(symbol, lefts, rights);
+}
+
+const Expression* NodeBinder::bind_row_membership(const ast::SubqueryExpr& link,
+                                                  const PlannedSubquery& planned) {
+  const bool is_negated = link.kind == ast::SubqueryExpr::Kind::all;
+  reject(link.symbol != (is_negated ? "<>" : "="), "ANY or ALL on rows, other than IN and NOT IN,");
+  Operands fields = bind_all(link.left->as<ast::RowExpr>()->fields);
+  Operands columns = columns_to_match(fields, planned, arena_);
+  for (size_t i = 0; i < fields.size(); ++i) {
+    const Type type = comparison_type(link.symbol, fields[i], columns[i]);
+    fields[i] = pass_as(fields[i], type, binder_);
+    columns[i] = pass_as(columns[i], type, binder_);
+  }
+  const Expression* set = make_subquery_set(planned, make_packed_row(columns, arena_), arena_);
+  const Expression* test = make_row_membership(fields, set, arena_);
+  return is_negated ? make_not(test, arena_) : test;
+}
+
 const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   using Kind = ast::SubqueryExpr::Kind;
   PlannedSubquery planned = scope_.subquery(*link.select);
   planned.is_semi_join = is_semi_join(link, planned);
   if (link.kind == Kind::exists) return make_exists(planned, arena_);
-  reject(link.left != nullptr && link.left->is<ast::RowExpr>(), "comparing a row with a subquery");
+  if (link.left != nullptr && link.left->is<ast::RowExpr>()) return bind_row_membership(link, planned);
   const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   if (link.kind == Kind::array) return make_array_subquery(planned, arena_);

@@ -44,8 +44,10 @@ class NodeBinder {
   const Expression* bind(const ast::NullIf& call);
   const Expression* bind(const ast::SubqueryExpr& link);
   const Expression* bind_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
-  const Expression* compare_rows(std::string_view symbol, const ast::RowExpr& left,
-                                 const ast::RowExpr& right);
+  const Expression* compare_rows(std::string_view symbol, const Operands& lefts, const Operands& rights);
+  const Expression* compare_row_with_subquery(std::string_view symbol, const ast::RowExpr& left,
+                                              const ast::SubqueryExpr& link);
+  const Expression* bind_row_membership(const ast::SubqueryExpr& link, const PlannedSubquery& planned);
   const Expression* compare_with_infinity(std::string_view symbol, const ast::Expr& left,
                                           const ast::Expr& right);
   const Expression* bind_is_distinct(const ast::Expr& left, const ast::Expr& right);

@@ -1,0 +1,57 @@
+#include "sql/executor/operators/row_prefetcher.h"
+
+#include "sql/executor/session_state.h"
+#include "sql/rows/index_format.h"
+#include "sql/types/error.h"
+
+namespace spillway::sql {
+
+void RowPrefetcher::begin_batch() {
+  constexpr size_t longest_pause_batches = 16;
+  if (next_ > 0) {
+    pause_batches_ = has_missed_ ? 0 : std::min(2 * pause_batches_ + 1, longest_pause_batches);
+    batches_until_active_ = pause_batches_;
+  } else if (batches_until_active_ > 0) {
+    --batches_until_active_;
+  }
+  // Under SERIALIZABLE the entries would count as read, although a LIMIT may end the statement before them.
+  is_active_ =
+      batches_until_active_ == 0 && execution_.session().block.options().isolation != Isolation::serializable;
+  ranges_.clear();
+  next_ = 0;
+  has_missed_ = false;
+}
+
+void RowPrefetcher::add(const LookaheadTarget& target, size_t position, EvaluationContext& context) {
+  if (!is_active_ || target.rows == 0) return;
+  KeyRanges ranges;
+  try {
+    ranges.compute(target.hint.search, context);
+  } catch (const SqlError&) {
+    return;
+  }
+  if (const std::optional<KeyRange> range = ranges.size() == 1 ? ranges.range(0) : std::nullopt)
+    ranges_.push_back({&target, position, std::string(range->begin), std::optional<std::string>(range->end)});
+}
+
+void RowPrefetcher::fetch_next() {
+  KeyBatch keys(execution_.transaction());
+  for (size_t rows = 0; next_ < ranges_.size() && rows + ranges_[next_].target->rows <= lookahead; ++next_)
+    rows += add_rows_of(ranges_[next_], keys);
+  has_missed_ |= keys.fetch();
+}
+
+size_t RowPrefetcher::add_rows_of(const Range& range, KeyBatch& keys) {
+  const auto& [hint, table, index, most_rows, until] = *range.target;
+  Result<Cursor> entries =
+      execution_.view().scan(index->tree, KeyRange{range.begin, range.end}, hint.direction);
+  size_t rows = 0;
+  for (; entries.ok() && rows < most_rows; ++rows) {
+    const Result<bool> has_entry = entries->next();
+    if (!has_entry.ok() || !*has_entry) break;
+    keys.add(table->tree, row_key_in(*table, *index, entries->key(), entries->value()));
+  }
+  return rows;
+}
+
+}  // namespace spillway::sql
