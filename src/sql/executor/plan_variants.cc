@@ -12,19 +12,10 @@ namespace {
 constexpr size_t max_variants = 8;
 constexpr size_t max_bytes_of_all_variants = 16 * MiB;
 
-// It counts toward that limit for as long as it is kept.
-struct CountedVariant {
-  CountedVariant(std::shared_ptr<const Plan> kept, std::shared_ptr<std::atomic<size_t>> bytes_of_all)
-      : plan(std::move(kept)), total_bytes(std::move(bytes_of_all)) {
-    *total_bytes += plan->bytes;
-  }
-  CountedVariant(const CountedVariant&) = delete;
-  CountedVariant& operator=(const CountedVariant&) = delete;
-  ~CountedVariant() { *total_bytes -= plan->bytes; }
-
-  std::shared_ptr<const Plan> plan;
-  std::shared_ptr<std::atomic<size_t>> total_bytes;
-};
+std::span<const std::shared_ptr<const Plan>> variants_in(const auto& list) {
+  if (!list) return {};
+  return *list;
+}
 
 }  // namespace
 
@@ -51,25 +42,46 @@ std::shared_ptr<const Plan> PlanVariants::choose(const Plan& plan, SessionState&
   std::unique_lock held(mutex_);
   const std::shared_ptr<const List> kept = kept_;
   held.unlock();
-  for (const std::shared_ptr<const Plan>& variant : *kept) {
+  for (const std::shared_ptr<const Plan>& variant : variants_in(kept)) {
     if (std::ranges::all_of(variant->assumptions, [&](const Assumption& each) { return each.holds(run); }))
       return variant;
   }
   const std::shared_ptr<Plan> fresh = make_(plan, run);
   CHECK(fresh->tables == plan.tables && fresh->parameter_types == plan.parameter_types);  // PV1.
   fresh->bytes = std::max(plan.bytes, 2 * fresh->arena.reserved_bytes());
-  const auto& total_bytes = session.workspace.variant_bytes();
-  if (*total_bytes + fresh->bytes <= max_bytes_of_all_variants)
-    keep({std::make_shared<CountedVariant>(fresh, total_bytes), fresh.get()});
+  if (fresh->bytes <= max_bytes_of_all_variants / 2) keep(fresh);
   return fresh;
 }
 
-void PlanVariants::keep(std::shared_ptr<const Plan> variant) {
-  const auto list = std::make_shared<List>(1, std::move(variant));
-  std::shared_ptr<const List> old;  // Destroyed after the lock has been released.
+PlanVariants::~PlanVariants() {
+  std::shared_ptr<const List> dropped;
+  const std::lock_guard held(budget_->mutex);
+  dropped = give_up();
+}
+
+std::shared_ptr<const PlanVariants::List> PlanVariants::give_up() {
+  if (own_node_.empty()) own_node_.splice(own_node_.end(), budget_->holders, node_);
+  budget_->bytes -= std::exchange(bytes_, 0);
   const std::lock_guard held(mutex_);
-  std::copy_n(kept_->begin(), std::min(kept_->size(), max_variants - 1), std::back_inserter(*list));
-  old = std::exchange(kept_, list);
+  return std::exchange(kept_, nullptr);
+}
+
+void PlanVariants::keep(std::shared_ptr<const Plan> variant) {
+  size_t bytes = variant->bytes;
+  const auto list = std::make_shared<List>(1, std::move(variant));
+  std::vector<std::shared_ptr<const List>> dropped;
+  const std::lock_guard budget_held(budget_->mutex);
+  for (const std::shared_ptr<const Plan>& older : variants_in(dropped.emplace_back(give_up()))) {
+    if (list->size() == max_variants || bytes + older->bytes > max_bytes_of_all_variants / 2) break;
+    list->push_back(older);
+    bytes += older->bytes;
+  }
+  while (budget_->bytes + bytes > max_bytes_of_all_variants)
+    dropped.push_back(budget_->holders.front()->give_up());  // PV4.
+  budget_->holders.splice(budget_->holders.end(), own_node_, node_);
+  budget_->bytes += bytes_ = bytes;
+  const std::lock_guard held(mutex_);
+  kept_ = list;
 }
 
 }  // namespace spillway::sql

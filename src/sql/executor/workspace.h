@@ -15,6 +15,7 @@
 #include "io/tasks/task.h"
 #include "sql/executor/exported_snapshots.h"
 #include "sql/executor/notifications.h"
+#include "sql/executor/plan_variants.h"
 #include "sql/executor/row_shares.h"
 #include "sql/executor/scan_queue.h"
 #include "sql/executor/scratch.h"
@@ -44,8 +45,8 @@ class Workspace {
   NotificationQueue& notifications() { return notifications_; }
   RowShareTable& row_shares() { return row_shares_; }
   StatisticsCache& statistics() { return statistics_; }
-  // What all the variants of plans take (plan_variants.h). Some may outlive this.
-  const std::shared_ptr<std::atomic<size_t>>& variant_bytes() const { return variant_bytes_; }
+  // Some plans may outlive this.
+  const std::shared_ptr<VariantBudget>& variant_budget() const { return variant_budget_; }
 
  private:
   friend class MemoryGrant;
@@ -61,7 +62,7 @@ class Workspace {
   ExportedSnapshots exported_snapshots_;
   ReplicationSlots replication_slots_;
   StatisticsCache statistics_;
-  const std::shared_ptr<std::atomic<size_t>> variant_bytes_ = std::make_shared<std::atomic<size_t>>();
+  const std::shared_ptr<VariantBudget> variant_budget_ = std::make_shared<VariantBudget>();
   MemoryBudget memory_;
   std::vector<ScratchPool> scratch_pools_;
 };

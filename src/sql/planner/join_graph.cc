@@ -129,7 +129,7 @@ class GraphBuilder {
     }
   }
 
-  void spread_over_equal_columns() {
+  void spread_over_equal_columns(std::span<const OrderKey> order) {
     std::vector<Conditions> sets;
     const auto set_of = [&](const Expression* column) {
       const size_t position =
@@ -146,7 +146,9 @@ class GraphBuilder {
       if (left != right) std::ranges::copy(std::exchange(sets[right], {}), std::back_inserter(sets[left]));
     }
     for (const Conditions& set : sets) {
-      if (!set.empty() && set.size() <= max_equal_columns) join_each_pair(set, copy_restrictions(set));
+      if (set.empty() || set.size() > max_equal_columns) continue;
+      join_each_pair(set, copy_restrictions(set));
+      copy_order(set, order);
     }
   }
 
@@ -248,7 +250,7 @@ class GraphBuilder {
 
     JoinPart part{.kind = JoinKind::left,
                   .members = right.members(),
-                  .right = std::make_shared<JoinGraph>(from_, right, Expressions(), planner_)};
+                  .right = std::make_shared<JoinGraph>(from_, right, RowRequest(), planner_)};
     const RelationSet named = relations_in(right.conditions) & left.members();
     part.needs = (from_.needed_by(part.members) | (named == 0 ? left.members() : named)) & graph_.members;
     part.stops_at_match = planner_.side_effects() == 0 &&
@@ -305,6 +307,20 @@ class GraphBuilder {
     return is_fixed;
   }
 
+  void copy_order(Expressions columns, std::span<const OrderKey> order) {
+    for (JoinPart& part : graph_.parts) {
+      const auto is_own = [&](const Expression* column) {
+        return from_.relations_in(*column) == part.members;
+      };
+      const auto own = std::ranges::find_if(columns, is_own);
+      for (size_t i = 0; i < order.size() && own != columns.end() && part.kind == JoinKind::inner; ++i) {
+        if (!is_among(columns, *order[i].value) || is_own(order[i].value)) continue;
+        if (part.order.empty()) part.order.assign(order.begin(), order.end());
+        part.order[i].value = *own;
+      }
+    }
+  }
+
   void join_each_pair(Expressions columns, bool is_fixed) {
     for (size_t i = 0; i < columns.size(); ++i) {
       for (size_t j = 0; j < i; ++j) {
@@ -341,10 +357,11 @@ bool rejects_nulls_in(const Expression& condition, absl::FunctionRef<bool(Slot)>
   return is_null_without(tests_operand ? condition.argument(0) : condition, is_missing);
 }
 
-JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, Expressions pushed, Planner& planner)
+JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, const RowRequest& request,
+                     Planner& planner)
     : members(group.members()) {
   GraphBuilder builder(*this, from, planner);
-  builder.add_conditions(pushed);
+  builder.add_conditions(request.conditions);
   builder.add_group(group);
   std::erase_if(conditions, [&](const JoinCondition& condition) {
     const Dependencies depends_on = condition.test->depends_on;
@@ -355,7 +372,7 @@ JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, Expressions
   });
   builder.note_fixed_values();
   if (parts.size() <= 1) return;
-  builder.spread_over_equal_columns();
+  builder.spread_over_equal_columns(request.order);
   builder.let_semi_joins_lead();
 }
 

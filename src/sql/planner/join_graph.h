@@ -30,6 +30,8 @@ struct JoinPart {
   bool may_lead =
       false;  // A semi join that may come before what it needs, as an inner join of its distinct rows.
   bool stops_at_match = false;  // JG5.
+  std::vector<OrderKey> order =
+      {};  // That of the request, with its own columns in place of equal ones (JG3).
 };
 
 // Whether it fails for a row in which all of these slots are NULL.
@@ -43,8 +45,8 @@ struct JoinCondition {
 };
 
 struct JoinGraph {
-  // `pushed` are conditions beside those of the group.
-  JoinGraph(const FromClause& from, const JoinGroup& group, Expressions pushed, Planner& planner);
+  // The request's conditions are added to those of the group.
+  JoinGraph(const FromClause& from, const JoinGroup& group, const RowRequest& request, Planner& planner);
 
   // Those that can first be tested when the part is joined to these relations.
   std::vector<const JoinCondition*> completed_by(const JoinPart& part, RelationSet joined) const;

@@ -369,7 +369,8 @@ HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClau
 RowRequest request_for(const JoinStep& step, RelationSet joined, Expressions tests,
                        const RowRequest& of_whole) {
   if (kind_after(*step.part, joined) > JoinKind::left) return {tests, {}, first_row_only()};
-  return step.takes_request ? RowRequest{tests, of_whole.order, of_whole.window, of_whole.counts_groups}
+  const std::span<const OrderKey> order = step.part->order.empty() ? of_whole.order : step.part->order;
+  return step.takes_request ? RowRequest{tests, order, of_whole.window, of_whole.counts_groups}
                             : RowRequest{tests};
 }
 

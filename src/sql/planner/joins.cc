@@ -107,22 +107,30 @@ class JoinBuilder {
       hashed.push_back(test);
     }
     lookup->condition = planner_.all_of(hashed);
-    if (!hashing.lookups_before) return {std::move(lookup)};
+    lookup->handle = planner_.add_slots(1);
 
-    Joined fallback = look_up(relation, request, /*starts_once=*/false);
-    const Slot flag = planner_.add_slots(1);
-    lookup->fallback = HashLookup::Fallback{
-        std::move(fallback.root), static_cast<uint64_t>(std::min(*hashing.lookups_before, 1e18)), flag};
-    for (LookaheadTarget& entry : fallback.entries) entry.until = flag;
-    return {.root = std::move(lookup),
-            .has_one_row = fallback.has_one_row,
-            .entries = std::move(fallback.entries)};
+    Joined rows;
+    if (hashing.lookups_before) {
+      Joined fallback = look_up(relation, request, /*starts_once=*/false);
+      lookup->fallback = HashLookup::Fallback{std::move(fallback.root),
+                                              static_cast<uint64_t>(std::min(*hashing.lookups_before, 1e18))};
+      rows = {.has_one_row = fallback.has_one_row, .entries = std::move(fallback.entries)};
+    }
+    const bool may_prefetch =
+        !hashed.empty() && planner_.side_effects() == 0 && is_safe_to_look_ahead(*lookup->condition);
+    if (may_prefetch && rows.entries.empty()) rows.entries.emplace_back();
+    if (may_prefetch) rows.entries.front().probe = lookup->probe;
+    for (LookaheadTarget& entry : rows.entries) entry.hash_handle = lookup->handle;
+    rows.root = std::move(lookup);
+    return rows;
   }
 
   Joined look_up(const Relation& relation, const RowRequest& request, bool starts_once) {
     if (relation.table != nullptr) return scan(relation, request);
     relation.query->drop_unused_outputs();
     Joined rows = relation.query->plan(request);
+    std::erase_if(rows.entries, [](const LookaheadTarget& entry) { return entry.hint.is_empty(); });
+    for (LookaheadTarget& entry : rows.entries) entry.probe = {};
     if (!starts_once && relation.needs == 0) rows.root = opened_at_each_start(std::move(rows.root));
     return rows;
   }
@@ -201,12 +209,11 @@ class JoinBuilder {
 Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner,
                   std::optional<JoinTarget> target) {
   return JoinBuilder(from, planner, target)
-      .build(JoinGraph(from, from.group(), request.conditions, planner), request, {});
+      .build(JoinGraph(from, from.group(), request, planner), request, {});
 }
 
 Estimate estimate_joins(const FromClause& from, const RowRequest& request, Planner& planner) {
-  return choose_join_order(JoinGraph(from, from.group(), request.conditions, planner), request, {}, from,
-                           planner)
+  return choose_join_order(JoinGraph(from, from.group(), request, planner), request, {}, from, planner)
       .estimate;
 }
 

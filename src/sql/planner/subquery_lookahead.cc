@@ -49,6 +49,7 @@ LookaheadTargets over_arguments(LookaheadTargets targets, std::span<const Slot> 
   LookaheadTargets outer;
   for (LookaheadTarget& target : targets) {
     if (std::ranges::any_of(target.hint.expressions(), reads_other_slot)) continue;
+    target.probe = {};
     KeySearch& search = target.hint.search;
     for (KeyPart& part : search.equal) replace_slots(part.value);
     replace_slots(search.lower.value);

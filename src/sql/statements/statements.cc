@@ -13,6 +13,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/executor/action.h"
 #include "sql/executor/operation_list.h"
+#include "sql/executor/workspace.h"
 #include "sql/planner/variables.h"
 #include "sql/planner/with.h"
 #include "sql/statements/calls.h"
@@ -319,7 +320,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
                     variables == nullptr ? nullptr : std::make_shared<RecordedVariables>(*variables)};
   if (source.fill(*plan, session, nullptr)) {
     if (source.variables) source.variables->stop_recording();
-    plan->variants = std::make_unique<PlanVariants>(std::move(source));
+    plan->variants = std::make_unique<PlanVariants>(std::move(source), session.workspace.variant_budget());
   }
   std::move(note_failure).Cancel();
   return plan;

@@ -1,12 +1,10 @@
 #include "sql/executor/operators/join.h"
 
-#include <absl/hash/hash.h>
-
 #include <array>
+#include <bit>
 
 #include "sql/executor/explanation.h"
-#include "sql/executor/workspace.h"
-#include "sql/types/hash_table.h"
+#include "sql/executor/operators/join_table.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -48,87 +46,11 @@ class NestedLoopRows final : public Rows {
   bool has_outer_row_ = false;
 };
 
-// The rows of a hash join by their keys. Those of one key stay in the order in which they came.
-class JoinTable {
- public:
-  // Its key and its packed slots follow it.
-  struct Entry {
-    Bytes key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes}; }
-    Bytes packed() const { return {key().end(), packed_bytes}; }
-
-    Entry* next;  // After the last of a key comes its first.
-    uint32_t key_bytes;
-    uint32_t packed_bytes;
-  };
-
-  explicit JoinTable(Workspace& workspace) : memory_(workspace) {}
-
-  // If memory runs out, this is false if `may_decline`, and fails with 53200 otherwise.
-  bool add(Bytes key, Bytes packed, bool may_decline) {
-    const HashedKey hashed(key);
-    const auto chain = chains_.find(hashed);
-    const size_t bytes = sizeof(Entry) + key.size() + packed.size();
-    const size_t charge = bytes + (chain == chains_.end() ? 2 * sizeof(*chain) : 0);
-    if (!may_decline) {
-      memory_.use(charge, "a join without an index");
-    } else if (!memory_.try_use(charge, SIZE_MAX)) {
-      return false;
-    }
-    char* const room = arena_.allocate(bytes);
-    auto* entry =
-        new (room) Entry{nullptr, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(packed.size())};
-    std::ranges::copy(packed, std::ranges::copy(key, room + sizeof(Entry)).out);
-    if (chain == chains_.end()) {
-      entry->next = entry;
-      chains_.insert({hashed.hash, entry});
-    } else {
-      entry->next = std::exchange(chain->last->next, entry);
-      chain->last = entry;
-    }
-    return true;
-  }
-
-  // The last with that key.
-  const Entry* find(Bytes key) const {
-    const auto chain = chains_.find(HashedKey(key));
-    return chain == chains_.end() ? nullptr : chain->last;
-  }
-
- private:
-  struct HashedKey {
-    explicit HashedKey(Bytes its_bytes) : hash(absl::Hash<Bytes>()(its_bytes)), bytes(its_bytes) {}
-    Bytes key() const { return bytes; }
-
-    size_t hash;
-    Bytes bytes;
-  };
-
-  // It holds the hash, so that the set can grow without a cache miss for each entry.
-  struct Chain {
-    Bytes key() const { return last->key(); }
-
-    size_t hash;
-    mutable Entry* last;
-  };
-
-  struct ByKey {
-    using is_transparent = void;
-    size_t operator()(const auto& keyed) const { return keyed.hash; }
-    bool operator()(const auto& left, const auto& right) const {
-      return left.hash == right.hash && left.key() == right.key();
-    }
-  };
-
-  MemoryGrant memory_;
-  Arena arena_;
-  HashSet<Chain, ByKey, ByKey> chains_;
-};
-
 class HashLookupRows final : public Rows {
  public:
   HashLookupRows(const HashLookup& lookup, Execution& execution)
       : lookup_(lookup), execution_(execution), evaluation_(execution) {
-    if (lookup.fallback) execution.frame()[lookup.fallback->is_hashed] = Value::of_bool(false);
+    execution.frame()[lookup.handle] = Value::of_integer(0);
   }
 
   void start() override {
@@ -173,20 +95,21 @@ class HashLookupRows final : public Rows {
     if (!progress_->table && (!lookup_.fallback || progress_->starts++ == lookup_.fallback->first_starts))
       progress_->table = build();
     table_ = progress_->table.get();
-    if (lookup_.fallback) execution_.frame()[lookup_.fallback->is_hashed] = Value::of_bool(table_ != nullptr);
+    execution_.frame()[lookup_.handle] = Value::of_integer(std::bit_cast<int64_t>(table_));
   }
 
   // Null if it does not fit, and there is a fallback.
   std::unique_ptr<JoinTable> build() {
-    auto table = std::make_unique<JoinTable>(execution_.workspace());
+    auto table = std::make_unique<JoinTable>(execution_.workspace(), lookup_.keeps_duplicates,
+                                             /*may_decline=*/lookup_.fallback.has_value());
     const std::unique_ptr<Rows> input = lookup_.input->open(execution_);
     std::string packed;
     for (input->start(); input->next();) {
-      if (!encode(lookup_.key) || (!lookup_.keeps_duplicates && table->find(key_) != nullptr)) continue;
+      if (!encode(lookup_.key)) continue;
       pack_slots(execution_.frame(), lookup_.slots, packed);
-      if (!table->add(key_, packed, /*may_decline=*/lookup_.fallback.has_value())) return nullptr;
+      if (!table->add(key_, packed)) return nullptr;
     }
-    return table;
+    return table->flush() ? std::move(table) : nullptr;
   }
 
   const HashLookup& lookup_;

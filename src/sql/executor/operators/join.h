@@ -32,7 +32,6 @@ struct HashLookup final : Operator {
   struct Fallback {
     OperatorPointer lookup;
     uint64_t first_starts = 0;
-    Slot is_hashed = 0;  // True once the table has taken over.
   };
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
@@ -45,6 +44,7 @@ struct HashLookup final : Operator {
   std::vector<Slot> slots;
   std::vector<KeyPart> key;
   std::vector<KeyPart> probe;
+  Slot handle = 0;                     // For the address of its JoinTable. Zero until that is built.
   const Expression* filter = nullptr;  // For the rows that the table gives.
   bool keeps_duplicates = true;
   // Then all runs of a correlated subquery share one table. The input must not depend on the outer query.

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "sql/executor/operators/join_table.h"
 #include "sql/executor/operators/row_prefetcher.h"
 #include "sql/executor/plan.h"
 #include "sql/types/error.h"
@@ -46,8 +47,9 @@ class LookaheadRows final : public Rows {
     if (taken_ == batch_.size()) {
       if (sorts_ && !last_read_.empty())
         unpack_slots(std::exchange(last_read_, {}), plan_.slots, execution_.frame());
-      if (has_more_input_ && std::ranges::all_of(plan_.targets, [&](const LookaheadTarget& target) {
-            return is_hashed(target);
+      if (has_more_input_ && large_table() == nullptr &&
+          std::ranges::all_of(plan_.targets, [&](const LookaheadTarget& target) {
+            return is_hashed(target) || target.hint.is_empty();
           }))
         return input_->next();
       read_batch();
@@ -68,7 +70,15 @@ class LookaheadRows final : public Rows {
   };
 
   bool is_hashed(const LookaheadTarget& target) const {
-    return target.until && execution_.frame()[*target.until].is_true();
+    return target.hash_handle && execution_.frame()[*target.hash_handle].integer() != 0;
+  }
+
+  // Null unless a hash table is worth reading ahead for.
+  const JoinTable* large_table() const {
+    const LookaheadTarget& target = plan_.targets.front();
+    if (target.probe.empty() || sorts_) return nullptr;
+    const auto* table = std::bit_cast<const JoinTable*>(execution_.frame()[*target.hash_handle].integer());
+    return table != nullptr && table->is_large() ? table : nullptr;
   }
 
   // The frame holds the last row of the old batch, as the input left it, but with its bytes in that
@@ -80,14 +90,22 @@ class LookaheadRows final : public Rows {
     taken_ = 0;
     if (sorts_) return read_and_sort();
     prefetcher_.begin_batch();
+    if (const JoinTable* table = large_table()) return read_and_prefetch(*table, size);
     KeyBatch keys(execution_.transaction());
     while (batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes && read_row()) add_hint_to(keys);
     keys.fetch();
   }
 
+  void read_and_prefetch(const JoinTable& table, size_t size) {
+    hashes_.clear();
+    while (batch_.size() < size && rows_.reserved_bytes() < max_batch_bytes && read_row())
+      hashes_.push_back(JoinTable::hash_of(key_of_row(plan_.targets.front().probe)));
+    table.prefetch(hashes_);
+  }
+
   void read_and_sort() {
     while (rows_.reserved_bytes() + batch_.size() * sizeof(Row) < max_sorted_bytes && read_row())
-      batch_.back().key = key_of_row();
+      batch_.back().key = rows_.copy(key_of_row(plan_.targets.front().hint.search.equal));
     if (!std::ranges::is_sorted(batch_, {}, &Row::key)) {
       std::ranges::sort(batch_, [](const Row& left, const Row& right) {
         check_for_interrupts();
@@ -97,15 +115,15 @@ class LookaheadRows final : public Rows {
   }
 
   // As with a hint, an error is left to the lookup itself.
-  Bytes key_of_row() {
+  Bytes key_of_row(std::span<const KeyPart> parts) {
     evaluation_.reset();
     buffer_.clear();
     try {
-      append_key_parts(plan_.targets.front().hint.search.equal, evaluation_.context(), buffer_);
+      append_key_parts(parts, evaluation_.context(), buffer_);
     } catch (const SqlError&) {
       return {};
     }
-    return rows_.copy(buffer_);
+    return buffer_;
   }
 
   void fetch_next_rows() {
@@ -150,6 +168,7 @@ class LookaheadRows final : public Rows {
   std::unique_ptr<Rows> input_;
   Evaluation evaluation_;
   RowPrefetcher prefetcher_;
+  std::vector<size_t> hashes_;
   bool has_more_input_ = false;
   std::unique_ptr<SqlError> input_error_;
   Arena rows_;

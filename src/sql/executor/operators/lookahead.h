@@ -27,7 +27,11 @@ struct LookaheadTarget {
   const Table* table = nullptr;
   const Index* index = nullptr;
   size_t rows = 0;
-  std::optional<Slot> until = {};  // It is true once a hash table has taken the place of the lookup.
+  // Of a HashLookup, which takes the place of the hint once it has built its table.
+  std::optional<Slot> hash_handle = {};
+  // The key to prefetch in that table. Empty unless the lookup is opened together with the lookahead, since
+  // the handle could otherwise be that of a table which is gone.
+  std::span<const KeyPart> probe = {};
 };
 
 using LookaheadTargets = std::vector<LookaheadTarget>;

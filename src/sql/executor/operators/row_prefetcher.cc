@@ -42,14 +42,14 @@ void RowPrefetcher::fetch_next() {
 }
 
 size_t RowPrefetcher::add_rows_of(const Range& range, KeyBatch& keys) {
-  const auto& [hint, table, index, most_rows, until] = *range.target;
+  const LookaheadTarget& target = *range.target;
   Result<Cursor> entries =
-      execution_.view().scan(index->tree, KeyRange{range.begin, range.end}, hint.direction);
+      execution_.view().scan(target.index->tree, KeyRange{range.begin, range.end}, target.hint.direction);
   size_t rows = 0;
-  for (; entries.ok() && rows < most_rows; ++rows) {
+  for (; entries.ok() && rows < target.rows; ++rows) {
     const Result<bool> has_entry = entries->next();
     if (!has_entry.ok() || !*has_entry) break;
-    keys.add(table->tree, row_key_in(*table, *index, entries->key(), entries->value()));
+    keys.add(target.table->tree, row_key_in(*target.table, *target.index, entries->key(), entries->value()));
   }
   return rows;
 }
