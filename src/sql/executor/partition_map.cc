@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/preload.h"
 #include "sql/rows/key_format.h"
 #include "sql/types/interrupts.h"
 
@@ -12,10 +13,20 @@ namespace {
 
 // Ordered like the keys, except that different keys may have the same.
 uint64_t head_of_key(Bytes key) {
+  if (key.size() >= sizeof(uint64_t)) return __builtin_bswap64(load<uint64_t>(key.data()));
   uint64_t head = 0;
   for (size_t i = 0; i < sizeof head; ++i)
     head = head << 8 | (i < key.size() ? static_cast<uint8_t>(key[i]) : 0);
   return head;
+}
+
+// As std::lower_bound, whose branches the processor would guess wrong at every other step.
+size_t count_below(std::span<const uint64_t> ascending, uint64_t wanted) {
+  if (ascending.empty()) return 0;
+  size_t first = 0;
+  for (size_t count = ascending.size(); count > 1; count -= count / 2)
+    first += count / 2 & -size_t{ascending[first + count / 2 - 1] < wanted};
+  return first + size_t{ascending[first] < wanted};
 }
 
 }  // namespace
@@ -46,6 +57,7 @@ PartitionMap::PartitionMap(const Schema& schema, const Table& table)
     }
     range.place = places[range.place];
     end_heads_.push_back(head_of_key(range.end));
+    beginnings_.push_back({head_of_key(range.begin), range.place});
   }
   if (const auto unbounded = std::ranges::find(places, nowhere); unbounded != places.end()) {
     default_ = static_cast<Place>(partitions_.size());
@@ -67,6 +79,7 @@ void PartitionMap::add_route(const Index& index) {
   for (const Table* partition : partitions_) {
     const Index* copy = inherited_copy(partition->indexes, index.id);
     route.trees.push_back(copy == nullptr ? TreeId{} : copy->tree);
+    route.copies.push_back(copy);
   }
 }
 
@@ -78,7 +91,7 @@ PartitionMap::Place PartitionMap::place_of(const Table& partition) const {
 
 size_t PartitionMap::first_range_ending_after(Bytes key) const {
   const uint64_t head = head_of_key(key);
-  const auto first = std::ranges::lower_bound(end_heads_, head);
+  const auto first = end_heads_.begin() + static_cast<ptrdiff_t>(count_below(end_heads_, head));
   if (first == end_heads_.end() || *first != head) return first - end_heads_.begin();
   const auto last = std::upper_bound(first, end_heads_.end(), head);
   const auto in_ranges = [&](auto at) { return ranges_.begin() + (at - end_heads_.begin()); };
@@ -96,7 +109,9 @@ std::optional<PartitionMap::Place> PartitionMap::find_values(ValueAt value_at) c
     append_key(fields_[i], value, key);
   }
   const size_t found = first_range_ending_after(key);
-  return found < ranges_.size() && ranges_[found].begin <= key ? ranges_[found].place : default_;
+  if (found == ranges_.size()) return default_;
+  const Beginning& beginning = beginnings_[found];
+  return beginning.head < head_of_key(key) || ranges_[found].begin <= key ? beginning.place : default_;
 }
 
 std::optional<PartitionMap::Place> PartitionMap::find(const Value* row) const {
@@ -133,6 +148,11 @@ std::optional<TreeId> PartitionMap::tree_for(const KeyHint& hint, EvaluationCont
                           ? find_along(route, hint.search.equal, context).value_or(nowhere)
                           : last_new_.load(std::memory_order_relaxed);
   if (place == nowhere || route.trees[place] == TreeId{}) return std::nullopt;
+  // The statement needs these when its page has come.
+  preload_shared(&partitions_[place]->indexes);
+  preload_shared(&partitions_[place]->row_ids);
+  preload_shared(&route.copies[place]->kind);
+  preload_shared(&route.copies[place]->tree);
   return route.trees[place];
 }
 

@@ -58,12 +58,18 @@ class PartitionMap {
     Place place;
   };
 
+  struct Beginning {
+    uint64_t head;
+    Place place;
+  };
+
   // For one of the table's indexes.
   struct Route {
     TreeId tree;
     std::vector<size_t> parts;  // Where each column of the partition key is in its entries' keys.
     size_t needed_parts = 0;    // More than there are, if a column is not.
     std::vector<TreeId> trees;  // By place. Zero where a partition has no copy.
+    std::vector<const Index*> copies;
   };
 
   void add_route(const Index& index);
@@ -81,6 +87,7 @@ class PartitionMap {
   std::vector<uint16_t> columns_;
   // The first bytes of each range's end. Searching those touches a few lines of the processor's cache.
   std::vector<uint64_t> end_heads_;
+  std::vector<Beginning> beginnings_;
   std::vector<Range> ranges_;  // Ascending.
   std::vector<Route> routes_;
   std::optional<Place> default_;

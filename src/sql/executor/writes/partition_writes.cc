@@ -1,6 +1,9 @@
 // The methods of TableWriter that pass a row of a partitioned table on to its partition.
+#include <algorithm>
+#include <memory>
 #include <vector>
 
+#include "base/preload.h"
 #include "sql/executor/partition_map.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
@@ -10,10 +13,41 @@
 
 namespace spillway::sql {
 
+void TableWriter::set_partitions(const PartitionMap& map, std::vector<TableWriter> writers) {
+  partition_map_ = &map;
+  partitions_ = std::move(writers);
+  const Index* const key = table_.primary_key();
+  encodes_for_partitions_ = std::ranges::all_of(partitions_, [&](const TableWriter& partition) {
+    const Index* const own_key = partition.table_.primary_key();
+    return key != nullptr && own_key != nullptr && own_key->columns == key->columns &&
+           partition.table_.fields == table_.fields && partition.checks_ == checks_ &&
+           partition.required_columns_ == required_columns_;
+  });
+}
+
+// Among hundreds of partitions, each one's writer has left the processor's cache before it is used again. So
+// this one does what is the same for all.
+void TableWriter::insert_partitioned(EntryQueue& entries, const Value* row) const {
+  const TableWriter& partition = partition_for(entries, row);
+  Execution& execution = entries.execution();
+  if (!encodes_for_partitions_ || execution.plan().calls_functions) return partition.insert(entries, row);
+  for (size_t offset = 0; offset < sizeof partition; offset += cache_line_bytes)
+    preload_shared(reinterpret_cast<const char*>(&partition) + offset);
+  std::unique_ptr<SqlError> failure;
+  try {
+    encode_new(execution, row);
+  } catch (SqlError& error) {
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  if (!failure) return partition.insert_encoded(entries, row);
+  partition.check_constraints(execution, row);  // A violation names the partition.
+  throw SqlError(std::move(*failure));
+}
+
 const TableWriter& TableWriter::partition_for(EntryQueue& entries, const Value* row) const {
   const std::optional<PartitionMap::Place> place = partition_map_->find_for_new(row);
   if (!place) fail_no_partition(entries.execution(), table_, row);
-  entries.set_table(partitions_[*place].table_);
+  entries.set_table(*partition_map_->partitions()[*place]);
   return partitions_[*place];
 }
 

@@ -38,7 +38,7 @@ void TableWriter::check_constraints(Execution& execution, const Value* row) cons
   for (const uint16_t column : required_columns_) {
     if (row[column].is_null()) fail_not_null(execution, table_, table_.columns[column], row);
   }
-  if (partition_map_ != nullptr) check_bounds(execution, row);
+  if (partition_map_ != nullptr && !is_partitioned_) check_bounds(execution, row);
   if (checks_.empty()) return;
   Evaluation evaluate(execution);
   evaluate.context().row = row;
@@ -121,8 +121,12 @@ void TableWriter::encode_new(Execution& execution, const Value* row) const {
 }
 
 void TableWriter::insert(EntryQueue& entries, const Value* row) const {
-  if (is_partitioned_) return partition_for(entries, row).insert(entries, row);
+  if (is_partitioned_) return insert_partitioned(entries, row);
   encode_new(entries.execution(), row);
+  insert_encoded(entries, row);
+}
+
+void TableWriter::insert_encoded(EntryQueue& entries, const Value* row) const {
   if (table_.row_ids) add_row_without_key(entries.execution());
   for (const Index& index : table_.indexes) add_entry(entries, index, row);
   if (!references_.to_parents.empty())

@@ -105,10 +105,7 @@ class TableWriter {
   // ---- Partitions (partition_writes.cc)
 
   // While the statement is planned. The writers are those of a partitioned table's partitions, by place.
-  void set_partitions(const PartitionMap& map, std::vector<TableWriter> writers) {
-    partition_map_ = &map;
-    partitions_ = std::move(writers);
-  }
+  void set_partitions(const PartitionMap& map, std::vector<TableWriter> writers);
   bool is_partitioned() const { return is_partitioned_; }
   const PartitionMap& partition_map() const { return *partition_map_; }
   std::span<TableWriter> partitions() { return partitions_; }
@@ -123,6 +120,8 @@ class TableWriter {
                           Arena& arena) const;
 
  private:
+  void insert_encoded(EntryQueue& entries, const Value* row) const;
+  void insert_partitioned(EntryQueue& entries, const Value* row) const;
   const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
   void fill_generated(Execution& execution, Value* row, Arena& arena) const;
   void check_bounds(Execution& execution, const Value* row) const;
@@ -146,6 +145,7 @@ class TableWriter {
   bool has_generated_ = false;
   const PartitionMap* partition_map_ = nullptr;  // For a partitioned table, and for a partition.
   RowFormat format_;
+  bool encodes_for_partitions_ = false;  // They all have its constraints and its format.
   std::vector<const Expression*> checks_;
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
