@@ -90,7 +90,13 @@ PageId Navigator::leave_for_child(pool::SharedPage inner, const Destination& des
 Result<pool::SharedPage> Navigator::descend(const Destination& destination, WrongTurn& wrong_turn,
                                             io::Deadline deadline) {
   const pool::Need whole = pool::Need::whole();
-  ASSIGN_OR_RETURN(pool::SharedPage page, latch(page_of(destination.root), whole, deadline));
+  const PageId root = page_of(destination.root);
+  Result<pool::SharedPage> top = latch(root, whole, deadline);
+  if (top.status().is(Code::not_found)) [[unlikely]] {
+    ASSIGN_OR_RETURN(const bool has_changed, pool_.await_replay_of_missing(root, deadline));
+    if (has_changed) top = latch(root, whole, deadline);
+  }
+  ASSIGN_OR_RETURN(pool::SharedPage page, std::move(top));
   uint8_t level = page->level();
   if (!leads_to(*page, level, destination) || (level > 0 && page->size() == 0)) {
     if (destination.root == lost_root)
