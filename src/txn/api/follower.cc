@@ -182,30 +182,17 @@ class Follower::Parts {
     return state;
   }
 
-  struct Batch {
-    Lsn from;  // Readers bring redo too, so the tail may be beyond it by now.
-    Result<std::string> groups;
-  };
-
-  Batch read_batch(Lsn from) { return {from, reader_.read(from)}; }
-
-  // While it is behind, the next batch travels as this one is applied.
   void keep_replaying(pool::Replayer& replayer) {
-    std::optional<Batch> next;
     while (!io::is_cancelled()) {
-      const Batch batch = next ? *std::exchange(next, std::nullopt) : read_batch(tail_.end());
-      const auto& [from, groups] = batch;
+      const Lsn from = tail_.end();
+      const Result<std::string> groups = reader_.read(from);
       if (groups.status().is(Code::not_found) && from == tail_.end()) return tail_.fail(groups.status());
-      const bool is_behind = groups.ok() && groups->size() >= log::batch_bytes / 2;
-      io::TaskGroup reading(environment_);
-      if (is_behind) reading.spawn([&] { next = read_batch(std::max(from + groups->size(), tail_.end())); });
       if (groups.ok()) {
         const io::Instant began = io::now();
         if (!replayer.replay(from, *groups).ok()) return;
         replay_time_ += io::now() - began;
       }
-      reading.join();
-      if (!is_behind) io::sleep_for(pause_between_reads).ignore();
+      if (!groups.ok() || groups->size() < log::batch_bytes / 2) io::sleep_for(pause_between_reads).ignore();
     }
   }
 
