@@ -22,14 +22,17 @@ class Pollster {
     for (const io::Address& node : seeds) ask(node);
   }
 
-  Result<Poll> outcome() {
-    // Unbounded: each question has the deadline.
-    RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] {
+  Result<Poll> outcome(io::Deadline tie_break_by) {
+    const auto is_decided = [&] {
       return is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty();
-    }));
+    };
+    const auto has_majority = [&] { return majority_says({Answer::led, Answer::yielding, Answer::vacant}); };
+    answered_.wait_until(tie_break_by, is_decided).ignore();
+    // Unbounded: each question has the deadline.
+    RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] { return is_decided() || has_majority(); }));
     if (is_vacant()) return poll(Tenancy::vacant);
     if (majority_says({Answer::led})) return poll(Tenancy::led);
-    if (majority_says({Answer::led, Answer::yielding, Answer::vacant})) return poll(Tenancy::doubtful);
+    if (has_majority()) return poll(Tenancy::doubtful);
     RETURN_IF_ERROR(disbelief_);
     Members silent = nodes_that(Answer::none);
     if (!membership_.voters.empty())
@@ -128,8 +131,10 @@ Result<Ballot> survey(io::Environment& environment, ClusterId cluster, const io:
 }
 
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
-                          const std::vector<io::Address>& nodes, io::Deadline deadline, KnownKeepers known) {
-  return Pollster(environment, cluster, nodes, deadline, std::move(known)).outcome();
+                          const std::vector<io::Address>& nodes, io::Deadline deadline, KnownKeepers known,
+                          std::optional<io::Deadline> tie_break_by) {
+  return Pollster(environment, cluster, nodes, deadline, std::move(known))
+      .outcome(tie_break_by.value_or(deadline));
 }
 
 }  // namespace spillway::log

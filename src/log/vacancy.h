@@ -1,6 +1,7 @@
 // Looking at the keepers without taking part in the protocol.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -27,9 +28,10 @@ struct Poll {
 
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
 // depose nobody who is still at work. Fails unless a majority answer: as not permitted if that is because a
-// membership cannot be believed, and otherwise as unavailable.
+// membership cannot be believed, and otherwise as unavailable. From `tie_break_by` on, it does not wait for
+// the other keepers once a majority have answered, even if those disagree.
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           const std::vector<io::Address>& nodes, io::Deadline deadline,
-                          KnownKeepers known = {});
+                          KnownKeepers known = {}, std::optional<io::Deadline> tie_break_by = std::nullopt);
 
 }  // namespace spillway::log

@@ -14,6 +14,9 @@ constexpr io::Duration poll_interval = 100ms;
 // since a frozen keeper can hold up a question for all of its time.
 constexpr io::Duration short_question_limit = 700ms;
 constexpr io::Duration long_question_limit = 1600ms;
+// The keepers do not all give a silent writer up at the same instant. If two then disagree and the third was
+// in the writer's zone, asking again is quicker than waiting. A second such answer gets the whole limit.
+constexpr io::Duration patience_with_a_first_tie = 100ms;
 constexpr io::Duration longest_isolation = 1s;
 constexpr io::Duration patience_with_a_change_of_role = 2s;
 // If the successor hangs, this and the takeover after it are still within the 5 s of a failover.
@@ -61,9 +64,11 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
   Candidate candidate(options_.name, random);
   appointed_.reset();
   isolated_since_.reset();
+  bool was_led = false;
   for (io::Duration limit = short_question_limit;;) {
     const io::Instant asked = io::now();
-    const Result<log::Tenancy> tenancy = ask_for_tenancy(limit);
+    const Result<log::Tenancy> tenancy = ask_for_tenancy(limit, was_led);
+    was_led = tenancy.ok() && *tenancy == log::Tenancy::led;
     limit = std::clamp(2 * (io::now() - asked), short_question_limit, long_question_limit);
     change_.reset();
     const Code outcome = tenancy.status().code();
@@ -151,11 +156,12 @@ void Election::remember_keepers(const Database& database) {
   has_led_ = true;
 }
 
-Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit) {
+Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led) {
   const std::vector<io::Address> nodes = storage_nodes();
   if (nodes.empty()) return error(Code::unavailable, "no storage node has registered in etcd");
-  ASSIGN_OR_RETURN(const log::Poll poll, log::poll_keepers(environment_, options_.cluster, nodes,
-                                                           io::after(limit), known_keepers()));
+  ASSIGN_OR_RETURN(const log::Poll poll,
+                   log::poll_keepers(environment_, options_.cluster, nodes, io::after(limit), known_keepers(),
+                                     io::after(was_led ? patience_with_a_first_tie : limit)));
   if (poll.tenancy == log::Tenancy::led) watcher_.note_keepers(poll.membership);
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
   return poll.tenancy;

@@ -68,5 +68,31 @@ TEST(StandingBy, ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld) {
   });
 }
 
+TEST(StandingBy, TwoKeepersThatDisagreeForAMomentDoNotLeaveItWaitingForASilentThird) {
+  spdlog::set_level(spdlog::level::off);
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    log::SimulatedKeepers keepers(simulation, {});
+    log::SimulatedPrimary& primary = keepers.elect();
+    io::Machine& standby = simulation.add_machine("standby", 1);
+    standby.run([&] {
+      Registry registry(standby, {}, keepers.cluster);
+      Watcher watcher(standby, registry, "/roster.json", {});
+      Election::Options options{"standby", keepers.cluster};
+      for (size_t index = 0; index < 3; ++index) options.storage_nodes.push_back(keepers.node(index).address);
+      Election election(standby, options, registry, watcher);
+      io::TaskGroup waiting(standby);
+      waiting.spawn([&] { EXPECT_OK(election.wait_for_turn([] { return Candidate::Rank::only_standby; })); });
+      EXPECT_CODE(waiting.join_until(io::after(2s)), Code::timed_out);
+
+      keepers.node(2).machine.pause();
+      keepers.cut(primary, {0});
+      ASSERT_OK(io::sleep_for(200ms));
+      keepers.cut(primary, {1});
+      EXPECT_OK(waiting.join_until(io::after(1200ms)));
+    });
+  });
+}
+
 }  // namespace
 }  // namespace spillway::cluster
