@@ -55,7 +55,8 @@ def new_database(dsn, name):
 def dump(dsn):
     """Without what names the server, and the layout of views."""
     text = run("pg_dump", "--no-owner", dsn)
-    return [line for line in re.sub(r"(?s)(CREATE VIEW \S+) AS.*?;", r"\1", text).replace("VALUE ", "value ").splitlines()
+    text = re.sub(r"(?s)(CREATE (?:MATERIALIZED )?VIEW \S+) AS.*?;", r"\1", text)
+    return [line for line in text.replace("VALUE ", "value ").splitlines()
             if line and not line.startswith(("--", "\\restrict", "\\unrestrict"))]
 
 

@@ -34,6 +34,7 @@ GRANT INSERT, SELECT (n) ON entry TO teller;
 REVOKE EXECUTE ON FUNCTION plain FROM PUBLIC;
 INSERT INTO books.account (moved) VALUES ((1, 2));
 CALL post(1);
+CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM debits;
 """
 PROBE = """
 SET ROLE teller; CALL post(2); RESET ROLE;
@@ -42,8 +43,9 @@ INSERT INTO books.account (name) VALUES (NULL), ('Cash') ON CONFLICT DO NOTHING;
 DELETE FROM total;
 SELECT name, moved, twice / id FROM books.account ORDER BY id;
 SELECT * FROM total ORDER BY amount; SELECT first(n ORDER BY n DESC) FROM debits;
+TABLE counted; REFRESH MATERIALIZED VIEW counted; TABLE counted;
 """
-EXPECTED = ["f|t", "|(1,2)|2", "Cash||2", "1|1", "1|2", "2"]
+EXPECTED = ["f|t", "|(1,2)|2", "Cash||2", "1|1", "1|2", "2", "1", "2"]
 
 
 @pytest.mark.parametrize("is_import", [False, True])

@@ -242,6 +242,12 @@ struct Reader {
     if constexpr (requires { later_fields(*this, *made); }) {
       if (!in.at_end()) later_fields(*this, *made);
     }
+    if constexpr (std::same_as<Kind, Table>) {
+      if (!in.at_end()) {
+        made->definition = std::static_pointer_cast<const StoredView>(object<StoredView>());
+        get(made->is_populated);
+      }
+    }
     return made;
   }
 
@@ -272,6 +278,10 @@ struct Reader {
 };
 
 bool is_sound(const Object& object) {
+  if (const auto* table = object.as<Table>();
+      table != nullptr && table->definition &&
+      (table->definition->id != table->id || !is_sound(*table->definition)))
+    return false;
   if (is_temporary(object.id)) return false;
   if (const auto* table = object.as<Table>())
     return has_sound_columns(*table) && has_sound_fields(*table) && has_sound_partitioning(*table);
@@ -366,7 +376,11 @@ std::string encode_object(const Object& object) {
   if (const auto* type = object.as<UserType>()) write(*type);
   if (const auto* function = object.as<StoredFunction>()) write(*function);
   if (const auto* publication = object.as<Publication>()) write(*publication);
-  if (const auto* table = object.as<Table>()) later_fields(write, *table);
+  if (const auto* table = object.as<Table>()) {
+    later_fields(write, *table);
+    if (table->definition)
+      write(static_cast<const Object&>(*table->definition), *table->definition, table->is_populated);
+  }
   if (const auto* function = object.as<StoredFunction>()) later_fields(write, *function);
   return record;
 }

@@ -126,6 +126,8 @@ void record_dependencies(Table& table) {
       found.insert(ObjectDependency{.from = {key.id}, .on = {needed}});
   }
   if (table.is_partition()) found.insert({{table.id}, {table.partition_of.table}, DependencyKind::automatic});
+  if (table.definition)
+    found.insert(table.definition->dependencies.begin(), table.definition->dependencies.end());
   table.dependencies.assign(found.begin(), found.end());
 }
 

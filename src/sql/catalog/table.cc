@@ -68,7 +68,8 @@ bool differ_only_in_names(const Table& one, const Table& other) {
                       column.identity_sequence, column.domain);
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
-         one.rules == other.rules && std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
+         one.rules == other.rules && one.is_populated == other.is_populated &&
+         std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
@@ -87,6 +88,7 @@ size_t Table::bytes() const {
   size_t bytes = sizeof(Table) + sizeof(Counter) + Object::bytes() + bytes_of_list(columns) +
                  bytes_of_list(dropped_numbers) + bytes_of_list(fields) + bytes_of_list(indexes) +
                  bytes_of_list(checks);
+  if (definition) bytes += definition->bytes();
   for (const Column& column : columns) {
     bytes += name_bytes + with_rounding(column.default_text.size());
   }

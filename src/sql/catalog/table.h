@@ -20,6 +20,7 @@
 
 #include "spillway/keys.h"
 #include "sql/catalog/object.h"
+#include "sql/catalog/stored_view.h"
 #include "sql/catalog/trigger.h"
 #include "sql/types/type.h"
 
@@ -212,6 +213,8 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<ForeignKey> foreign_keys;
   std::vector<Trigger> triggers;  // By name, the order in which they fire.
   std::vector<Rule> rules;
+  std::shared_ptr<const StoredView> definition;  // Only of a materialized view. It has the table's id.
+  bool is_populated = true;
   PartitionKey partition_key;
   PartitionBound partition_of;
   bool has_full_identity = false;                // REPLICA IDENTITY FULL.
@@ -244,5 +247,11 @@ bool has_kept_names(const Table& old, const Table& now);
 // As a new table has them: one for each column that cannot be read back from the row's key.
 std::vector<RowField> fresh_fields(const Table& table);
 RowField fresh_field(const Table& table, uint16_t column);
+
+// Null unless it is a view, materialized or not.
+inline const StoredView* view_in(const Object& object) {
+  const auto* table = object.as<Table>();
+  return table != nullptr ? table->definition.get() : object.as<StoredView>();
+}
 
 }  // namespace spillway::sql

@@ -82,7 +82,7 @@ void give_away(const Object& holder, std::string_view name, std::string_view use
 ObjectAddress column_named(const Object& holder, std::string_view relation, std::string_view name) {
   if (const auto* view = holder.as<StoredView>())
     return {view->id, static_cast<int16_t>(view_column(*view, name) + 1)};
-  require_type(holder, relation, ObjectType::table);
+  require_stored_rows(holder, relation);
   const Table& table = *holder.as<Table>();
   return {table.id, table.number_of_column(target_column(table, name))};
 }

@@ -34,8 +34,10 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
 void create_index(const ast::CreateIndexStmt& statement, Execution& execution) {
   // Every build is concurrent. The word only brings PostgreSQL's restriction with it.
   if (statement.concurrently) execution.session().block.forbid_block("CREATE INDEX CONCURRENTLY");
-  const std::shared_ptr<const Table> table =
-      lock_table(execution.session(), statement.table, LockMode::alter);
+  const auto holder =
+      lock_named(execution.session(), ast::ObjectType::table, statement.table, LockMode::alter);
+  require_stored_rows(*holder, statement.table.name);
+  const auto table = std::static_pointer_cast<const Table>(holder);
   require_create_in(execution.session(), table->parent);
   TableDraft draft(execution, table);
   require_no_open_query(execution.session(), draft.table());
@@ -57,7 +59,8 @@ void reindex(const ast::ReindexStmt& statement, Execution& execution) {
   if (statement.concurrently) session.block.forbid_block("REINDEX CONCURRENTLY");
   const ast::ObjectType type = statement.is_table ? ast::ObjectType::table : ast::ObjectType::index;
   const auto holder = lock_named(session, type, statement.relation, LockMode::alter);
-  require_type(*holder, statement.relation.name, type);
+  statement.is_table ? require_stored_rows(*holder, statement.relation.name)
+                     : require_type(*holder, statement.relation.name, type);
   TableDraft draft(execution, std::static_pointer_cast<const Table>(holder));
   reject(statement.concurrently && draft.table().is_partitioned(),
          "REINDEX CONCURRENTLY of all partitions at once");

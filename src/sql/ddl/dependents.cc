@@ -31,7 +31,11 @@ bool has_type_among(const Column& column, const std::set<ObjectId>& types) {
 }
 
 std::string describe(const Object& holder, ObjectAddress address, const std::set<ObjectId>& dropped) {
-  std::string whole = fmt::format("{} {}", name_of(holder.kind()), holder.name);
+  std::string whole =
+      fmt::format("{} {}",
+                  holder.kind() == ObjectKind::table && view_in(holder) != nullptr ? "materialized view"
+                                                                                   : name_of(holder.kind()),
+                  holder.name);
   const auto* table = holder.as<Table>();
   if (table == nullptr) return whole;
   if (const std::optional<size_t> position = table->position_of_column(address.column)) {
@@ -206,7 +210,7 @@ void require_no_view_on(const Schema& schema, ObjectAddress column) {
   for (const Object* dependent : schema.dependents_of(column.id)) {
     reject(dependent->id == column.id && !dependencies_on(column, *dependent).empty(),
            "changing the type of a column that a trigger's definition names");
-    if (dependent->kind() != ObjectKind::view || dependencies_on(column, *dependent).empty()) continue;
+    if (view_in(*dependent) == nullptr || dependencies_on(column, *dependent).empty()) continue;
     SqlError error(sqlstate::feature_not_supported, "cannot alter type of a column used by a view or rule");
     error.detail = fmt::format("view {} depends on the column", dependent->name);
     throw error;

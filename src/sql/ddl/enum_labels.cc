@@ -98,7 +98,7 @@ class LabelChange {
     check_stack_depth();
     for (const Object* dependent : execution_.schema().dependents_of(id)) {
       if (!visited.insert(dependent->id).second) continue;
-      const auto* view = dependent->as<StoredView>();
+      const auto* view = view_in(*dependent);
       const auto* function = dependent->as<StoredFunction>();
       if ((view != nullptr && mentions(view->query)) ||
           (function != nullptr &&

@@ -190,7 +190,9 @@ std::vector<std::shared_ptr<const Object>> find_targets(const ast::GrantStmt& st
         std::array{table, sequence, schema, database, type, domain, function, procedure, routine}.at(
             static_cast<size_t>(statement.target));
     std::shared_ptr<const Object> found = require_named(session, wanted, name);
-    if (wanted != table || found->name != name.name) require_type(*found, name.name, wanted);
+    const ast::ObjectType actual = type_of(*found, name.name);
+    if (wanted == table ? actual == ast::ObjectType::index : wanted != function || actual != aggregate)
+      require_type(*found, name.name, wanted);
     if (const auto* entry = found->as<DatabaseEntry>())
       found = session.catalog.schema()->object(entry->database());
     targets.push_back(std::move(found));

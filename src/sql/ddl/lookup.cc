@@ -165,7 +165,8 @@ ObjectType type_of(const Object& holder, std::string_view name) {
     case ObjectKind::name_space:
       return ObjectType::schema;
     case ObjectKind::table:
-      return holder.name == name ? ObjectType::table : ObjectType::index;
+      if (holder.name != name) return ObjectType::index;
+      return holder.as<Table>()->definition ? ObjectType::materialized_view : ObjectType::table;
     case ObjectKind::sequence:
       return ObjectType::sequence;
     case ObjectKind::view:
@@ -189,10 +190,14 @@ void require_type(const Object& holder, std::string_view name, ObjectType type) 
        name_of(type));
 }
 
+void require_stored_rows(const Object& holder, std::string_view name) {
+  if (type_of(holder, name) != ObjectType::materialized_view) require_type(holder, name, ObjectType::table);
+}
+
 std::string_view name_of(ObjectType type) {
-  constexpr std::array names = {"table",    "index",     "sequence", "view",      "schema",
-                                "database", "type",      "domain",   "function",  "procedure",
-                                "routine",  "aggregate", "column",   "constraint"};
+  constexpr std::array names = {
+      "table",  "index",    "sequence",  "materialized view", "view",      "schema", "database",  "type",
+      "domain", "function", "procedure", "routine",           "aggregate", "column", "constraint"};
   return names.at(static_cast<size_t>(type));
 }
 

@@ -44,6 +44,8 @@ std::shared_ptr<const Object> require_named(SessionState& session, ast::ObjectTy
 // What the name by which `holder` was found stands for. The second fails with 42809 if that is another.
 ast::ObjectType type_of(const Object& holder, std::string_view name);
 void require_type(const Object& holder, std::string_view name, ast::ObjectType type);
+// A table or a materialized view.
+void require_stored_rows(const Object& holder, std::string_view name);
 std::string_view name_of(ast::ObjectType type);
 inline bool is_type(ast::ObjectType type) {
   return type == ast::ObjectType::type || type == ast::ObjectType::domain;

@@ -10,6 +10,8 @@
 
 namespace spillway::sql {
 
+class Planner;
+
 // One for each kind. The caller has called CatalogView::begin_ddl().
 void create_table(const ast::CreateTableStmt& statement, Execution& execution);
 void create_index(const ast::CreateIndexStmt& statement, Execution& execution);
@@ -38,9 +40,18 @@ void rename_view_column(const StoredView& view, const ast::Rename& rename, Sessi
 
 // The position of a column that a statement names. Fails with 42703.
 size_t view_column(const StoredView& view, std::string_view name);
+// For a materialized view. `place` makes its table, once the columns are known, and gives the view that id.
+StoredView define_view(const ast::CreateViewStmt& statement, Execution& execution,
+                       absl::FunctionRef<void(StoredView&, const Plan&)> place);
+bool calls_stored_functions(const StoredView& view, const SessionState& session);
+
+std::unique_ptr<Command> plan_create_materialized_view(const ast::CreateMaterializedViewStmt& statement,
+                                                       Planner& planner);
+void refresh_view(const ast::RefreshStmt& statement, Execution& execution);
+// It fails only when it runs, so such a statement can still be prepared, or stand in a function.
+std::unique_ptr<Command> plan_refusal_of_unpopulated(const Table& view, ResultColumns columns);
 
 // Its query is planned beforehand, like any other.
-class Planner;
 std::unique_ptr<Command> plan_create_table_as(const ast::CreateTableAsStmt& statement, Planner& planner);
 
 }  // namespace spillway::sql

@@ -180,9 +180,40 @@ void take_place_of(const Object& holder, StoredView& view) {
   view.dependencies.clear();
 }
 
+void place_view(const ast::CreateViewStmt& statement, SessionState& session, StoredView& view,
+                const Plan& plan) {
+  const std::string_view name = statement.view.name;
+  const ObjectId name_space = lock_target_namespace(session, statement.view.schema);
+  const auto find_old = [&] {
+    const Object* old =
+        statement.or_replace ? session.catalog.schema()->holder_of(name_space, name) : nullptr;
+    if (old != nullptr) session.rights.require_owner(*old);  // Before its lock holds up any reader.
+    return old;
+  };
+  if (statement.or_replace) session.catalog.lock_name(name_space, name);  // Another may be creating it.
+  if (const auto old = session.catalog.lock(find_old, LockMode::exclusive)) {
+    require_type(*old, name, ast::ObjectType::view);
+    take_place_of(*old, view);
+    if (std::ranges::count(plan.views, old->id, &Object::id) > 0) {
+      fail(sqlstate::invalid_object_definition, R"(view "{}" would read itself)", name);
+    }
+  } else {
+    claim_name(session, name_space, name);
+    initialize(view, session, name_space, name);
+  }
+}
+
 }  // namespace
 
-void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
+bool calls_stored_functions(const StoredView& view, const SessionState& session) {
+  Analysis analysis(session);
+  const ViewScope scope(analysis.planner, view);
+  plan_query(scope.query(), analysis.planner);
+  return analysis.plan.calls_functions;
+}
+
+StoredView define_view(const ast::CreateViewStmt& statement, Execution& execution,
+                       absl::FunctionRef<void(StoredView&, const Plan&)> place) {
   SessionState& session = execution.session();
   if (statement.query.size() > max_query_bytes) {
     fail(sqlstate::program_limit_exceeded, "the query of a view can have at most {} bytes", max_query_bytes);
@@ -199,26 +230,16 @@ void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
   add_columns(view, analysis->columns, statement.columns, execution.schema());
 
-  const std::string_view name = statement.view.name;
-  const ObjectId name_space = lock_target_namespace(session, statement.view.schema);
-  const auto find_old = [&] {
-    const Object* old = statement.or_replace ? execution.schema().holder_of(name_space, name) : nullptr;
-    if (old != nullptr) session.rights.require_owner(*old);  // Before its lock holds up any reader.
-    return old;
-  };
-  if (statement.or_replace) session.catalog.lock_name(name_space, name);  // Another may be creating it.
-  if (const auto old = session.catalog.lock(find_old, LockMode::exclusive)) {
-    require_type(*old, name, ast::ObjectType::view);
-    take_place_of(*old, view);
-    if (std::ranges::count(analysis->plan.views, old->id, &Object::id) > 0) {
-      fail(sqlstate::invalid_object_definition, R"(view "{}" would read itself)", name);
-    }
-  } else {
-    claim_name(session, name_space, name);
-    initialize(view, session, name_space, name);
-  }
+  place(view, analysis->plan);
   record_uses(view, *analysis);
-  session.catalog.store(std::move(view));
+  return view;
+}
+
+void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
+  SessionState& session = execution.session();
+  session.catalog.store(define_view(statement, execution, [&](StoredView& view, const Plan& plan) {
+    place_view(statement, session, view, plan);
+  }));
 }
 
 size_t view_column(const StoredView& view, std::string_view name) {

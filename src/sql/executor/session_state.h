@@ -128,6 +128,7 @@ class SessionState final : public FunctionHost {
   Transaction transaction;
   CatalogView catalog;
   Cursors cursors;
+  ObjectId refreshed_view{};  // The materialized one that its statements may write for now.
   TransactionBlock block;
   mutable SessionRights rights;             // Asking it fills its caches.
   std::unique_ptr<StandbySession> standby;  // Null on the primary.

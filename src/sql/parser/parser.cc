@@ -186,6 +186,11 @@ ParseJob parse(std::string_view text, size_t nesting, const ParseCost& cost, boo
   return job;
 }
 
+bool has_only_data_clause_left(Lexer lexer) {
+  const Token first = lexer.next();
+  return (first.is("no") ? lexer.next() : first).is("data") && lexer.next().kind == TokenKind::end;
+}
+
 // The library's tree does not say where the query of CREATE VIEW begins. AS is reserved, so before the query
 // it can only be the part of a name that follows a dot.
 std::string_view query_of_view(std::string_view statement) {
@@ -198,7 +203,10 @@ std::string_view query_of_view(std::string_view statement) {
   }
   const Token first = lexer.next();
   Token last = first;
-  for (Token token = first; token.kind != TokenKind::end; token = lexer.next()) last = token;
+  for (Token token = first;
+       token.kind != TokenKind::end && !(token.is("with") && has_only_data_clause_left(lexer));
+       token = lexer.next())
+    last = token;
   return {first.text.begin(), last.text.end()};
 }
 

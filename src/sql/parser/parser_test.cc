@@ -120,7 +120,7 @@ TEST(Parser, WhatTheTreeLacksIsRefusedByItsNameInSql) {
   const std::pair<std::string_view, std::string_view> features[] = {
       {"SELECT 1; CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER"},
       {"CREATE POLICY p ON t", "CREATE POLICY"},
-      {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
+      {"DROP FOREIGN TABLE v", "DROP FOREIGN TABLE"},
       {"ALTER TABLE t ALTER c SET STORAGE plain", "ALTER TABLE ... SET STORAGE"},
       {"EXPLAIN EXECUTE p", "EXPLAIN of EXECUTE"},
       {"SELECT (SELECT 1 FROM t TABLESAMPLE system (1))", "TABLESAMPLE"},

@@ -97,11 +97,14 @@ const Table& Planner::use_table(const ast::ObjectName& name) {
   reject(relation.kind() == ObjectKind::view, "writing to a view, or copying from one without a SELECT,");
   const auto* table = relation.as<Table>();
   if (table == nullptr) fail(sqlstate::wrong_object_type, R"("{}" is a sequence)", name.name);
+  if (table->definition && table->id != refreshed_view_)
+    fail(sqlstate::wrong_object_type, R"("{}" is a materialized view)", name.name);
   use_table(*table);
   return *table;
 }
 
 void Planner::use_table(const Table& table) {
+  if (!table.is_populated) unpopulated_view_ = &table;
   if (std::ranges::count(plan_.tables, table.lock_tree()) == 0) plan_.tables.push_back(table.lock_tree());
   plan_.is_query = true;
 }
@@ -109,6 +112,8 @@ void Planner::use_table(const Table& table) {
 // NOWAIT and SKIP LOCKED are about rows. Were the table locked only with the first row, a wait for an index
 // build would pass for a locked row.
 void Planner::lock_rows_of(const Table& table) {
+  if (table.definition && table.id != refreshed_view_)
+    fail(sqlstate::wrong_object_type, R"(cannot lock rows in materialized view "{}")", table.name);
   plan_.written_tables.push_back(table.lock_tree());
   if (plan_.writes_as.empty()) plan_.writes_as = "SELECT FOR UPDATE";
   ++row_locks_;

@@ -86,6 +86,9 @@ class Planner final : public EnumCatalog {
   // Null unless that function is a trigger's.
   const TriggerFiring* firing() const { return firing_; }
   void set_firing(const TriggerFiring* firing) { firing_ = firing; }
+  void set_refreshed_view(ObjectId view) { refreshed_view_ = view; }
+  // A materialized one that the statement reads, or null.
+  const Table* unpopulated_view() const { return unpopulated_view_; }
   NamedType find_type(const ast::TypeName& written);
   // Null unless the name stands in the query of a stored view.
   const RelationBinding* binding_of(const ast::ObjectName& name) const;
@@ -173,6 +176,8 @@ class Planner final : public EnumCatalog {
   ViewContext view_context_;
   Variables* variables_ = nullptr;
   const TriggerFiring* firing_ = nullptr;
+  ObjectId refreshed_view_{};
+  const Table* unpopulated_view_ = nullptr;
   size_t row_locks_ = 0;
   std::vector<Reading> readings_;
   size_t volatile_values_ = 0;

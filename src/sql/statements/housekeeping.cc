@@ -42,6 +42,7 @@ std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& 
   for (const ast::VacuumStmt::Target& target : statement.targets) {
     const bool is_stored = planner.find_system_relation(target.table) == nullptr;
     if (is_stored && planner.find_relation(target.table).kind() != ObjectKind::table) continue;
+    if (is_stored && view_in(planner.find_relation(target.table)) != nullptr) continue;
     const Table& table = planner.use_table(target.table);
     for (const std::string_view column : target.columns) target_column(table, column);
   }

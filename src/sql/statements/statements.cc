@@ -41,6 +41,7 @@ Tags tags_of(ast::ObjectType type) {
   constexpr auto tags = std::to_array<Tags>({{"ALTER TABLE", "DROP TABLE"},
                                              {"ALTER INDEX", "DROP INDEX"},
                                              {"ALTER SEQUENCE", "DROP SEQUENCE"},
+                                             {"ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"},
                                              {"ALTER VIEW", "DROP VIEW"},
                                              {"ALTER SCHEMA", "DROP SCHEMA"},
                                              {"ALTER DATABASE", "DROP DATABASE"},
@@ -115,6 +116,15 @@ class StatementPlanner {
   }
   CommandPointer operator()(const ast::ReindexStmt& node) { return ddl("REINDEX", reindex, node); }
   CommandPointer operator()(const ast::CreateViewStmt& node) { return ddl("CREATE VIEW", create_view, node); }
+  CommandPointer operator()(const ast::CreateMaterializedViewStmt& node) {
+    return plan_create_materialized_view(node, planner_);
+  }
+  CommandPointer operator()(const ast::RefreshStmt& node) {
+    Plan& plan = planner_.plan();
+    plan.writes_as = "REFRESH MATERIALIZED VIEW";
+    plan.is_query = plan.calls_functions = true;
+    return make_action(plan.writes_as, [&node](Execution& execution) { refresh_view(node, execution); });
+  }
   CommandPointer operator()(const ast::CreateDatabaseStmt& node) {
     return ddl("CREATE DATABASE", create_database, node);
   }
@@ -268,6 +278,7 @@ struct PlanSource {
     Planner planner(plan, inferred, run);
     planner.set_variables(variables.get());
     planner.set_firing(session.firing());
+    planner.set_refreshed_view(session.refreshed_view);
     if (statement == nullptr) {
       plan.command = make_action({}, [](Execution&) {});
     } else {
@@ -275,6 +286,8 @@ struct PlanSource {
       plan.needs_no_portal = is_fully_bound(*statement) || statement->is<ast::TransactionStmt>() ||
                              statement->is<ast::SetStmt>();
       plan.command = statement->visit(StatementPlanner(*statement, planner, session));
+      if (const Table* view = planner.unpopulated_view())
+        plan.command = plan_refusal_of_unpopulated(*view, plan.command->columns());
       if (!plan.writes_as.empty() && !writes_only_rows(*statement))
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }

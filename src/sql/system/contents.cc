@@ -269,6 +269,7 @@ void fill_classes(RowWriter& writer) {
                table->last_column_number());
     const bool has_partitions = !partitions_of(writer.schema(), *table).empty();
     writer.amend({{"relhassubclass", has_partitions}});
+    if (table->definition) writer.amend({{"relkind", "m"}, {"relispopulated", table->is_populated}});
     if (table->has_full_identity) writer.amend({{"relreplident", "f"}});
     if (table->is_partition())
       writer.amend({{"relispartition", true}, {"relpartbound", bound_handle(*table)}});

@@ -84,13 +84,13 @@ void fill_dependencies(RowWriter& writer) {
     const CatalogAddress whole = address_of(schema, {object->id});
     add_dependency(writer, whole, address_of(schema, {object->parent}), DependencyKind::normal);
     const auto* table = object->as<Table>();
-    const bool is_view = object->kind() == ObjectKind::view;
+    const bool is_view = view_in(*object) != nullptr;
     if (table != nullptr) add_parts_of(writer, *table);
     if (is_view) add_dependency(writer, {oids::pg_rewrite, whole.oid}, whole, DependencyKind::internal);
     for (const auto& [from, on, kind] : object->dependencies) {
       CatalogAddress dependent = address_of(schema, from);
       const CatalogAddress needed = address_of(schema, on);
-      if (is_view) dependent = {oids::pg_rewrite, whole.oid};
+      if (is_view && from == ObjectAddress{object->id}) dependent = {oids::pg_rewrite, whole.oid};
       if (table != nullptr && from.column != 0 && needed.catalog != oids::pg_type)
         dependent = {oids::pg_attrdef, oid_of_default(*table, from.column)};
       add_dependency(writer, dependent, needed, kind);
@@ -109,7 +109,8 @@ void fill_rules(RowWriter& writer) {
                   {"is_instead", true}});
     }
   }
-  for (const auto* view : writer.all<StoredView>()) {
+  for (const Object* view : writer.objects()) {
+    if (view_in(*view) == nullptr) continue;
     writer.add({{"oid", view->id},
                 {"rulename", "_RETURN"},
                 {"ev_class", view->id},

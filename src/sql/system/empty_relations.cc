@@ -73,9 +73,6 @@ constexpr ComputedRelation all_empty_relations[] = {
     {"pg_ts_template", 3764,
      "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc"},
     {"pg_user_mapping", 1418, "oid oid, umuser oid, umserver oid, umoptions text[]"},
-    {"pg_matviews", 12201,
-     "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "
-     "ispopulated bool, definition text"},
     {"pg_policies", 12202,
      "schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, "
      "qual text, with_check text"},

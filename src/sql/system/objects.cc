@@ -60,8 +60,8 @@ Value view_definition(Call call, int64_t oid) {
     return Value::of_bytes(call.arena().copy(fmt::format(" {};", query)));
   };
   const Object* holder = session.find_holder(static_cast<ObjectId>(oid));
-  if (holder != nullptr && holder->kind() == ObjectKind::view)
-    return as_statement(current_text_of(*holder->as<StoredView>(), session));
+  if (holder != nullptr && view_in(*holder) != nullptr)
+    return as_statement(current_text_of(*view_in(*holder), session));
   const auto found = std::ranges::find(all_relations(), oid, &SystemRelation::oid);
   return found != all_relations().end() && found->is_view() ? as_statement(found->view_text) : Value::null();
 }

@@ -47,7 +47,7 @@ DO $$ DECLARE c refcursor; n int; BEGIN OPEN c FOR SELECT * FROM copied; DROP TA
 CREATE FUNCTION secret(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1'
 REVOKE EXECUTE ON FUNCTION secret FROM PUBLIC
 CREATE AGGREGATE private(int) (sfunc = secret, stype = int)
-REVOKE EXECUTE ON ROUTINE private(int) FROM PUBLIC
+REVOKE EXECUTE ON FUNCTION private(int) FROM PUBLIC
 CREATE ROLE passer_by
 GRANT CREATE ON SCHEMA public TO passer_by
 SET ROLE passer_by

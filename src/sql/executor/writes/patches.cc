@@ -12,8 +12,8 @@ std::optional<RowPatch> TableWriter::patch_for(std::span<const uint16_t> columns
   const auto is_touched = [&](const std::vector<uint16_t>& others) {
     return std::ranges::find_first_of(others, columns) != others.end();
   };
-  if (partition_map_ != nullptr || triggers_ || published_ || !references_.to_parents.empty() ||
-      std::ranges::any_of(columns_of_indexes_, is_touched))
+  if (partition_map_ != nullptr || triggers_ || has_generated_ || published_ ||
+      !references_.to_parents.empty() || std::ranges::any_of(columns_of_indexes_, is_touched))
     return std::nullopt;
   return RowPatch::of(table_, columns);
 }

@@ -210,6 +210,7 @@ enum class ObjectType : uint8_t {
   table,
   index,
   sequence,
+  materialized_view,
   view,
   schema,
   database,
@@ -261,6 +262,19 @@ struct CreateViewStmt {
   Identifiers columns;
   std::string_view query;  // As it was written.
   bool or_replace;
+};
+
+struct CreateMaterializedViewStmt {
+  CreateViewStmt definition;
+  List<Option> storage_options;
+  bool with_data;
+  bool if_not_exists;
+};
+
+struct RefreshStmt {
+  ObjectName view;
+  bool with_data;
+  bool concurrently;
 };
 
 // SELECT INTO too.

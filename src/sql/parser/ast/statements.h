@@ -11,17 +11,17 @@ namespace spillway::sql::ast {
 struct Stmt
     : OneOf<SelectStmt, InsertStmt, UpdateStmt, DeleteStmt, MergeStmt, CreateTableStmt, CreateIndexStmt,
             ReindexStmt, AlterTableStmt, AlterObjectStmt, CreateSequenceStmt, AlterSequenceStmt,
-            CreateViewStmt, CreateTableAsStmt, CreateEnumStmt, AlterEnumStmt, CreateDomainStmt,
-            RenameLabelStmt, RuleStmt, CreateSchemaStmt, CreateDatabaseStmt, DropDatabaseStmt, CommentStmt,
-            DropStmt, TruncateStmt, struct SetConstraintsStmt, struct CopyStmt, struct ExplainStmt,
-            struct TransactionStmt, struct DeclareStmt, struct FetchStmt, struct CloseStmt, struct SetStmt,
-            struct ShowStmt, struct VacuumStmt, struct DeallocateStmt, struct DiscardStmt, struct ChannelStmt,
-            CreateRoleStmt, AlterRoleStmt, struct SetDefaultStmt, struct CreateExtensionStmt, GrantRoleStmt,
-            DropRoleStmt, GrantStmt, DefaultPrivilegesStmt, ReassignOwnedStmt, DropOwnedStmt, struct LockStmt,
-            struct PrepareStmt, struct ExecuteStmt, struct CreateFunctionStmt, struct AlterFunctionStmt,
-            struct CreateAggregateStmt, struct DoStmt, struct CallStmt, struct CreateCompositeStmt,
-            struct CreateTriggerStmt, struct AlterTriggerStmt, struct PublicationStmt,
-            struct ReplicaIdentityStmt, struct RefusedStmt> {};
+            CreateViewStmt, CreateMaterializedViewStmt, RefreshStmt, CreateTableAsStmt, CreateEnumStmt,
+            AlterEnumStmt, CreateDomainStmt, RenameLabelStmt, RuleStmt, CreateSchemaStmt, CreateDatabaseStmt,
+            DropDatabaseStmt, CommentStmt, DropStmt, TruncateStmt, struct SetConstraintsStmt, struct CopyStmt,
+            struct ExplainStmt, struct TransactionStmt, struct DeclareStmt, struct FetchStmt,
+            struct CloseStmt, struct SetStmt, struct ShowStmt, struct VacuumStmt, struct DeallocateStmt,
+            struct DiscardStmt, struct ChannelStmt, CreateRoleStmt, AlterRoleStmt, struct SetDefaultStmt,
+            struct CreateExtensionStmt, GrantRoleStmt, DropRoleStmt, GrantStmt, DefaultPrivilegesStmt,
+            ReassignOwnedStmt, DropOwnedStmt, struct LockStmt, struct PrepareStmt, struct ExecuteStmt,
+            struct CreateFunctionStmt, struct AlterFunctionStmt, struct CreateAggregateStmt, struct DoStmt,
+            struct CallStmt, struct CreateCompositeStmt, struct CreateTriggerStmt, struct AlterTriggerStmt,
+            struct PublicationStmt, struct ReplicaIdentityStmt, struct RefusedStmt> {};
 
 struct PublicationStmt {
   enum class Action : uint8_t { create, add_tables, drop_tables, set, drop, set_owner };

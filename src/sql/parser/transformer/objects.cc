@@ -32,6 +32,8 @@ ObjectType Transformer::object_type(PgQuery__ObjectType type, std::string_view v
       return ObjectType::sequence;
     case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
       return ObjectType::view;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW:
+      return ObjectType::materialized_view;
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return ObjectType::schema;
     case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
@@ -127,8 +129,17 @@ Stmt Transformer::object_statement(const RawNode& node) {
     }
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT: {
       const PgQuery__CreateTableAsStmt& raw = *node.create_table_as_stmt;
-      reject(raw.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
-      return make<Stmt>(create_table_as(*raw.into, *raw.query, raw.if_not_exists != 0));
+      const ast::CreateTableAsStmt made = create_table_as(*raw.into, *raw.query, raw.if_not_exists != 0);
+      if (raw.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return make<Stmt>(made);
+      return make<Stmt>(
+          ast::CreateMaterializedViewStmt{{made.table, made.columns, text(view_query_()), false},
+                                          made.storage_options,
+                                          made.with_data,
+                                          made.if_not_exists});
+    }
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT: {
+      const PgQuery__RefreshMatViewStmt& raw = *node.refresh_mat_view_stmt;
+      return make<Stmt>(ast::RefreshStmt{table_name(*raw.relation), raw.skip_data == 0, raw.concurrent != 0});
     }
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT: {
       const PgQuery__CreateSchemaStmt& raw = *node.create_schema_stmt;
