@@ -2,7 +2,7 @@
 
 **In short.** A pipeline's messages are decoded once, all its keys go to the engine in one call, and each statement then runs
 in one step, in memory that its worker keeps warm. On a busy machine the protocol and SQL went from about 6 us to 4.4. The aim
-was half, and it was missed. There is no second executor.
+was half, and it was missed. [Flat lists](flat-lists.md) came later.
 
 ## Problem
 

@@ -23,3 +23,23 @@ The socket also read and wrote 32 KiB at a time. A saturated worker gets to each
 
 Only TLS 1.3 with AES-256-GCM is ours, and the server prefers that. OpenSSL still serves a client that can do nothing but TLS 1.2 or another cipher.
 The tests run our layer against OpenSSL's, with padding, new keys and damaged records.
+`test/fuzz/tls_records_fuzz.cc` seals arbitrary records with the right key. Our side changes its key after 2^23 records.
+
+## What it gains by itself
+
+Security code of our own needs a large gain. So we compared it with OpenSSL's records in the same program, with `SSL_MODE_RELEASE_BUFFERS` and with steps of 256 KiB too.
+Three clusters took turns of 2 s on 12 cores of a busy EPYC. Each had two workers, 256 clients and scale 4096.
+
+| Transactions a second | First turn | Second | Third | Fourth | Share of the plain rate |
+|---|---|---|---|---|---|
+| Plain | 93,000 | 96,000 | 87,000 | 89,000 | |
+| OpenSSL's records | 61,000 | 54,000 | 59,000 | 53,000 | 57 to 67% |
+| Ours | 85,000 | 81,000 | 75,000 | 72,000 | 81 to 91% |
+
+The primary's user time for a transaction was 11 to 14 us, 25 to 27, and 17 to 19. So the larger steps alone miss the floor of 70%, and they would not let 10,000 connections in.
+They were not measured against the smaller ones.
+
+On the 32-core rig at scale 1024, with 1,280 clients and once they had logged in, one run with TLS did 238,000 a second, and one without 308,000: **77%**. pgbench then used 8.6 of its 9 cores.
+With 12 workers, three runs gave 222,000 to 250,000, and `libcrypto` had 6.8% of the workers' samples. We did not look whether a memory node was still late.
+
+9,990 clients of pgbench logged in over TLS and posted 20 payments each, with no failure. The primary's peak was 553 MiB, of the 576 that its cache of 64 allows.

@@ -1,6 +1,5 @@
 #include "io/tls_records.h"
 
-#include <openssl/crypto.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
@@ -9,85 +8,19 @@
 #include "base/memory_account.h"
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/traffic_key.h"
 
 namespace spillway::io {
 namespace {
 
 using namespace std::string_view_literals;
 
-enum class ContentType : char { alert = 21, handshake = 22, application_data = 23 };
-
-// Every record claims to be application data of TLS 1.2. Its true type follows its content.
-constexpr Bytes record_prefix = "\x17\x03\x03"sv;
-constexpr size_t record_header_bytes = record_prefix.size() + sizeof(uint16_t);
-constexpr size_t record_trailer_bytes = sizeof(ContentType) + AuthenticatedCipher::tag_bytes;
 constexpr size_t max_sealed_bytes = 16 * KiB + record_trailer_bytes;
 
 constexpr Bytes close_notify = "\1\0"sv;
 constexpr Bytes key_update = "\x18\0\0\1\0"sv;
 constexpr Bytes key_update_with_request = "\x18\0\0\1\1"sv;
 constexpr char new_session_ticket = 4;
-
-// One direction's key, and the number of its next record.
-class TrafficKey {
- public:
-  explicit TrafficKey(const LongDigest& secret) { derive_from(secret); }
-  TrafficKey(const TrafficKey&) = delete;  // TR1.
-  TrafficKey& operator=(const TrafficKey&) = delete;
-  ~TrafficKey() { OPENSSL_cleanse(this, sizeof *this); }
-
-  void update() { derive_from(expand<LongDigest>("traffic upd")); }
-
-  void seal(ContentType type, Bytes content, ByteQueue& records) {
-    const size_t sealed_bytes = content.size() + record_trailer_bytes;
-    char* const header = records.reserve(record_header_bytes + sealed_bytes).data();
-    char* const body = header + record_header_bytes;
-    store(copy_bytes(header, record_prefix), big_endian(static_cast<uint16_t>(sealed_bytes)));
-    store(copy_bytes(body, content), type);
-    cipher().seal(next_nonce(), {header, record_header_bytes}, {body, content.size() + sizeof type}, body);
-    records.commit(record_header_bytes + sealed_bytes);
-  }
-
-  bool open(Bytes record, char* out) {
-    return cipher().open(next_nonce(), record.substr(0, record_header_bytes),
-                         record.substr(record_header_bytes), out);
-  }
-
- private:
-  void derive_from(const LongDigest& secret) {
-    secret_ = secret;
-    key_ = expand<Digest>("key");
-    first_nonce_ = expand<AuthenticatedCipher::Nonce>("iv");
-    next_number_ = 0;
-  }
-
-  // HKDF-Expand-Label with an empty context, for no more than one block.
-  template <typename Output>
-  Output expand(std::string_view label) const {
-    const std::string full_label = fmt::format("tls13 {}", label);
-    std::string input{'\0', static_cast<char>(sizeof(Output)), static_cast<char>(full_label.size())};
-    return load<Output>(hmac_sha384(bytes_of(secret_), input.append(full_label).append("\0\1"sv)).data());
-  }
-
-  AuthenticatedCipher::Nonce next_nonce() {
-    AuthenticatedCipher::Nonce nonce = first_nonce_;
-    char* const tail = nonce.end() - sizeof next_number_;
-    store(tail, load<uint64_t>(tail) ^ big_endian(next_number_++));
-    return nonce;
-  }
-
-  // Expanding the key again is quicker than loading an expanded one that has gone cold.
-  AuthenticatedCipher& cipher() const {
-    thread_local AuthenticatedCipher shared(key_);
-    shared.set_key(key_);
-    return shared;
-  }
-
-  Digest key_;
-  AuthenticatedCipher::Nonce first_nonce_;
-  uint64_t next_number_ = 0;
-  LongDigest secret_;
-};
 
 // The reader and the writer share only the wish for a new key.
 class RecordSocket final : public TlsSocket {
@@ -96,6 +29,7 @@ class RecordSocket final : public TlsSocket {
       : TlsSocket(std::move(plain)),
         keeps_buffers_(buffers == TlsBuffers::kept),
         is_server_(handshake.is_server),
+        records_for_a_key_(handshake.records_for_a_key),
         receiving_(handshake.receiving_secret),
         sending_(handshake.sending_secret),
         certificate_hash_(handshake.certificate_hash) {
@@ -143,7 +77,8 @@ class RecordSocket final : public TlsSocket {
   size_t step_bytes() const { return keeps_buffers_ ? 256 * KiB : 32 * KiB; }
 
   void seal_step(Bytes& bytes) {
-    if (owes_key_update_.load(std::memory_order_relaxed)) [[unlikely]] {
+    if (owes_key_update_.load(std::memory_order_relaxed) || sending_.records() >= records_for_a_key_)
+        [[unlikely]] {
       owes_key_update_ = false;
       sending_.seal(ContentType::handshake, key_update, outgoing_);
       sending_.update();
@@ -253,6 +188,7 @@ class RecordSocket final : public TlsSocket {
   const bool keeps_buffers_;
   const bool is_server_;
   std::atomic<bool> owes_key_update_ = false;
+  const uint32_t records_for_a_key_;
   size_t ticket_bytes_left_ = 0;
   Status read_failure_;
   ByteQueue incoming_;

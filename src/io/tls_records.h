@@ -3,6 +3,7 @@
 // the processor's cache by a client's next message (journal/tls-records.md). Private to io/tls.cc.
 //   TR1. The cipher is OpenSSL's. No key seals two records with one number.
 //   TR2. No byte is passed on before its record has been authenticated. After a bad record all reads fail.
+//   TR3. It changes its key well before the 2^24.5 records that section 5.5 allows AES-GCM.
 #pragma once
 
 #include <memory>
@@ -41,7 +42,8 @@ struct FinishedHandshake {
   const LongDigest& receiving_secret;
   bool is_server = false;
   std::string certificate_hash;
-  Bytes received;  // What has arrived beyond its last message.
+  Bytes received;                        // What has arrived beyond its last message.
+  uint32_t records_for_a_key = 1 << 23;  // TR3.
 };
 
 std::unique_ptr<TlsSocket> make_record_socket(std::unique_ptr<Socket> plain,

@@ -1,4 +1,6 @@
 // Our record layer, as a server, against OpenSSL's as its client.
+#include "io/tls_records.h"
+
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
@@ -7,7 +9,8 @@
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
 #include "io/sim/simulation.h"
-#include "io/tls.h"
+#include "io/testing/looped_socket.h"
+#include "io/traffic_key.h"
 
 namespace spillway::io {
 namespace {
@@ -200,6 +203,22 @@ TEST_P(TlsRecords, AWriteFinishesWhatCouldNotBeSentAtOnce) {
       writer.join();
     });
   }
+}
+
+TEST(TlsKeys, AKeyIsReplacedOnceItHasSealedItsShareOfRecords) {
+  const LongDigest secret{};
+  auto looped = std::make_unique<LoopedSocket>();
+  const ByteQueue& wire = looped->wire;
+  const auto socket = make_record_socket(
+      std::move(looped), {.sending_secret = secret, .receiving_secret = secret, .records_for_a_key = 4},
+      TlsBuffers::kept);
+  for (int record = 0; record < 10; ++record) ASSERT_OK(socket->write("x", no_deadline));
+  constexpr size_t overhead_bytes = record_header_bytes + record_trailer_bytes;
+  constexpr size_t key_update_bytes = overhead_bytes + 5;
+  EXPECT_EQ(wire.size(), 10 * (overhead_bytes + 1) + 2 * key_update_bytes);
+  std::string content(10, ' ');
+  ASSERT_OK(socket->read_exactly(content, no_deadline));
+  EXPECT_EQ(content, "xxxxxxxxxx");
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ function(spillway_fuzzer name)
   add_test(NAME ${name}_corpus COMMAND ${name}_fuzz ${inputs})
 endfunction()
 
+spillway_fuzzer(tls_records spillway_io)
 spillway_fuzzer(page spillway_page)
 spillway_fuzzer(redo spillway_page)
 spillway_fuzzer(copy spillway_sql)

@@ -33,6 +33,7 @@
 #include "sql/types/array.h"
 #include "sql/types/composite.h"
 #include "sql/types/datetime.h"
+#include "sql/types/error.h"
 #include "sql/types/integer_key.h"
 
 namespace spillway::sql {
