@@ -147,9 +147,14 @@ std::optional<Lsn> CheckedPage::version() const {
 }
 
 bool CheckedPage::write_whole(std::string& out) {
-  if (!is_intact(all_blocks)) return false;
-  page_.seal();
-  update_checksums(header_block | blocks_of(page_.gap()));
+  for (size_t offset = 0; offset < page::page_bytes; offset += cache_line_bytes)
+    preload_shared(page_.data() + offset);
+  // Its own checksum holds until it next changes, and is far quicker to check than those of its blocks.
+  if (!page_.verify().ok()) {
+    if (!is_intact(all_blocks)) return false;
+    page_.seal();
+    update_checksums(header_block | blocks_of(page_.gap()));
+  }
   out.append(page_.bytes());
   return true;
 }

@@ -1,7 +1,7 @@
 // CheckedPage is a page in a memory node, with a checksum for each 128 bytes of it. The primary
 // cannot check a slice against its page's checksum, so the node must vouch for what it cuts (R2);
 // and reading 16 KiB from cold memory to serve one row would be most of a node's work.
-//   B1. Whatever it hands out depends only on blocks that have just passed their checks.
+//   B1. Whatever it hands out depends only on bytes that have just passed a check.
 //   B2. A block is checked before it is changed, so a new checksum never covers old damage.
 //   B3. After an error the content is of no further use.
 #pragma once

@@ -199,7 +199,7 @@ io::Deadline Link::next_beat() const {
 }
 
 void Link::take_requests(io::Instant now) {
-  outbox_.take(taken_, spent_);
+  outbox_.take(taken_, spent_, round_trip());
   if (taken_.empty() && unanswered_.empty()) taken_.emplace_back();  // A ping.
   for (Request& request : taken_) {
     request.made_at = now;

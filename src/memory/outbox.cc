@@ -1,5 +1,6 @@
 #include "memory/outbox.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -10,12 +11,23 @@ namespace {
 constexpr size_t bytes_kept_for_fetches = 256 * KiB;
 constexpr size_t max_spare_requests = 4;
 constexpr size_t max_deferred_fetches = 16 * 1024;
+// O5. A busy node answers later, so its guests ask less of it.
+constexpr int round_trips_in_a_pause = 12;
+
+constinit thread_local Outbox::Burst* open_burst = nullptr;
 
 bool is_full(const Request& request) {
   return request.operations.size() >= max_request_bytes || request.fetches >= max_fetches_per_request;
 }
 
 }  // namespace
+
+Outbox::Burst::Burst() { CHECK(std::exchange(open_burst, this) == nullptr); }
+
+Outbox::Burst::~Burst() {
+  open_burst = nullptr;
+  for (Outbox* outbox : outboxes_) outbox->hurry_if_deferred_can_go(std::unique_lock(outbox->latch_));
+}
 
 bool Outbox::add(const Operation& operation) {
   const bool is_fetch = operation.action == Action::fetch;
@@ -37,17 +49,23 @@ bool Outbox::defer(const Operation& fetch) {
   std::unique_lock lock(latch_);
   if (!is_open_ || deferred_.size() >= max_deferred_fetches) return false;
   deferred_.emplace_back(fetch).is_for_scan = true;
-  hurry_if_deferred_can_go(std::move(lock));
+  if (open_burst == nullptr) {
+    hurry_if_deferred_can_go(std::move(lock));
+  } else if (std::ranges::count(open_burst->outboxes_, this) == 0) {
+    open_burst->outboxes_.push_back(this);
+  }
   return true;
 }
 
-bool Outbox::can_release_deferred() const {
-  return !deferred_.empty() && end_of_pause_ == io::no_deadline &&
-         unanswered_deferred_ < limits_.deferred_fetches;
+// O6. A few wait for company, as long as an answer is still to come.
+size_t Outbox::releasable_fetches() const {
+  if (end_of_pause_ != io::no_deadline || unanswered_deferred_ >= limits_.deferred_fetches) return 0;
+  const size_t count = std::min(deferred_.size(), limits_.deferred_fetches - unanswered_deferred_);
+  return unanswered_deferred_ == 0 || 2 * count >= limits_.deferred_fetches ? count : 0;
 }
 
 void Outbox::hurry_if_deferred_can_go(std::unique_lock<Latch> lock) {
-  if (!can_release_deferred() || haste() == Haste::hurried) return;
+  if (releasable_fetches() == 0 || haste() == Haste::hurried) return;
   haste_.store(Haste::hurried, std::memory_order_release);
   lock.unlock();
   sender_.wake(io::Urgency::urgent);
@@ -118,16 +136,15 @@ void Outbox::close() {
   flushers_.wake_all();
 }
 
-void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent) {
+void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration round_trip) {
   const std::lock_guard lock(latch_);
   if (end_of_pause_ != io::no_deadline && io::now() >= end_of_pause_) end_of_pause_ = io::no_deadline;
-  const size_t unanswered_before = unanswered_deferred_;
-  for (; can_release_deferred(); deferred_.pop_front()) {
+  const size_t count = releasable_fetches();
+  for (size_t left = count; left > 0; --left, deferred_.pop_front())
     ++append(deferred_.front()).deferred_fetches;
-    ++unanswered_deferred_;
-  }
-  const io::Duration pause = limits_.time_per_deferred_fetch * (unanswered_deferred_ - unanswered_before);
-  if (pause > io::Duration::zero()) end_of_pause_ = io::after(pause);
+  unanswered_deferred_ += count;
+  if (const io::Duration pause = limits_.time_per_deferred_fetch * count; pause > io::Duration::zero())
+    end_of_pause_ = io::after(std::max<io::Duration>(pause, round_trips_in_a_pause * round_trip));
   gathered.swap(gathered_);
   haste_.store(Haste::empty, std::memory_order_release);
   while (!spent.empty() && spare_.size() < max_spare_requests) {

@@ -5,6 +5,7 @@
 //   O4. A fetch that can wait is deferred until only a few of its kind are unanswered. So whatever scans
 //       ask for, another fetch finds only those few pages ahead of it, at the node and on the wire.
 //   O5. A guest also spreads those over time, so that its scans take only a small share of the node.
+//   O6. They leave many at a time, since a message costs as much as ten pages in it do.
 #pragma once
 
 #include <array>
@@ -46,6 +47,19 @@ class Outbox {
     io::Duration time_per_deferred_fetch{};  // O5.
   };
 
+  // O6. While it lives, what its task defers wakes no sender. The task must not suspend meanwhile.
+  class Burst {
+   public:
+    Burst();
+    Burst(const Burst&) = delete;
+    Burst& operator=(const Burst&) = delete;
+    ~Burst();
+
+   private:
+    friend class Outbox;
+    std::vector<Outbox*> outboxes_;
+  };
+
   explicit Outbox(io::Wakeup& sender) : sender_(sender) {}
 
   bool add(const Operation& operation);
@@ -67,7 +81,7 @@ class Outbox {
   void close();
   Haste haste() const { return haste_.load(std::memory_order_acquire); }
   // Exchanges what has gathered for requests that are done with, whose memory it uses again.
-  void take(std::vector<Request>& gathered, std::vector<Request>& spent);
+  void take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration round_trip);
   // When take() will have deferred fetches that it held back by O5.
   io::Deadline end_of_pause() const { return end_of_pause_; }
   void count_as_answered(const Request& request);
@@ -79,7 +93,7 @@ class Outbox {
  private:
   Request& append(const Operation& operation);
   Request& open_request();
-  bool can_release_deferred() const;
+  size_t releasable_fetches() const;
   void hurry_if_deferred_can_go(std::unique_lock<Latch> lock);
 
   io::Wakeup& sender_;
