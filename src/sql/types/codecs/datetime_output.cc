@@ -1,4 +1,6 @@
-#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <array>
 
 #include "sql/types/datetime.h"
 
@@ -12,12 +14,28 @@ int64_t year_in_era(absl::CivilDay day) { return day.year() <= 0 ? 1 - day.year(
 // It comes last in every notation.
 std::string_view era_of(absl::CivilDay day) { return day.year() <= 0 ? " BC" : ""; }
 
+// fmt takes several times as long for a number with leading zeros.
+template <size_t Digits>
+void append_field(char separator, uint64_t number, std::string& out) {
+  std::array<char, 1 + Digits> text{separator};
+  for (size_t place = Digits; place > 0; --place, number /= 10)
+    text[place] = static_cast<char>('0' + number % 10);
+  out.append(text.data(), text.size());
+}
+
+void append_padded(uint64_t number, size_t least_digits, std::string& out) {
+  const fmt::format_int text(number);
+  if (text.size() < least_digits) out.append(least_digits - text.size(), '0');
+  out.append(text.data(), text.size());
+}
+
 void append_day(absl::CivilDay day, TimeStyle style, std::string& out) {
-  const auto end = std::back_inserter(out);
   if (style.notation == Notation::iso) {
-    fmt::format_to(end, FMT_COMPILE("{:04}-{:02}-{:02}"), year_in_era(day), day.month(), day.day());
-    return;
+    append_padded(year_in_era(day), 4, out);
+    append_field<2>('-', day.month(), out);
+    return append_field<2>('-', day.day(), out);
   }
+  const auto end = std::back_inserter(out);
   const bool day_first = style.notation == Notation::german || style.order == TimeStyle::Order::dmy;
   const char separator = style.notation == Notation::sql      ? '/'
                          : style.notation == Notation::german ? '.'
@@ -50,10 +68,11 @@ void append_infinity(int64_t number, std::string& out) { out += number < 0 ? "-i
 }  // namespace
 
 void append_clock(uint64_t micros, std::string& out) {
-  fmt::format_to(std::back_inserter(out), FMT_COMPILE("{:02}:{:02}:{:02}"), micros / micros_per_hour,
-                 micros / micros_per_minute % 60, micros / micros_per_second % 60);
+  append_padded(micros / micros_per_hour, 2, out);
+  append_field<2>(':', micros / micros_per_minute % 60, out);
+  append_field<2>(':', micros / micros_per_second % 60, out);
   if (micros % micros_per_second == 0) return;
-  fmt::format_to(std::back_inserter(out), FMT_COMPILE(".{:06}"), micros % micros_per_second);
+  append_field<6>('.', micros % micros_per_second, out);
   while (out.back() == '0') out.pop_back();
 }
 
