@@ -242,6 +242,9 @@ class Transaction {
   // Only that wait. It reads nothing, so it is never a conflict.
   Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr, PartSet unchanged = 0);
+  // As put(), for a key that no other transaction writes, so that it needs no lock. It is quickest if the key
+  // follows the one that the same worker appended last.
+  Status append(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);  // Erasing an absent key is not an error.
   // These two are for an entry that follows from a row which the transaction has locked, as an index's does.
   // They read nothing, and the commit need not either. Nobody may write the key that is added without that

@@ -261,11 +261,14 @@ void BufferPool::prefetch(std::span<PageFetch> fetches) { parts_->loader.prefetc
 // Every page that has left the cache is older than this, and it changes seldom enough to be cheap to read.
 Lsn BufferPool::sighting_time() const { return parts_->forwarder.position(); }
 
-void BufferPool::prefetch(std::span<const PageId> ids) {
+size_t BufferPool::prefetch(std::span<const PageId> ids) {
+  size_t missing = 0;
+  const memory::Outbox::Burst together;
   // Any more would push each other out of a small pool before they are read.
   for (const PageId id : ids.first(std::min(ids.size(), parts_->frames.count() / 8))) {
-    prefetch(id, Need::scan());
+    missing += prefetch(id, Need::scan()) ? 1 : 0;
   }
+  return missing;
 }
 
 ReadAheadBudget& BufferPool::read_ahead_budget() { return parts_->read_ahead_budget; }

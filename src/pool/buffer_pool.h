@@ -145,7 +145,7 @@ class BufferPool {
   // The same for many pages, at far less cost for each. The caller holds no latch.
   void prefetch(std::span<PageFetch> fetches);
   Lsn sighting_time() const;
-  void prefetch(std::span<const PageId> ids);  // For a scan.
+  size_t prefetch(std::span<const PageId> ids);  // Returns how many of them are missing.  // For a scan.
   ReadAheadBudget& read_ahead_budget();
 
   // Whoever waits for a page while holding other pins reserves them all first (R10), so that such

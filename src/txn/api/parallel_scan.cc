@@ -9,10 +9,11 @@
 namespace spillway {
 
 struct ParallelScan::State {
-  State(txn::Context& its_context, txn::Stack its_stack, const KeyRange& range, size_t most_readers)
+  State(txn::Context& its_context, txn::Stack its_stack, txn::Convoy& convoy, const KeyRange& range,
+        size_t most_readers)
       : context(its_context),
         stack(std::move(its_stack)),
-        parts(context.pool(), stack, range, most_readers) {}
+        parts(context.pool(), stack, convoy, range, most_readers) {}
 
   txn::Context& context;
   const txn::Stack stack;  // By P2, its draft does not change and its view stays.
@@ -52,7 +53,7 @@ Result<ParallelScan> ParallelScan::open(const View& view, TreeId tree, const Key
     ASSIGN_OR_RETURN(txn::Stack stack, reader.stack_of(read_view, *entered));
     // The readers cannot reach the gate, so all that they could see counts as seen.
     context.gate().depend_on(read_view.position());
-    auto state = std::make_unique<State>(context, std::move(stack), range, most_readers);
+    auto state = std::make_unique<State>(context, std::move(stack), entered->convoy(), range, most_readers);
     ASSIGN_OR_RETURN(state->useful_readers, state->parts.count(most_readers, context.deadline()));
     if (read_view.records_reads()) state->reads = reader.read_set_for(*entered, state->stack);
     return ParallelScan(std::move(state));

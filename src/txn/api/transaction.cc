@@ -239,6 +239,12 @@ Status Transaction::put(TreeId tree, Bytes key, Bytes value, const ValueLayout* 
   return answer(*session_, session_->writer().put(tree, key, value, layout, unchanged));
 }
 
+Status Transaction::append(TreeId tree, Bytes key, Bytes value) {
+  const auto refusal = MemoryRefusal::forbidden();
+  RETURN_IF_ERROR(session_->make_room(tree, key, value.size()));
+  return answer(*session_, session_->writer().append(tree, key, value));
+}
+
 Status Transaction::erase(TreeId tree, Bytes key) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(session_->make_room(tree, key));

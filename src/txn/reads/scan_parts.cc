@@ -9,15 +9,18 @@ namespace {
 
 constexpr size_t most_leaves_of_a_part = 16;
 constexpr size_t most_leaves_ahead_of_parts = 512;
+constexpr io::Duration pause_for_the_convoy = std::chrono::microseconds(300);
 
 }  // namespace
 
-ScanParts::ScanParts(pool::BufferPool& pool, const Stack& stack, const KeyRange& range, size_t readers)
+ScanParts::ScanParts(pool::BufferPool& pool, const Stack& stack, Convoy& convoy, const KeyRange& range,
+                     size_t readers)
     : pool_(pool),
       stack_(stack),
       readers_(readers),
       is_all_cut_(make_row_span(range, lower_, upper_).is_empty()) {
   uncut_.assign(lower_);
+  in_convoy_.emplace(convoy, upper_);
 }
 
 Result<size_t> ScanParts::count(size_t most, io::Deadline deadline) {
@@ -30,6 +33,7 @@ Result<size_t> ScanParts::count(size_t most, io::Deadline deadline) {
 }
 
 Result<std::optional<ScanParts::Part>> ScanParts::take(io::Deadline deadline) {
+  while (is_fetching_ && in_convoy_->should_wait()) RETURN_IF_ERROR(io::sleep_for(pause_for_the_convoy));
   std::unique_lock held(latch_);
   const auto runs_low = [this] { return !is_all_cut_ && stock_.size() <= 2 * parts_ahead_; };
   while (runs_low()) {
@@ -61,8 +65,10 @@ Result<std::optional<ScanParts::Part>> ScanParts::take(io::Deadline deadline) {
   stock_.pop_front();
   --parts_ahead_;
   leaves_ahead_ -= part->leaves.size();
+  const size_t lead_parts = 2 * window_leaves_ / most_leaves_of_a_part + readers_;
   held.unlock();
-  pool_.prefetch(std::span<const PageId>(wanted));
+  in_convoy_->advance(part->lower, lead_parts);
+  if (!wanted.empty()) is_fetching_ = pool_.prefetch(std::span<const PageId>(wanted)) > 0;
   return part;
 }
 

@@ -6,6 +6,7 @@
 //        hold up all the others.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <string>
@@ -16,6 +17,7 @@
 #include "pool/buffer_pool.h"
 #include "pool/local/read_ahead_budget.h"
 #include "txn/reads/stack.h"
+#include "txn/trees/convoy.h"
 
 namespace spillway::txn {
 
@@ -28,7 +30,8 @@ class ScanParts {
     std::vector<PageId> leaves;
   };
 
-  ScanParts(pool::BufferPool& pool, const Stack& stack, const KeyRange& range, size_t readers);
+  ScanParts(pool::BufferPool& pool, const Stack& stack, Convoy& convoy, const KeyRange& range,
+            size_t readers);
 
   // How many there are, or `most` if that is less.
   Result<size_t> count(size_t most, io::Deadline deadline);
@@ -47,6 +50,8 @@ class ScanParts {
   const size_t readers_;
   std::string lower_;
   std::string upper_;
+  std::optional<Convoy::Member> in_convoy_;
+  std::atomic<bool> is_fetching_ = false;  // Otherwise its leaves are cached, and it has nothing to share.
 
   io::Mutex cutting_;  // Guards the next two.
   std::string uncut_;

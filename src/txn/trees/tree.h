@@ -6,6 +6,7 @@
 //   E2. Whoever commits an erasure calls note_erasure() before releasing the row's lock.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -18,6 +19,7 @@
 #include "txn/common/raise.h"
 #include "txn/locks/tree_locks.h"
 #include "txn/trees/back_pressure.h"
+#include "txn/trees/convoy.h"
 #include "txn/trees/reused_keys.h"
 #include "txn/trees/spilled_locks.h"
 #include "txn/trees/tree_store.h"
@@ -26,7 +28,9 @@ namespace spillway::txn {
 
 class Tree {
  public:
-  Tree(TreeId id, RootId base) : id_(id), base_(base), lock_(id) {}
+  Tree(TreeId id, RootId base) : id_(id), base_(base), lock_(id) {
+    for (std::atomic<PageId>& leaf : appended_leaves_) leaf = btree::no_hint;
+  }
 
   TreeId id() const { return id_; }
   TreeLock& lock() { return lock_; }
@@ -34,6 +38,11 @@ class Tree {
   ReusedKeys& reused_keys() { return reused_keys_; }
   const ReusedKeys& reused_keys() const { return reused_keys_; }
   BackPressure& back_pressure() { return back_pressure_; }
+  Convoy& convoy() const { return convoy_; }
+  // Only a hint: the leaf that the worker has last appended to.
+  std::atomic<PageId>& appended_leaf(size_t worker) {
+    return appended_leaves_[worker % appended_leaves_.size()];
+  }
 
   // As last committed. It stands still for a holder of the lock in mode `write`.
   RootId base() const { return base_.load(); }
@@ -121,6 +130,8 @@ class Tree {
   Latch latch_;
   size_t changes_under_way_ = 0;
   Lsn last_change_ = no_lsn;
+  mutable Convoy convoy_;
+  std::array<std::atomic<PageId>, 32> appended_leaves_;
 };
 
 using TreeHandle = std::shared_ptr<Tree>;

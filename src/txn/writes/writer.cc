@@ -300,6 +300,22 @@ Status Writer::put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layou
   return write_value(value, layout, unchanged);
 }
 
+Status Writer::append(TreeId tree, Bytes key, Bytes value) {
+  RETURN_IF_ERROR(enter(key, value));
+  RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
+  if (!may_presume()) return put(tree, key, value);
+  RETURN_IF_ERROR(context_.check_unfollowed(tree));
+  std::atomic<PageId>& hint = row_.tree->appended_leaf(io::worker_index());
+  const PageId last_leaf = hint.load(std::memory_order_relaxed);
+  row_.found = {.leaf = last_leaf};
+  RETURN_IF_ERROR(read_row(latest_stack(), scratch_));
+  if (row_.found.leaf != last_leaf) hint.store(row_.found.leaf, std::memory_order_relaxed);
+  RETURN_IF_ERROR(context_.gate().pass_early());
+  if (row_.found.exists || value.size() >= least_compressed_value_bytes) return put(tree, key, value);
+  write_whole_value(value);
+  return {};
+}
+
 Status Writer::erase(TreeId tree, Bytes key) {
   RETURN_IF_ERROR(enter(key, {}));
   RETURN_IF_ERROR(lock_for_write(tree, key, Tag::erased));

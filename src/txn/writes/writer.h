@@ -44,6 +44,7 @@ class Writer {
                                const ValueLayout* layout);
   Status await_writer(TreeId tree, Bytes key);
   Status put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr, PartSet unchanged = 0);
+  Status append(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);
   Status add_derived(TreeId tree, Bytes key, Bytes value);
   Status erase_derived(TreeId tree, Bytes key, Bytes value);
