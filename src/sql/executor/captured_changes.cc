@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
+#include "base/preload.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
@@ -18,13 +20,21 @@ constexpr size_t most_idle_bytes = 1 * KiB;
 
 template <typename AppendMessage>
 void CapturedChanges::add(const PublishedTable& table, AppendMessage append_message) {
+  preload_object(*this);
   apply_rollback();
   if (std::ranges::count(description_ids_, table.id()) == 0) {
-    const auto refusal = MemoryRefusal::forbidden();  // The two outlast a rollback to a savepoint.
+    const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
     description_ids_.push_back(table.id());
-    Encoder(descriptions_).put_sized(table.description());
+    if (std::ranges::count(copied_ids_, table.id()) == 0) {
+      copied_ids_.push_back(table.id());
+      Encoder(copied_descriptions_).put_sized(table.description());
+    }
   }
-  if (bytes() == 0) tail_.resize(sizeof(FeedHeader));
+  if (bytes() == 0) {
+    preload_buffer(tail_);
+    preload_buffer(piece_);
+    tail_.resize(sizeof(FeedHeader));
+  }
   const size_t start = tail_.size();
   Encoder(tail_).put(uint32_t{0}).put(table.id());
   append_message();
@@ -42,7 +52,7 @@ void CapturedChanges::add(const PublishedTable& table, AppendMessage append_mess
 
 void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row) {
   if (table.publishes(PublishedTable::action_of(old_row, new_row)))
-    add(table, [&] { table.append_message(old_row, new_row, tail_); });
+    add(table, [&] { table.append_change(old_row, new_row, tail_); });
 }
 
 // The sender makes one message of all that follow each other.
@@ -75,6 +85,14 @@ Bytes CapturedChanges::read_piece(size_t number) {
   return piece_;
 }
 
+Bytes CapturedChanges::description_of(DescriptionId id) const {
+  Decoder descriptions(copied_descriptions_);
+  for (const DescriptionId copied : copied_ids_) {
+    if (const Bytes description = descriptions.get_sized(); copied == id) return description;
+  }
+  UNREACHABLE();
+}
+
 void CapturedChanges::store() {
   apply_rollback();
   const uint64_t total = bytes();
@@ -86,30 +104,30 @@ void CapturedChanges::store() {
   if (place.tree() == TreeId{}) return;
 
   Transaction& transaction = session_.transaction;
-  Decoder descriptions(descriptions_);
-  for (const DescriptionId id : description_ids_) {
-    const Bytes description = descriptions.get_sized();
-    if (std::ranges::count(place.missing_descriptions(), id) > 0)
-      or_fail(transaction.put(place.tree(), description_key(id, place.begin()), description));
-  }
-  const auto stripe = static_cast<uint8_t>(io::worker_index() % feed_stripes);
+  for (const DescriptionId id : place.missing_descriptions())
+    or_fail(transaction.put(place.tree(), description_key(id, place.begin()), description_of(id)));
   for (uint64_t number = 0; number * feed_piece_bytes < total; ++number) {
     read_piece(number);
     if (number == 0) spillway::store(&piece_[sizeof(uint32_t)], header);
     const FeedPosition end{raw(place.begin()) + std::min(total, (number + 1) * feed_piece_bytes)};
-    or_fail(transaction.put(place.tree(), piece_key(stripe, end), piece_));
+    or_fail(transaction.append(place.tree(), piece_key(place.stripe(), end), piece_));
   }
 }
 
 void CapturedChanges::end(bool has_committed) {
+  kept_bytes_.reset();
+  if (description_ids_.empty()) return;
   if (reservation_ && has_committed) reservation_->note_commit();
   reservation_.reset();
-  for (std::string* buffer : {&tail_, &descriptions_, &piece_}) {
+  for (std::string* buffer : {&tail_, &piece_}) {
     buffer->clear();
     if (buffer->capacity() > most_idle_bytes) buffer->shrink_to_fit();
   }
+  if (copied_descriptions_.size() > most_idle_bytes) {
+    copied_ids_.clear();
+    std::string().swap(copied_descriptions_);
+  }
   description_ids_.clear();
-  kept_bytes_.reset();
   std::vector<uint64_t>().swap(spilled_);
   file_.reset();
   file_bytes_ = 0;

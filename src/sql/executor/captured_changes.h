@@ -2,6 +2,8 @@
 // FeedLog with its commit. Beyond a few pieces they wait in a temporary file.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -37,6 +39,7 @@ class CapturedChanges {
   void add(const PublishedTable& table, AppendMessage append_message);
   void apply_rollback();
   Bytes read_piece(size_t number);
+  Bytes description_of(DescriptionId id) const;
 
   SessionState& session_;
   std::string tail_;               // What follows the spilled pieces.
@@ -45,8 +48,10 @@ class CapturedChanges {
   // A rollback must not fail, so it only notes this. The next call reads the piece back that was cut.
   std::optional<uint64_t> kept_bytes_;
   std::optional<TemporaryFile> file_;
-  std::vector<DescriptionId> description_ids_;
-  std::string descriptions_;  // One for each of those, with its size.
+  absl::InlinedVector<DescriptionId, 4> description_ids_;  // Of the tables that it has changed.
+  // Their plans may be gone by the commit. The copies are kept for the next transaction, if they are few.
+  absl::InlinedVector<DescriptionId, 4> copied_ids_;
+  std::string copied_descriptions_;  // One for each of those, with its size.
   std::string piece_;
   std::optional<FeedLog::Reservation> reservation_;
 };

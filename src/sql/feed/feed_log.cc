@@ -43,10 +43,19 @@ std::string description_key(DescriptionId id, FeedPosition writer) {
   return key;
 }
 
+void FeedLog::Stripes::lock() {
+  for (const Stripe& stripe : *this) stripe.latch.lock();
+}
+
+void FeedLog::Stripes::unlock() {
+  for (const Stripe& stripe : *this) stripe.latch.unlock();
+}
+
 FeedLog::Reservation::Reservation(FeedLog& log, uint64_t bytes, std::span<const DescriptionId> descriptions)
-    : log_(log) {
+    : log_(log), stripe_(static_cast<uint8_t>(io::worker_index() % feed_stripes)) {
   const auto refusal = MemoryRefusal::forbidden();
-  std::unique_lock held(log.latch_);
+  Stripe& stripe = log.stripes_[stripe_];
+  std::unique_lock held(stripe.latch);
   while (log.is_paused_) {
     held.unlock();
     if (const Status waited = log.goes_on_.wait(io::after(longest_standstill)); !waited.is(Code::timed_out))
@@ -54,50 +63,55 @@ FeedLog::Reservation::Reservation(FeedLog& log, uint64_t bytes, std::span<const 
     held.lock();
   }
   const ChargedTo nobody(nullptr);
-  begin_ = log.end_;
-  number_ = log.first_open_ + log.open_.size();
-  log.open_.push_back(begin_);
+  begin_ = FeedPosition{log.end_.fetch_add(log.is_wanted_ ? bytes : 0)};
+  number_ = stripe.first_open + stripe.open.size();
+  stripe.open.push_back(begin_);
   if (!log.is_wanted_) return;
-  log.end_ = FeedPosition{raw(begin_) + bytes};
   tree_ = log.segments_.back().tree;
   segments_begun_ = log.segments_begun_;
   for (const DescriptionId id : descriptions) {
-    if (!log.described_.contains(id)) missing_.push_back(id);
+    if (!stripe.described.contains(id)) missing_.push_back(id);
   }
 }
 
 FeedLog::Reservation::~Reservation() {
   const auto refusal = MemoryRefusal::forbidden();
   const ChargedTo nobody(nullptr);
-  const std::lock_guard held(log_.latch_);
+  Stripe& stripe = log_.stripes_[stripe_];
+  const std::lock_guard held(stripe.latch);
   if (has_committed_ && segments_begun_ == log_.segments_begun_)
-    log_.described_.insert(missing_.begin(), missing_.end());
-  log_.open_[number_ - log_.first_open_] = FeedPosition::endless;
-  for (; !log_.open_.empty() && log_.open_.front() == FeedPosition::endless; ++log_.first_open_)
-    log_.open_.pop_front();
+    stripe.described.insert(missing_.begin(), missing_.end());
+  stripe.open[number_ - stripe.first_open] = FeedPosition::endless;
+  for (; !stripe.open.empty() && stripe.open.front() == FeedPosition::endless; ++stripe.first_open)
+    stripe.open.pop_front();
 }
 
 void FeedLog::resume(FeedPosition first_kept, FeedPosition end, std::deque<Segment> segments,
                      bool is_wanted) {
   CHECK(!is_wanted || !segments.empty());
   first_kept_ = first_kept;
-  end_ = end;
+  end_ = raw(end);
   segments_ = std::move(segments);
   is_wanted_ = is_wanted;
 }
 
+// FL2. The end is read first, so whoever has a place before it is found in their stripe, or has finished.
 FeedPosition FeedLog::settled() const {
-  const std::lock_guard held(latch_);
-  return open_.empty() ? end_ : open_.front();
+  FeedPosition settled{end_.load()};
+  for (const Stripe& stripe : stripes_) {
+    const std::lock_guard held(stripe.latch);
+    if (!stripe.open.empty()) settled = std::min(settled, stripe.open.front());
+  }
+  return settled;
 }
 
 FeedPosition FeedLog::first_kept() const {
-  const std::lock_guard held(latch_);
+  const std::lock_guard held(stripes_.back().latch);
   return first_kept_;
 }
 
 std::deque<FeedLog::Segment> FeedLog::segments() const {
-  const std::lock_guard held(latch_);
+  const std::lock_guard held(stripes_.back().latch);
   return segments_;
 }
 
@@ -105,41 +119,43 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
   goes_on_.reset();
   const absl::Cleanup go_on = [this] {
     {
-      const std::lock_guard held(latch_);
+      const std::lock_guard held(stripes_);
       is_paused_ = false;
     }
     goes_on_.set();
   };
-  std::unique_lock held(latch_);
+  std::unique_lock held(stripes_);
   CHECK(!segments_.empty() && !is_paused_);
   is_paused_ = true;
-  for (const io::Deadline deadline = io::after(longest_standstill); !open_.empty(); held.lock()) {
+  const auto is_busy = [](const Stripe& stripe) { return !stripe.open.empty(); };
+  const io::Deadline deadline = io::after(longest_standstill);
+  for (; std::ranges::any_of(stripes_, is_busy); held.lock()) {
     held.unlock();
     if (io::now() > deadline) return false;
     or_fail(io::sleep_for(time_between_looks));
   }
   is_wanted_ = true;
-  const FeedPosition position = end_;
+  const FeedPosition position{end_.load()};
   held.unlock();
   act(position);
   return true;
 }
 
 void FeedLog::stop_storing() {
-  const std::lock_guard held(latch_);
+  const std::lock_guard held(stripes_);
   is_wanted_ = false;
 }
 
 void FeedLog::begin_segment(TreeId tree) {
-  const std::lock_guard held(latch_);
-  if (!segments_.empty()) segments_.back().end = end_;
+  const std::lock_guard held(stripes_);
+  if (!segments_.empty()) segments_.back().end = FeedPosition{end_.load()};
   segments_.push_back({tree});
   ++segments_begun_;
-  described_.clear();
+  for (Stripe& stripe : stripes_) stripe.described.clear();
 }
 
 void FeedLog::drop_first_segment() {
-  const std::lock_guard held(latch_);
+  const std::lock_guard held(stripes_);
   CHECK(segments_.size() > 1);
   first_kept_ = std::max(first_kept_, segments_.front().end);
   segments_.pop_front();

@@ -1,15 +1,18 @@
 // FeedLog orders the changes that transactions store for the change feed (journal/change-feed.md). Each
 // writes its own into a tree as part of its commit, as in a transactional outbox. Any thread may call it.
-//   FL1. A transaction takes its place while it still holds its locks, and before others can see its work. So
-//   it
-//        comes after all transactions that it depends on.
+//   FL1. A transaction takes its place while it still holds its locks, and before others can see its work.
+//        So it comes after all transactions that it depends on.
 //   FL2. Every transaction that has a place before settled() has committed or failed. One that failed leaves
-//   a gap. FL3. The log is a series of segments, each a tree, so that old changes leave at once. No
-//   transaction spans two.
+//        a gap.
+//   FL3. The log is a series of segments, each a tree, so that old changes leave at once. No transaction
+//        spans two.
+//   FL4. Commits on different workers write to only one common cache line, that of the log's end.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -33,9 +36,9 @@ enum class FeedPosition : uint64_t { endless = UINT64_MAX };
 // As PostgreSQL writes an LSN.
 std::string to_string(FeedPosition position);
 
-// A transaction's bytes are this header, and then for each change its size, its DescriptionId and its
-// message. They are stored in pieces, each under the position of its end, and with its number in the
-// transaction before it.
+// A transaction's bytes are this header, and then for each change its size, its DescriptionId and the change
+// (packed_change.h). They are stored in pieces, each under the position of its end, and with its number in
+// the transaction before it.
 struct FeedHeader {
   uint64_t bytes;  // With the header.
   int64_t commit_time;
@@ -45,7 +48,7 @@ struct FeedHeader {
 static_assert(sizeof(FeedHeader) == 24);
 inline constexpr size_t feed_piece_bytes = 32 * KiB;
 // Each worker appends to a range of keys of its own, or all commits would need the same leaf.
-inline constexpr uint8_t feed_stripes = 8;
+inline constexpr uint8_t feed_stripes = 32;
 std::string piece_key(uint8_t stripe, FeedPosition end);
 FeedPosition end_of_piece(Bytes key);
 // Transactions that store the same description at once must not wait for each other, so each has its own key.
@@ -68,6 +71,7 @@ class FeedLog {
 
     // Zero if no slot wants the changes.
     TreeId tree() const { return tree_; }
+    uint8_t stripe() const { return stripe_; }
     FeedPosition begin() const { return begin_; }
     // Those that the transaction has to store too.
     std::span<const DescriptionId> missing_descriptions() const { return missing_; }
@@ -75,6 +79,7 @@ class FeedLog {
 
    private:
     FeedLog& log_;
+    const uint8_t stripe_;
     uint64_t number_ = 0;
     uint64_t segments_begun_ = 0;
     FeedPosition begin_{};
@@ -101,17 +106,28 @@ class FeedLog {
   void drop_first_segment();
 
  private:
-  mutable Latch latch_;
-  FeedPosition end_{};
-  FeedPosition first_kept_{};
+  struct alignas(cache_line_bytes) Stripe {
+    mutable Latch latch;
+    // Where each reservation begins, or `endless` once it has ended. The first has not.
+    std::deque<FeedPosition> open;
+    uint64_t first_open = 0;            // The number of that one.
+    std::set<DescriptionId> described;  // In the last segment, by transactions that have committed.
+  };
+  struct Stripes : std::array<Stripe, feed_stripes> {
+    void lock();
+    void unlock();
+  };
+
+  Stripes stripes_;
+  // It grows under the latch of the stripe that takes the place.
+  alignas(cache_line_bytes) std::atomic<uint64_t> end_ = 0;
+
+  // These change under all the stripes' latches, so any one will do for reading them.
+  alignas(cache_line_bytes) FeedPosition first_kept_{};
   bool is_wanted_ = false;
   bool is_paused_ = false;
-  std::deque<FeedPosition>
-      open_;  // Where each reservation begins, or `endless` once it has ended. The first has not.
-  uint64_t first_open_ = 0;  // The number of that one.
   std::deque<Segment> segments_;
   uint64_t segments_begun_ = 0;
-  std::set<DescriptionId> described_;  // In the last segment, by transactions that have committed.
   io::Event goes_on_;
 };
 

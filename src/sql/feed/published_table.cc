@@ -10,8 +10,8 @@
 #include "sql/catalog/search_path.h"
 #include "sql/catalog/user_type.h"
 #include "sql/expression/tree.h"
+#include "sql/feed/packed_change.h"
 #include "sql/types/codecs/big_endian.h"
-#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 namespace {
@@ -110,46 +110,36 @@ PublishedTable::PublishedTable(const Table& table, const TableDescription& descr
     : table_(table),
       description_(description.encode()),
       id_(DescriptionId{XXH3_64bits(description_.data(), description_.size())}),
-      is_identity_(identity_columns(table)) {
+      is_identity_(identity_columns(table)),
+      is_known_by_whole_row_(is_known_by_whole_row(table)) {
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 
-// A column's form is 't' for its text, 'n' for NULL, or 'u' for unchanged.
-template <typename FormOf>
-void PublishedTable::append_tuple(const Value* row, std::string& out, FormOf form_of) const {
-  static const TimeZone utc;
-  append_big_endian<uint16_t>(out, table_.columns.size());
-  for (size_t column = 0; column < table_.columns.size(); ++column) {
-    out += row[column].is_null() ? 'n' : form_of(column);
-    if (out.back() != 't') continue;
-    const size_t start = out.append(sizeof(uint32_t), '\0').size();
-    append_text(table_.columns[column].type, row[column], utc, out);
-    store(&out[start - sizeof(uint32_t)], htobe32(static_cast<uint32_t>(out.size() - start)));
-  }
-}
-
-void PublishedTable::append_message(const Value* old_row, const Value* new_row, std::string& out) const {
+void PublishedTable::append_change(const Value* old_row, const Value* new_row, std::string& out) const {
   const char action = action_of(old_row, new_row);
+  const std::span<const Column> columns = table_.columns;
   const auto is_kept = [&](size_t column) {
-    return action == 'U' && identical(table_.columns[column].type, old_row[column], new_row[column]);
+    return action == 'U' && identical(columns[column].type, old_row[column], new_row[column]);
   };
-  const bool is_whole = is_known_by_whole_row(table_);
-  bool needs_old_row = is_whole;
-  for (size_t column = 0; column < is_identity_.size() && !needs_old_row; ++column)
-    needs_old_row = is_identity_[column] && !is_kept(column);
-
   out += action;
-  append_big_endian<uint32_t>(out, static_cast<uint32_t>(table_.id));
-  if (old_row != nullptr && needs_old_row) {
-    out += is_whole ? 'O' : 'K';
-    append_tuple(old_row, out, [&](size_t column) { return is_identity_[column] ? 't' : 'n'; });
+  if (old_row != nullptr) {
+    bool needs_old_row = is_known_by_whole_row_;
+    for (size_t column = 0; column < columns.size() && !needs_old_row; ++column)
+      needs_old_row = is_identity_[column] && !is_kept(column);
+    if (needs_old_row) out += is_known_by_whole_row_ ? 'O' : 'K';
+    for (size_t column = 0; column < columns.size() && needs_old_row; ++column)
+      append_packed_column(columns[column].type, is_identity_[column] ? old_row[column] : Value::null(), out);
   }
   if (new_row == nullptr) return;
   out += 'N';
-  append_tuple(new_row, out, [&](size_t column) {
+  for (size_t column = 0; column < columns.size(); ++column) {
     const bool is_long = new_row[column].has_bytes() && new_row[column].bytes().size() >= least_omitted_bytes;
-    return is_long && !is_identity_[column] && is_kept(column) ? 'u' : 't';
-  });
+    if (is_long && !is_identity_[column] && is_kept(column)) {
+      out += static_cast<char>(PackedForm::unchanged);
+    } else {
+      append_packed_column(columns[column].type, new_row[column], out);
+    }
+  }
 }
 
 void fail_damaged_feed() {

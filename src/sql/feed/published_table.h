@@ -1,5 +1,5 @@
-// PublishedTable turns the changes of one table into messages of PostgreSQL's plugin pgoutput. It is part of
-// a plan, and immutable.
+// PublishedTable packs the changes of one table, to be sent as messages of PostgreSQL's plugin pgoutput. It
+// is part of a plan, and immutable.
 //   PT1. Whoever sends those messages needs no schema of their time. All else that it must know is in the
 //        table's description, which is stored beside them.
 #pragma once
@@ -50,16 +50,15 @@ class PublishedTable {
   static char action_of(const Value* old_row, const Value* new_row) {
     return old_row == nullptr ? 'I' : new_row == nullptr ? 'D' : 'U';
   }
-  void append_message(const Value* old_row, const Value* new_row, std::string& out) const;
+  // As in packed_change.h.
+  void append_change(const Value* old_row, const Value* new_row, std::string& out) const;
 
  private:
-  template <typename FormOf>
-  void append_tuple(const Value* row, std::string& out, FormOf form_of) const;
-
   const Table& table_;
   const std::string description_;
   const DescriptionId id_;
   const std::vector<bool> is_identity_;  // By column.
+  const bool is_known_by_whole_row_;
   std::string actions_;
 };
 

@@ -19,7 +19,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr io::Duration pause_when_caught_up = 5ms;
+constexpr io::Duration pause_when_caught_up = 10ms;
 constexpr io::Duration time_between_listens = 100ms;
 constexpr io::Duration time_between_keepalives = 10s;
 constexpr io::Duration patience_with_consumer = 60s;

@@ -1,13 +1,13 @@
 #include "sql/replication/feed_reader.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <endian.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/feed/packed_change.h"
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/interrupts.h"
 
@@ -18,6 +18,14 @@ constexpr size_t feed_batch_bytes = 512 * KiB;
 constexpr size_t most_known_tables = 4096;
 
 }  // namespace
+
+template <typename Append>
+void FeedReader::write_message(FeedPosition position, Append append) {
+  Encoder(batch_.messages).put(position).put(uint32_t{0});
+  const size_t start = batch_.messages.size();
+  append(batch_.messages);
+  store(&batch_.messages[start - sizeof(uint32_t)], static_cast<uint32_t>(batch_.messages.size() - start));
+}
 
 FeedReader::FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
                        std::vector<std::string> publications, FeedPosition start)
@@ -62,21 +70,28 @@ void FeedReader::read_segment(const FeedLog::Segment& segment, FeedPosition unti
   // The latest, since a commit that is settled need not be durable yet.
   view_.emplace(or_fail(transaction_.view(ViewPurpose::locking)));
   tree_ = segment.tree;
-  std::vector<std::unique_ptr<Cursor>> stripes;
+  struct Stripe {
+    FeedPosition next;  // The end of the piece at the cursor.
+    std::unique_ptr<Cursor> cursor;
+  };
+  std::vector<Stripe> stripes;
   for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
     const std::string begin = piece_key(stripe, FeedPosition{raw(scanned_) + 1});
     const std::string end = piece_key(stripe, FeedPosition{raw(until) + 1});
     auto cursor = std::make_unique<Cursor>(or_fail(view_->scan(tree_, {begin, end})));
-    if (or_fail(cursor->next())) stripes.push_back(std::move(cursor));
+    if (or_fail(cursor->next())) stripes.push_back({end_of_piece(cursor->key()), std::move(cursor)});
   }
   for (size_t bytes = 0; !stripes.empty();) {
     check_for_interrupts();
-    const auto first =
-        std::ranges::min_element(stripes, {}, [](const auto& cursor) { return end_of_piece(cursor->key()); });
-    Cursor& cursor = **first;
+    const auto first = std::ranges::min_element(stripes, {}, &Stripe::next);
+    Cursor& cursor = *first->cursor;
     bytes += cursor.value().size();
-    if (!take_piece(end_of_piece(cursor.key()), cursor.value()) || bytes >= feed_batch_bytes) return;
-    if (!or_fail(cursor.next())) stripes.erase(first);
+    if (!take_piece(first->next, cursor.value()) || bytes >= feed_batch_bytes) return;
+    if (or_fail(cursor.next())) {
+      first->next = end_of_piece(cursor.key());
+    } else {
+      stripes.erase(first);
+    }
   }
   scanned_ = until;
 }
@@ -129,7 +144,7 @@ void FeedReader::take_change(Bytes change) {
   if (!std::exchange(has_begun_, true)) add_begin();
   if (action != 'T' || message[1] != truncation_flags_) add_truncation();
   const auto& [id, announcements] = table.relation;
-  batch_.tables.emplace(id, table.whole);
+  batch_.tables.insert({id, table.whole});
   if (std::string& announced = announced_[id]; announced != announcements.back()) {
     for (const std::string& announcement : announcements) add_message({}, announcement);
     announced = announcements.back();
@@ -139,10 +154,9 @@ void FeedReader::take_change(Bytes change) {
     if (std::ranges::count(truncated_, id) == 0) truncated_.push_back(id);
     return;
   }
-  if (message.size() <= sizeof id) fail_damaged_feed();
-  add_message(position_, message);
-  // A partition's change may go by the name of its table.
-  store(&batch_.messages[batch_.messages.size() - message.size() + 1], htobe32(static_cast<uint32_t>(id)));
+  write_message(position_, [&](std::string& out) {
+    if (!append_unpacked_change(message, id, out)) fail_damaged_feed();
+  });
 }
 
 const FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
@@ -185,22 +199,24 @@ void FeedReader::add_truncation() {
 
 // The last byte of a transaction stands for its commit record.
 void FeedReader::add_begin() {
-  std::string message = "B";
-  append_big_endian<uint64_t>(message, raw(end_) - 1);
-  append_big_endian<int64_t>(message, header_.commit_time);
-  constexpr uint32_t first_ordinary_id = 3;
-  append_big_endian<uint32_t>(message,
-                              std::max(static_cast<uint32_t>(raw(end_) / sizeof header_), first_ordinary_id));
-  add_message(position_, message);
+  write_message(position_, [this](std::string& message) {
+    message += 'B';
+    append_big_endian<uint64_t>(message, raw(end_) - 1);
+    append_big_endian<int64_t>(message, header_.commit_time);
+    constexpr uint32_t first_ordinary_id = 3;
+    append_big_endian<uint32_t>(
+        message, std::max(static_cast<uint32_t>(raw(end_) / sizeof header_), first_ordinary_id));
+  });
 }
 
 void FeedReader::add_commit() {
   add_truncation();
-  std::string message{'C', '\0'};
-  append_big_endian<uint64_t>(message, raw(end_) - 1);
-  append_big_endian<uint64_t>(message, raw(end_));
-  append_big_endian<int64_t>(message, header_.commit_time);
-  add_message(end_, message);
+  write_message(end_, [this](std::string& message) {
+    message.append({'C', '\0'});
+    append_big_endian<uint64_t>(message, raw(end_) - 1);
+    append_big_endian<uint64_t>(message, raw(end_));
+    append_big_endian<int64_t>(message, header_.commit_time);
+  });
 }
 
 }  // namespace spillway::sql

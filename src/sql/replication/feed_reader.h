@@ -1,8 +1,7 @@
 // FeedReader reads the FeedLog for one consumer, and makes the messages of pgoutput from it. One task uses
 // it.
 //   FR1. It gives only durable transactions, whole and in the order of the log, and passes over none that has
-//   a
-//        change for one of the publications.
+//        a change for one of the publications.
 //   FR2. It holds no lock and no snapshot between its calls, so a slow consumer holds up nothing.
 #pragma once
 
@@ -46,6 +45,8 @@ class FeedReader {
   bool take_piece(FeedPosition end, Bytes value);
   void take_change(Bytes change);
   const KnownTable& table_described_by(DescriptionId id);
+  template <typename Append>
+  void write_message(FeedPosition position, Append append);
   void add_message(FeedPosition position, Bytes message);
   void add_truncation();
   void add_begin();

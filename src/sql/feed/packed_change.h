@@ -1,0 +1,29 @@
+// A change of a row as its commit stores it: the letter of the action, and for each row pgoutput's letter and
+// then the columns. Integers and times are kept as numbers, so a payment's changes take half the log that
+// their messages would, and it is the sender who spells them.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "sql/catalog/schema.h"
+#include "sql/types/value.h"
+
+namespace spillway::sql {
+
+// The first byte of a column. No row has such a letter.
+enum class PackedForm : char {
+  null = 'n',
+  unchanged = 'u',
+  text = 't',      // Its size follows as a varint.
+  natural = 'i',   // A varint follows, as for all the rest.
+  negative = 'm',  // Of its complement.
+  timestamp = 's',
+  timestamp_tz = 'z',
+};
+
+void append_packed_column(Type type, Value value, std::string& out);
+// Appends pgoutput's Insert, Update or Delete. False if the change is malformed.
+[[nodiscard]] bool append_unpacked_change(Bytes change, ObjectId relation, std::string& out);
+
+}  // namespace spillway::sql
