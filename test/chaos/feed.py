@@ -138,12 +138,25 @@ def read_final(connection):
     raise Lost("the feed has not come to its end")
 
 
-def check(history, final):
-    steps = [step for transaction in history for step in transaction.steps] + final["fed"]
-    fed = sorted({tuple(step[1:]) for step in steps if step[0] == "fed" and step[3:]})
-    tokens, stored = {token for _, token, _, _ in fed}, set(map(int, final["entries"]))
+def _fed_in(history, final_steps=()):
+    steps = [step for transaction in history for step in transaction.steps] + list(final_steps)
+    return sorted({tuple(step[1:]) for step in steps if step[0] == "fed" and step[3:]})
+
+
+def _violations(flaws):
+    return [Violation(kind, str(found)[:1000]) for kind, found in flaws.items() if found]
+
+
+def check_reads_alone(history, final_steps=()):
+    """What the consumer was told can be wrong by itself, whatever is stored in the end."""
+    fed = _fed_in(history, final_steps)
     chains = [[number for _, _, own, number in fed if own == chain] for chain in range(1, _CHAINS + 1)]
-    flaws = {"fed but not committed": tokens - stored, "committed but not fed": stored - tokens,
-             "position used twice": len(fed) - len({position for position, *_ in fed}),
-             "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))]}
-    return accounts.check(history, final) + [Violation(kind, str(found)[:1000]) for kind, found in flaws.items() if found]
+    return _violations({"position used twice": len(fed) - len({position for position, *_ in fed}),
+                        "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))],
+                        "gap in the feed": [gap for numbers in chains if (gap := set(range(1, max(numbers, default=0))) - set(numbers))]})
+
+
+def check(history, final):
+    tokens, stored = {token for _, token, _, _ in _fed_in(history, final["fed"])}, set(map(int, final["entries"]))
+    return (accounts.check(history, final) + check_reads_alone(history, final["fed"]) +
+            _violations({"fed but not committed": tokens - stored, "committed but not fed": stored - tokens}))

@@ -40,11 +40,11 @@ std::string row_values(Bytes body) {
 
 std::string frame(char type, Bytes body) { return type + with_length(body); }
 
-std::string startup_packet(std::string_view options) {
+std::string startup_packet(std::string_view value, std::string_view parameter) {
   std::string body;
   append_big_endian<uint32_t>(body, 3 << 16);
-  return with_length(body + terminated("user") + terminated("spillway") + terminated("options") +
-                     terminated(options) + '\0');
+  return with_length(body + terminated("user") + terminated("spillway") + terminated(parameter) +
+                     terminated(value) + '\0');
 }
 
 std::string query_message(std::string_view text) { return frame('Q', terminated(text)); }
@@ -78,18 +78,24 @@ TestClient::TestClient(io::Environment& environment, const io::Address& server)
 // The server may hang up before it has read everything. Then replies() tells.
 void TestClient::send(Bytes bytes) { socket_->write(bytes, io::no_deadline).ignore(); }
 
+Result<std::string> TestClient::next_message(io::Duration patience) {
+  std::string header(5, '\0');
+  RETURN_IF_ERROR(socket_->read_exactly(header, io::after(patience)));
+  std::string body(big_endian(load<uint32_t>(&header[1])) - sizeof(uint32_t), '\0');
+  RETURN_IF_ERROR(socket_->read_exactly(body, io::after(patience)));
+  return header.front() + std::move(body);
+}
+
 std::string TestClient::replies(io::Duration patience) {
   std::vector<std::string> summaries;
-  std::string header(5, '\0');
-  while (header.front() != 'Z') {
-    Status read = socket_->read_exactly(header, io::after(patience));
-    std::string body(read.ok() ? big_endian(load<uint32_t>(&header[1])) - sizeof(uint32_t) : 0, '\0');
-    if (read.ok()) read = socket_->read_exactly(body, io::after(patience));
-    if (!read.ok()) {
-      summaries.emplace_back(read.is(Code::timed_out) ? "silence" : "closed");
+  for (char type = 0; type != 'Z';) {
+    const Result<std::string> message = next_message(patience);
+    if (!message.ok()) {
+      summaries.emplace_back(message.status().is(Code::timed_out) ? "silence" : "closed");
       break;
     }
-    summaries.push_back(summarise(header.front(), body));
+    type = message->front();
+    summaries.push_back(summarise(type, Bytes(*message).substr(1)));
   }
   return fmt::to_string(fmt::join(summaries, " "));
 }
@@ -116,8 +122,8 @@ std::string TestClient::summarise(char type, Bytes body) {
   return {type};
 }
 
-std::string TestClient::log_in(std::string_view options) {
-  send(startup_packet(options));
+std::string TestClient::log_in(std::string_view value, std::string_view parameter) {
+  send(startup_packet(value, parameter));
   const std::string answer = replies();
   return answer.ends_with("Z(I)") ? "ready" : answer;
 }

@@ -10,7 +10,7 @@
 namespace spillway::pgwire {
 
 std::string frame(char type, Bytes body = {});
-std::string startup_packet(std::string_view options = "");
+std::string startup_packet(std::string_view value = "", std::string_view parameter = "options");
 std::string query_message(std::string_view text);
 std::string parse_message(std::string_view statement, std::string_view text);
 std::string bind_message(std::string_view portal, std::string_view statement,
@@ -27,20 +27,21 @@ class TestClient {
   explicit TestClient(std::unique_ptr<io::Socket> socket) : socket_(std::move(socket)) {}
 
   void send(Bytes bytes);
+  // Its type, and then its body.
+  Result<std::string> next_message(io::Duration patience);
   // The replies up to the next ReadyForQuery, in short: "T D(1,a) C(SELECT 1) Z(I)", "E(ERROR 42601)".
   // It ends in "closed" if the connection does, and in "silence" after `patience` without a byte.
   std::string replies(io::Duration patience = std::chrono::seconds(1));
+  std::string summarise(char type, Bytes body);  // One of those.
   // Every byte until the server hangs up or falls silent.
   std::string drain();
 
-  std::string log_in(std::string_view options = "");
+  std::string log_in(std::string_view value = "", std::string_view parameter = "options");
   std::string query(std::string_view text);
   // What to send, on another connection, to cancel this one's statement.
   std::string cancel_packet() const;
 
  private:
-  std::string summarise(char type, Bytes body);
-
   std::unique_ptr<io::Socket> socket_;
   std::string cancel_key_;
 };

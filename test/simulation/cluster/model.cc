@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <utility>
 
 namespace spillway::simulation {
 
@@ -122,6 +123,21 @@ void Model::check_snapshot(std::span<const RowRead> reads) {
       violate(
           fmt::format("Z4: a snapshot lacks what transaction {} did to {}, and has something that came later",
                       missing, to_string(read.row)));
+    }
+  }
+}
+
+void Model::show_fed(TransactionNumber number, const std::map<Row, int64_t>& amounts,
+                     std::map<Row, TransactionNumber>& copy) {
+  const auto is_written = [&](const auto& fed) { return amount_written(number, fed.first) == fed.second; };
+  if (amounts.empty() || !std::ranges::all_of(amounts, is_written) ||
+      amounts.size() != transactions_[number].writes.size())
+    return violate(fmt::format("Z6: the feed has other changes than transaction {} made", number));
+  show(number);
+  for (const auto& [row, write] : transactions_[number].writes) {
+    if (const TransactionNumber last = std::exchange(copy[row], number); last != write.replaced) {
+      violate(fmt::format("Z6: for {}, the feed has transaction {} after {}, and not after {}",
+                          to_string(row), number, last, write.replaced));
     }
   }
 }

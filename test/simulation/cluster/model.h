@@ -9,6 +9,8 @@
 //   Z4. A snapshot that has any part of a transaction has all of it, all that it read, and all that had been
 //       shown before it began. So a commit of unknown outcome is all or nothing, and real time orders them.
 //   Z5. Nothing that a shown serializable transaction read had been replaced when it asked to commit.
+//   Z6. The change feed shows whole transactions, each of which replaces just the versions that the consumer
+//       has. So it has no gap, and keeps their order (N7).
 #pragma once
 
 #include <cstdint>
@@ -68,6 +70,9 @@ class Model {
   void show_duplicate(Row row);
   // Each of the reads has been shown.
   void check_snapshot(std::span<const RowRead> reads);
+  // `copy` has the writer of each row as the feed's consumer knows it, and is brought up to date.
+  void show_fed(TransactionNumber number, const std::map<Row, int64_t>& amounts,
+                std::map<Row, TransactionNumber>& copy);
   // Call it after every row has been read once more.
   void check_serializability();
 

@@ -55,6 +55,14 @@ Status SqlClients::open() {
   RETURN_IF_ERROR(machine_.run([&] { return create_table(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return create_entries(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return create_families(session); }));
+  has_feed_ = session.random.chance(0.5);
+  if (has_feed_) {
+    // So low a limit makes the feed go through several segments.
+    for (const char* statement :
+         {"CREATE PUBLICATION books FOR TABLE wallets", "ALTER SYSTEM SET max_slot_wal_keep_size = '1MB'"})
+      RETURN_IF_ERROR(machine_.run([&] { return run(session, statement).status(); }));
+    machine_.start([this] { consume_the_feed(); });
+  }
   for (size_t count = 0; count < client_count; ++count) machine_.start([this] { work(); });
   for (size_t count = 0; count < 3; ++count) machine_.start([this] { change_families(); });
   for (size_t count = 0; count < 2; ++count) machine_.start([this] { read_from_standbys(); });
@@ -70,7 +78,8 @@ Status SqlClients::close_and_audit() {
   RETURN_IF_ERROR(machine_.run([&] { return audit_entries(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit_families(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit_standbys(); }));
-  return machine_.run([&] { return audit(session); });
+  RETURN_IF_ERROR(machine_.run([&] { return audit(session); }));
+  return has_feed_ ? machine_.run([&] { return audit_replica(session); }) : Status();
 }
 
 void SqlClients::work() {
@@ -94,7 +103,10 @@ Status SqlClients::connect(Session& session) {
     const io::Address address{nodes[session.node++ % nodes.size()]->name(),
                               session.is_on_standby ? Cluster::read_port : Cluster::client_port};
     Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
-    if (socket.ok() && session.connection.emplace(*std::move(socket)).log_in() == "ready") return {};
+    if (!socket.ok()) continue;
+    pgwire::TestClient& client = session.connection.emplace(*std::move(socket));
+    if ((session.replicates ? client.log_in("database", "replication") : client.log_in()) == "ready")
+      return {};
   }
   session.connection.reset();
   return error(Code::unavailable, "no node lets a client in");
@@ -150,8 +162,8 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
 }
 
 Result<SqlClients::Balances> SqlClients::read(Session& session, TransactionNumber reader,
-                                              const std::string& query, size_t count) {
-  const Moment asked_at = model_.now();
+                                              const std::string& query, size_t count, Replica* replica) {
+  const Moment asked_at = replica != nullptr ? replica->asked_at : model_.now();
   ASSIGN_OR_RETURN(const std::string replies, run(session, query, /*only_reads=*/reader == nobody));
   Balances balances;
   std::vector<RowRead> reads;
@@ -165,6 +177,7 @@ Result<SqlClients::Balances> SqlClients::read(Session& session, TransactionNumbe
     if (model_.amount_written(read.writer, read.row) != balance) break;
     model_.show_read(read);
     if (reader != nobody) model_.note_read(reader, read);
+    if (replica != nullptr) replica->writers[read.row] = read.writer;
     reads.push_back(read);
     balances[read.row.number] = balance;
   }

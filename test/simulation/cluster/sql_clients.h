@@ -2,7 +2,7 @@
 // the primary as libpq does, by trying each node. The Model judges what they are told, as it does for
 // tellers. In a second table, of entries, they change the schema beside their writes (migrations.cc). In two
 // more they add and remove parents and children (families.cc). Some only read, from the standbys
-// (standby_readers.cc).
+// (standby_readers.cc), and one follows the wallets' change feed (feed_consumer.cc).
 #pragma once
 
 #include <map>
@@ -39,8 +39,16 @@ class SqlClients {
     bool is_bulk = false;       // Its present transaction: see throttling.h.
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
     bool is_on_standby = false;
+    bool replicates = false;
   };
   using Balances = std::map<uint32_t, int64_t>;
+  // What the feed's consumer has made of a slot.
+  struct Replica {
+    Moment asked_at = 0;  // For the slot, and so for the snapshot of the first copy.
+    uint64_t position = 0;
+    std::map<Row, TransactionNumber> writers = {};
+    std::map<uint64_t, TransactionNumber> fed = {};  // By their ends.
+  };
 
   void work();
   Status connect(Session& session);
@@ -49,8 +57,9 @@ class SqlClients {
   Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false,
                           std::string_view fair_error = "none", Bytes messages = {});
   // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
-  // reads.
-  Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count);
+  // reads. With a replica, it is that one's first copy.
+  Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count,
+                        Replica* replica = nullptr);
   Status commit(Session& session, TransactionNumber number, const std::string& statements,
                 Bytes messages = {});
 
@@ -75,6 +84,13 @@ class SqlClients {
   Status read_twice(Session& session);
   Status audit_standbys();
 
+  void consume_the_feed();
+  Status copy_wallets(Session& session);
+  Status follow_slot(Session& session);
+  Status check_slot_is_lost(Session& session);
+  void take_fed_transaction(uint64_t end, const std::vector<std::string>& updates);
+  Status audit_replica(Session& session);
+
   const Setup& setup_;
   Cluster& cluster_;
   Bank& bank_;
@@ -85,6 +101,8 @@ class SqlClients {
   size_t throttled_statements_ = 0;
   size_t changes_to_wallets_ = 0;  // Open transactions that alter that table.
   io::Event is_migrating_;
+  bool has_feed_ = false;
+  std::optional<Replica> replica_;
 };
 
 }  // namespace spillway::simulation
