@@ -22,7 +22,7 @@ Without the revocation a reader could get a wrong answer and not only an error: 
 
 ## An audit on a shared pool
 
-`bench/standby_reads audit` alternates between audits on the standby and pauses, ten times within one run of the main job flat out. There were two memory nodes in a pool.
+`bench/readers audit` alternates between audits on the standby and pauses, ten times within one run of the main job flat out. There were two memory nodes in a pool.
 
 | | Payments beside an audit | The audit, s |
 |---|---|---|
