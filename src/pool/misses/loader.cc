@@ -25,6 +25,7 @@ constexpr io::Duration least_storage_patience = std::chrono::milliseconds(100);
 // A copy from storage is dear, so it waits a moment for a frame. No longer, since a slice cannot leave while
 // it is being widened, and such slices may be all that there is (L5).
 constexpr io::Duration frame_patience = std::chrono::milliseconds(100);
+constexpr io::Duration forwarder_patience = std::chrono::milliseconds(20);
 
 // Keeps the codes that mean something else to a transaction from reaching it.
 Status explain(PageId id, const Status& failed_read) {
@@ -121,6 +122,17 @@ Status Loader::await_frame(PinnedPage& pinned, io::Deadline deadline) {
   return {};
 }
 
+// L7.
+Status Loader::let_the_forwarder_keep_up(io::Deadline deadline) {
+  const auto is_far_behind = [this] {
+    return evictor_.forwarded() + tail_.capacity_bytes() / 2 < tail_.end();
+  };
+  if (!is_far_behind() || !io::is_long_work() || !remote_.has_members()) return {};
+  const io::Deadline end = std::min(deadline, io::after(forwarder_patience));
+  while (is_far_behind() && io::now() < end) RETURN_IF_ERROR(io::sleep_for(std::chrono::milliseconds(1)));
+  return {};
+}
+
 Status Loader::create(PageId id, io::Deadline deadline) {
   RETURN_IF_ERROR(versions_.learn_ahead(id, deadline));
   versions_.note_in_use(id);
@@ -129,6 +141,7 @@ Status Loader::create(PageId id, io::Deadline deadline) {
     return entry.residence.is_resident() && !Frame::of(*entry.residence.page()).is_small();
   };
   if (const std::shared_lock lock(entry.latch); has_whole_frame()) return {};
+  RETURN_IF_ERROR(let_the_forwarder_keep_up(deadline));
   ASSIGN_OR_RETURN(Frame* const frame, evictor_.take_frame(deadline));
   const std::lock_guard lock(entry.latch);
   if (has_whole_frame()) {

@@ -11,6 +11,8 @@
 //       and a crowd that each want more of one would otherwise hold all frames, and wait for ever.
 //   L6. On a standby, replay changes pages that are absent, and so also those that are being fetched. A whole
 //       copy that it has overtaken is rolled forward, under the latch. One that is ahead of it waits.
+//   L7. Long work waits a moment for each new page while the log's tail is about to overtake the forwarder.
+//       The memory nodes would never get those pages, and nobody would know until each was missed.
 #pragma once
 
 #include <mutex>
@@ -75,6 +77,7 @@ class Loader {
   // False if there is no frame.
   bool load_freed(PageId id);
   Status await_frame(PinnedPage& pinned, io::Deadline deadline);
+  Status let_the_forwarder_keep_up(io::Deadline deadline);
   void prefetch_if_missing(PageFetch& fetch);
   void learn_and_read_ahead(PageId id, io::Instant queued_at);
   FetchTag tag_for_this_worker(RootId sighted_in, Arrivals* arrivals);
