@@ -40,6 +40,27 @@ Workers beyond six do not make a plain sum faster. What remains is mostly moving
 
 Beside 40,000 transactions a second, audits raised the p99 from 10 to 16 ms at a quarter of the size, and in one run on the standard rig from 74 to 196 ms.
 
+## Why the standard rig's audit still took 5 s
+
+It was neither GROUP BY nor the primary. There were two causes.
+
+**A load lost its remote copies.** The first audit read 160,000 pages from storage and took 10 s, and the second took 2. A load let the log's tail overtake the forwarder, so
+the memory nodes never got those pages, and the directory did not know. We reproduced that with all memory nodes on one core: 222 MB went unsent, and the audit read 15,000 pages from storage.
+Long work now waits for the forwarder before it takes a new page.
+
+**The memory nodes' four cores.** A page costs a node 12 us there, about half of it in the kernel, and the audit scans each table twice at once. So we tried convoys again, and this time a leader waits until its follower is within 1,000 leaves.
+Each cell is two runs on one load.
+
+| | The audit, s | Pages fetched, thousands |
+|---|---|---|
+| Bursts of fetches that skip the links' beat | 2.66, 2.68 | 632 |
+| The same, and convoys | 1.98, 1.89 | 433 |
+| The same, and 32 pages under way on a link in place of 16. Beside payments it raised their p99 from 6 to 10 ms | 1.93, 1.89 | 428 |
+| Convoys, and no bursts | 2.01, 1.96 | 454 |
+| **Convoys, and bursts on the beat** | 1.82, 1.83 | 436 |
+
+We had guessed that the beat and the small window held scans back, and they do not. Checking an unchanged page by its own checksum, in place of its blocks', halved that step in the profile, but gained nothing that the clock could tell.
+
 ## Old snapshots
 
 The limit rose to 256 GiB. That called for three more changes. The file gives back at once what nobody needs. A full disk fails only the oldest snapshot, where it

@@ -30,8 +30,22 @@ Without the revocation a reader could get a wrong answer and not only an error: 
 | It spreads a scan's fetches, 80 us a page on each node | 97% | 2.5 |
 | It has its own pool, and no pace | 95% | 0.8 |
 
-The last row shares only the machine with the primary, so about 5% is what the method cannot tell apart. No other pace was tried. The pause is in the standby's outbox and not on the node, where it would also
+The last row shares only the machine with the primary, so about 5% is what the method cannot tell apart. The pause is in the standby's outbox and not on the node, where it would also
 hold up the standby's key reads. Separate runs with and without audits, which we tried first, varied from 50,000 to 84,000 a second and showed nothing.
+
+### On the standard rig
+
+There the standby shares four cores with the keepers, and 16 memory nodes at that pace would send it 3 GiB a second. We guessed that it should move to the clients' cores.
+That was wrong: it then scans faster and costs more. What helped was a pause that grows with the link's round trip, so that a scan backs off from a busy machine.
+Each row is three pairs of turns, in this order on one load. By the last, the rate without an audit had fallen to half, for a reason that we did not find.
+
+| The standby's cores | Round trips in a pause | Payments beside an audit | Without it, thousands a second | The audit, GiB a second |
+|---|---|---|---|---|
+| The keepers' | 4 | 92% | 256 | 0.46 |
+| The clients' | 4 | 76% | 264 | 0.95 |
+| The clients' | 12 | 84% | 282 | 0.35 |
+| Both | 12 | 85% | 282 | 0.36 |
+| **The keepers'** | **12** | 97% | 143 | 0.21 |
 
 ## How it was checked
 
