@@ -52,11 +52,14 @@ bool PageLatch::try_lock() {
   return is_free;
 }
 
+// Each look takes the line from the holder, who needs it back to unlock.
 bool PageLatch::keep_trying_to_lock() {
-  constexpr int most_steps = 300;
-  for (int step = 0; step < most_steps; ++step) {
+  constexpr int most_steps = 1000;
+  constexpr int longest_pause = 8;
+  for (int steps = 0, pause = 2; steps < most_steps;
+       steps += pause, pause = std::min(2 * pause, longest_pause)) {
     if ((state_.load(std::memory_order_relaxed) & ~favour) == 0 && try_lock()) return true;
-    relax_processor();
+    for (int step = 0; step < pause; ++step) relax_processor();
   }
   return false;
 }
@@ -77,10 +80,7 @@ void PageLatch::lock_slowly() {
 
 void PageLatch::lock_shared_slowly() {
   Backoff backoff;
-  do {
-    state_.fetch_sub(1, std::memory_order_relaxed);
-    while ((state_.load(std::memory_order_relaxed) & writer) != 0) backoff.pause();
-  } while ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0);
+  while (!try_lock_shared()) backoff.pause();
 }
 
 }  // namespace spillway::pool

@@ -31,7 +31,7 @@ class PageLatch {
   void unlock() { CHECK((state_.fetch_sub(writer, std::memory_order_release) & writer) != 0); }
 
   void lock_shared() {
-    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) != 0) [[unlikely]] {
+    if (!try_lock_shared()) [[unlikely]] {
       lock_shared_slowly();
     }
   }
@@ -53,6 +53,13 @@ class PageLatch {
   bool try_lock_unfavoured() {
     uint32_t idle = 0;
     return state_.compare_exchange_strong(idle, writer, std::memory_order_acquire);
+  }
+  // It looks first, since counting itself in and out again would take the line from the writer twice.
+  bool try_lock_shared() {
+    if ((state_.load(std::memory_order_relaxed) & writer) != 0) return false;
+    if ((state_.fetch_add(1, std::memory_order_acquire) & writer) == 0) return true;
+    state_.fetch_sub(1, std::memory_order_relaxed);
+    return false;
   }
   bool keep_trying_to_lock();
   void lock_slowly();
