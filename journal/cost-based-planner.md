@@ -76,7 +76,8 @@ too.
 
 ## What is still slower
 
-- `state IN (a, b) AND state = c` is not seen to be empty: 104 ms against 10.
+[A later search](planner-cliffs.md) found more.
+
 - An index's range is not intersected with another's.
 - A join runs on one core. The largest took 2.5 times as long as PostgreSQL's on three.
 - Choosing between a scan in order and a sort remains a bet where matches are rare and lie together.

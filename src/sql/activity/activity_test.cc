@@ -12,6 +12,7 @@ TEST(Activity, PagesCountForTheTaskThatUsedThem) {
     TestSession holder(engine);
     TestSession waiter(engine);
     holder.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)");
+    holder.must("SET enable_seqscan = off");
     holder.must("BEGIN; DELETE FROM t WHERE id = 1");
     waiter.start_blocked("SELECT FROM t WHERE id = 1 FOR UPDATE");
     const PageReads before = PageReads::current();

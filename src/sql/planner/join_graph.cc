@@ -129,6 +129,16 @@ class GraphBuilder {
     }
   }
 
+  void note_contradicting_flags() {
+    std::map<Slot, bool> flags;
+    for (const JoinCondition& condition : graph_.conditions) {
+      const bool truth = condition.test->kind != ExpressionKind::logical_not;
+      const Expression& flag = truth ? *condition.test : condition.test->argument(0);
+      if (flag.kind == ExpressionKind::column && flags.emplace(flag.index, truth).first->second != truth)
+        graph_.gate.push_back(make_constant(TypeId::boolean, Value::of_bool(false), planner_.arena()));
+    }
+  }
+
   void spread_over_equal_columns(std::span<const OrderKey> order) {
     std::vector<Conditions> sets;
     const auto set_of = [&](const Expression* column) {
@@ -371,6 +381,7 @@ JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, const RowRe
     return true;
   });
   builder.note_fixed_values();
+  builder.note_contradicting_flags();
   if (parts.size() <= 1) return;
   builder.spread_over_equal_columns(request.order);
   builder.let_semi_joins_lead();

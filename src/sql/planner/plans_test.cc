@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "sql/executor/workspace.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -89,6 +90,8 @@ TEST(Plans, AStatementAboutFewRowsReadsFewRows) {
             "SELECT * FROM both_ways WHERE shop = 7",
             "SELECT * FROM both_ways ORDER BY id DESC LIMIT 5",
             "SELECT max(id) FROM both_ways",
+            "SELECT * FROM (SELECT *, cents > 5 AS big FROM payout) p WHERE big AND NOT big",
+            "SELECT * FROM payout p JOIN shop s ON s.id = p.id ORDER BY p.id DESC LIMIT 5",
             "SELECT * FROM payout WHERE (1 = 1 OR cents = 1) AND (7 IS NULL OR shop = 7)",
             "SELECT * FROM payout WHERE shop = coalesce(7, shop)",
             "SELECT * FROM payout WHERE NOT (shop <> 7 OR cents IS NULL)",
@@ -168,6 +171,32 @@ TEST(Plans, APreparedStatementFollowsTheGrowthOfItsTableAndItsParameters) {
   });
 }
 
+TEST(Plans, NewVariantsTakeThePlaceOfOldOnes) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must(payouts);
+    const VariantBudget& budget = *(*engine).workspace().variant_budget();
+    std::vector<std::shared_ptr<Statement>> statements;
+    for (int i = 0; i < 60; ++i) {
+      const auto& statement = statements.emplace_back(sql.prepare(fmt::format(
+          "SELECT count(*) FROM payout WHERE shop = {} AND state = '{}'", i, std::string(200 * KiB, 'x'))));
+      ASSERT_EQ(sql.call(statement), "0");
+      ASSERT_EQ(budget.holders.back(), statement->plan().variants.get());
+    }
+    EXPECT_LE(budget.bytes, 16 * MiB);
+    EXPECT_LT(budget.holders.size(), statements.size());
+  });
+}
+
+TEST(Plans, AHashTableBeyondTheProcessorsCachesGivesEveryMatch) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    EXPECT_EQ(sql("SELECT count(*), count(b), sum(b - 2 * a) FROM generate_series(1, 40000) a LEFT JOIN "
+                  "generate_series(2, 60001) b ON b / 2 = a"),
+              "70000|60000|30000");
+  });
+}
+
 TEST(Plans, AStatementByKeyHasNoVariants) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
@@ -234,6 +263,26 @@ TEST(Plans, WhatIsVolatileOrGuardedOrLocksRunsAsItWasWritten) {
     TestSession other(engine);
     sql.must("BEGIN; SELECT * FROM (SELECT id FROM shop WHERE id < 5 FOR UPDATE) s WHERE id = 1");
     EXPECT_EQ(other("SELECT id FROM shop WHERE id = 3 FOR UPDATE NOWAIT"), "55P03");
+  });
+}
+
+TEST(Plans, ARowBesideALeftJoinIsJudgedAgainAfterAWait) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    TestSession waiter(engine);
+    sql.must(payouts);
+    sql.must("INSERT INTO payout VALUES (1, 'new', now(), 1, false, 5); INSERT INTO shop VALUES (1, 'one')");
+    for (const auto& [change, answer] :
+         {std::pair("cents = 6", "6|one"), {"shop = 2", "40001"}, {"cents = 0", ""}}) {
+      sql.must(fmt::format("BEGIN; UPDATE payout SET {}", change));
+      waiter.must("BEGIN");
+      waiter.start_blocked(
+          "SELECT cents, name FROM payout p JOIN (VALUES (0)) v (low) ON cents > low LEFT JOIN shop s ON "
+          "s.id = shop FOR UPDATE OF p");
+      sql.must("COMMIT");
+      EXPECT_EQ(waiter.finish(), answer);
+      waiter.must("ROLLBACK");
+    }
   });
 }
 

@@ -78,6 +78,8 @@ class Engine {
 
   const ActivityMonitor& monitor() const { return *monitor_; }
 
+  Workspace& workspace() const { return *workspace_; }
+
  private:
   friend class Session;
 
