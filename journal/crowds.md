@@ -54,6 +54,8 @@ lock bounds the rate, and is held for a round trip that each open transaction le
 5,000 clients with pipelines kept 99% and 102% of the rate of 512 while that was about 66,000 a second. After other changes had raised it to 88,000 they kept only 73% and 82%, in the
 run of the last row. The cause of that gap was not found.
 
+Six later runs of the overload with the timeout kept 80%, 70%, 81%, 90%, 74% and 85%. Their goodput was steady, at 27,000 to 31,000, and the rate of 256 clients moved between 31,000 and 40,000.
+
 Refusing those who have waited for longer than their timeout was not built. A refusal costs a round trip of the worker's time, and a wait costs none.
 
 ## Queues

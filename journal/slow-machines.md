@@ -17,6 +17,9 @@ One that ran a tenth of the time did 14% of the load, kept its lease, and was ca
 Late timers on workers that have hardly run are only the suspicion that starts a trial. With SIGSTOP for nine tenths of each 20, 100 and 400 ms,
 `test/operations/test_slow_machines.py` took 8.1, 8.1 and 10.2 s from the cluster's start to its being healthy again, on a busy machine. Quotas and real neighbours were not tried.
 
+The standby first had to get half of the processor. On a machine with four or five runnable threads for each core it gets about that, so only 2 of 6 tries ended within 15 s.
+Now it need only not crawl itself, and still do three times as well as the primary. Then 9 of 9 took 6 to 7 s, with 41 to 83% for the standby, though the machine was a little less busy.
+
 It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so only the policy has unit tests.
 
 ## A memory node that flaps

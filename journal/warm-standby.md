@@ -5,7 +5,7 @@
 Storage can stand in for two memory nodes of 16, and a zone holds five. On the slow-motion rig, with one pool over three zones and half as much memory again as the scale
 gives, killing the primary's zone left 23% of the load. After 35 s, which stand for 25 minutes, it was 69%, and payments were 23 s late. The successor had read 38,454 pages from storage.
 
-All figures here are from single runs on 12 cores that every node and the client shared, with the disks in RAM. [performance.md](../docs/performance.md#losing-a-zone) has the present ones.
+Up to [the standard rig](#on-the-standard-rig), all figures here are from single runs on 12 cores that every node and the client shared, with the disks in RAM. [performance.md](../docs/performance.md#losing-a-zone) has the present ones.
 
 ## The options
 
@@ -57,9 +57,77 @@ so three times that is not yet reached.
 ## How it was checked
 
 The cluster's simulation deals database and memory nodes out to zones, and loses them. It finds a takeover that does not catch up at seed 3, and a page that is not rolled forward at seed 24.
-It has not been run on separate machines.
+
+## On the standard rig
+
+The slow-motion rig has idle cores, and hid two things. On `953b75c1` and 32 quiet cores, the cluster of three zones did 211,000 and 219,000 transactions a second flat out,
+and 147,000 and 153,000 within 10 ms. Kills of the primary's zone at 110,000, 131,000, 164,000 and 197,000 a second delayed payments by 1.7, 1.2, 0.6 and 0.9 s. So the
+load was not what made some slow.
+
+### etcd's leader dies with the zone
+
+The standby's claim then waits for an election or a timeout, and a random delay follows. But the only standby of a primary that it has just seen vanish has no rival, so it now gives its claim 0.1 s.
+Shorter timeouts for etcd would have hurt every other call on a long link. These are the seconds until the successor led, at 2,000 a second on overloaded cores:
+
+| The primary's zone | Before | The only standby does not wait |
+|---|---|---|
+| Is killed | 0.79, 1.33, 0.47, 0.57 | 0.40 to 0.51, six times |
+| Falls silent | 1.75, 1.23, 2.19 | 0.99 to 1.15, five times, and once 2.23 |
+
+Crossing 2 s costs much more: clients that give up then are refused by the standby, and spend another 2 s on the silent host. That fits the 4.2 s of the standard rig.
+The 2.23 s fit a poll in which one keeper had given the writer up and the other had not. It waited 0.7 s for the silent third, and the standby then added its grace of 0.5 s.
+Such a poll is now repeated after 0.1 s. A simulated test provokes that case, and fails without the change.
+
+### Warming up starved the primary's pool
+
+At 5,000 pages a second for each node, p99 was 475 ms in the median second of the refill, and 1,458 ms in the worst. The 32 memory nodes of both pools share four cores there.
+We imitated that with 16 on two cores, at scale 2048 and 45,000 a second, where p99 is about 9 ms with nothing going on.
+
+| The standby's refill | p99 in the worst second, ms | Warm after, s |
+|---|---|---|
+| At the fixed pace | 565, 565, 623, 705, 320 | 3 to 5 |
+| One batch at a time | 37 | Over 18 |
+| **A window that grows while a batch takes under 1.25 times as long as one alone** | 53, 57, 34 | 5 to 9 |
+| The same with 1.1 times | 25 | 10 |
+| The same with 1.25 times, and batches of 8 pages instead of 32 | 348, 406 | 4 to 5 |
+
+With the window, the typical second has 20 to 27 ms, so **the aim of 10 ms is still missed** on shared cores. Even one batch at a time leaves 15 ms. A lower fixed pace would take hours
+on machines that have room. We expected small batches to be gentler. Probably the round trip then makes up most of their time, so that a quarter more allows a long queue. The same may
+hold between regions, where the fixed pace remains as a cap. Using the window for a planned restart too made no difference that we could measure.
+
+A planned restart read 0, 0, 0, 1 and 0 pages from storage under light load, but 495 on the standard rig, and 2 to 604 on the shared cores. We take those for fetches
+that were raced against storage because a node was 20 ms late, but did not count them apart.
+
+### Following, measured again
+
+Freezing the standby for single seconds on the standard rig saved the primary 0.4% of its CPU time at 115,000 a second and 6% flat out, and the storage nodes 9%. But there the standby runs on
+the storage nodes' cores, and its pool on those of the primary's. With cores of their own, at 50,000 a second, a transaction cost the three storage nodes 16.2 us with it and 16.9 without, and
+the primary 55.7 and 58.6. The keeper that it read from took 0.4 us more than its peers, which is under 3% of the three.
+
+After 19 s frozen, a standby caught up at 230 to 270 MB/s, fetching included. That is over ten times the 21 MB/s of payments flat out, but only about 2.4 times the 105 MB/s of a load.
+Applying alone ran at 570 to 950 MB/s. So we guessed that reading ahead would gain a third. It gave 226 and 277 MB/s against 270 and 233, and the commit
+"Fetch a standby's next batch of log while it applies the last" was reverted.
 
 ## On separate machines
 
 **The question.** Does the takeover stay warm with at least 25 GiB, when the primary's zone loses power behind a real partition? One machine cannot say: it has no room
 for two such pools and three copies, a frozen process still acknowledges packets, and all zones share its cores. The smallest cluster that holds the data has 18 machines.
+
+**The answer is yes.** Two zones had a database machine of 8 cores with 1 GiB of cache, and three memory machines with 12 GiB each. All three had a keeper with a member of etcd, and two more stores.
+The ledger had 27.1 GiB, and 1,000 clients offered 30,000 transactions a second for 7 minutes. The guests' network is a tunnel with a round trip of 2 ms, and p99 was 21 ms before any fault.
+Each zone was cut off, and its processes were killed a second later. The storage nodes' unsynced writes were not dropped. The build had the short claim and, for the refill, the window.
+
+| | The primary's zone is lost | It has returned, and the other is lost |
+|---|---|---|
+| The successor leads after | 1.6 s | 1.2 s |
+| The longest delay, with clients that give up after 2 s | 2.5 s | 2.1 s |
+| Its misses that went to storage | 3,315 of 1.6 million, in 28 s | 1,743 of 2.5 million, in 43 s |
+| The clients had caught up after | Over 20 s | 5 s |
+
+The books balanced, and the 10,205,559 payments that had been added were exactly those acknowledged.
+
+The first successor had hardly any rate to spare. When we looked, after the refill, its machine was losing 48% of its time to other guests, and p99 reached 2.7 s with nothing going on.
+So this run cannot say what the refill costs: p99 was 78 ms in its median second, and 2.8 s in the worst.
+
+**At 1.5 TB.** A takeover passes the directory on and reads no page, so its time should not grow. The refill moved 1.78 million pages in about 210 s, which is 2,800 a second for each
+memory node. With 16 of them, 92 million pages would take about 35 minutes. A second zone must not be lost in that time, or the successor is cold.
