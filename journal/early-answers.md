@@ -24,3 +24,18 @@ void (G6 in `src/txn/engine/gate.h`). A foreign key's check uses no column, only
 
 An UPDATE was already [answered early](hot-rows-over-round-trips.md), but the next statement paid for it. Now only a read that might meet that row does,
 and not even that if it uses columns that the UPDATE would have left the same had it started from the durable version (G3). COMMIT waits for everything.
+
+## What it gained
+
+Eight warehouses, with the client and all nodes on twelve cores of a busy machine. Each figure is one run of 6 s, in transactions a second.
+
+| READ COMMITTED | 16 clients | 64 clients |
+|---|---|---|
+| Before, twice | 2,738 and 3,081 | 3,459 and 3,604 |
+| After, twice | 3,243 and 2,822 | 4,060 and 3,758 |
+| PostgreSQL, beside the latter | 2,921 and 3,175 | 2,312 and 2,995 |
+
+At REPEATABLE READ, which is sysbench's default, it was 2,353 and 3,648 against 3,085 and 2,546. So the gain is about a tenth with 64 clients and within the noise
+with 16, and **twice PostgreSQL's rate is not reached.** The queue for the warehouse is still most of the statements' time. What its holder now waits for is
+round trips, and a district that a new order keeps over some forty of them. The client alone takes as much processor time as the primary. Workers that spin did not
+help (3,079 and 4,072). More warehouses were not tried.
