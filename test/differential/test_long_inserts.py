@@ -15,7 +15,7 @@ def test_a_long_list_of_values_means_the_same(twins, seed):
     for _ in range(200):
         form = random.choice(FORMS)
         rows = [[random.choice(NUMBERS), random.choice(TEXTS), form.format(random.randrange(9))] for _ in range(80)]
-        if random.random() < 0.5:
+        if random.random() < 0.5 and form != "-{}::text":  # Of two errors, either may be reported.
             random.choice([rows[0], rows[-1], random.choice(rows)])[random.randrange(3)] = random.choice(ODD)
         listed = random.choice([",", " /* ) */, ", ", -- '\n"]).join(f"({', '.join(row)})" for row in rows)
         accepted += not twins.check(f"INSERT INTO t VALUES {listed} {random.choice(['', '', 'LIMIT 3'])} RETURNING *").sqlstate

@@ -104,18 +104,8 @@ Stmt Transformer::object_statement(const RawNode& node) {
       return make<Stmt>(
           ast::AlterObjectStmt{type, any_name(*raw.object), Property::owner, role_name(raw.newowner), false});
     }
-    case PG_QUERY__NODE__NODE_REINDEX_STMT: {
-      const PgQuery__ReindexStmt& raw = *node.reindex_stmt;
-      const ast::List<ast::Option> given = options(nodes(raw.params, raw.n_params));
-      reject(raw.relation == nullptr, "REINDEX of a schema or a database");
-      reject(
-          std::ranges::any_of(
-              given, [](const ast::Option& option) { return option.name != "concurrently" || option.value; }),
-          "REINDEX with options");
-      return make<Stmt>(ast::ReindexStmt{table_name(*raw.relation),
-                                         raw.kind == PG_QUERY__REINDEX_OBJECT_TYPE__REINDEX_OBJECT_TABLE,
-                                         !given.empty()});
-    }
+    case PG_QUERY__NODE__NODE_REINDEX_STMT:
+      return reindex(*node.reindex_stmt);
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT: {
       const PgQuery__CreateSeqStmt& raw = *node.create_seq_stmt;
       return make<Stmt>(ast::CreateSequenceStmt{new_relation_name(*raw.sequence),
@@ -160,6 +150,17 @@ Stmt Transformer::object_statement(const RawNode& node) {
       into_ = into_clause_of(node);
       return into_ == nullptr ? data_statement(node, "") : make<Stmt>(create_table_as(*into_, node, false));
   }
+}
+
+Stmt Transformer::reindex(const PgQuery__ReindexStmt& raw) {
+  const ast::List<ast::Option> given = options(nodes(raw.params, raw.n_params));
+  reject(raw.relation == nullptr, "REINDEX of a schema or a database");
+  reject(std::ranges::any_of(
+             given, [](const ast::Option& option) { return option.name != "concurrently" || option.value; }),
+         "REINDEX with options");
+  return make<Stmt>(ast::ReindexStmt{table_name(*raw.relation),
+                                     raw.kind == PG_QUERY__REINDEX_OBJECT_TYPE__REINDEX_OBJECT_TABLE,
+                                     !given.empty()});
 }
 
 Stmt Transformer::type_statement(const RawNode& node) {

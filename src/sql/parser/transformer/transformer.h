@@ -103,6 +103,7 @@ class Transformer {
   ast::Stmt type_statement(const RawNode& node);
   ast::Stmt rename(const PgQuery__RenameStmt& raw);
   ast::DropStmt drop(const PgQuery__DropStmt& raw);
+  ast::Stmt reindex(const PgQuery__ReindexStmt& raw);
   ast::RuleStmt create_rule(const PgQuery__RuleStmt& raw);
   ast::CreateViewStmt create_view(const PgQuery__ViewStmt& raw);
   ast::CreateTableAsStmt create_table_as(const PgQuery__IntoClause& into, const RawNode& query,
