@@ -57,7 +57,7 @@ GRAMMAR = {
     "F": ["t", "({Q}) t", "LATERAL ({Q}) t (a)", "(VALUES <(#)|,>) t (a)", "(VALUES ({N})) t (a)", "{F} CROSS JOIN (SELECT) x@",
           "{F} LEFT JOIN t x@ USING (a)", "t x@ JOIN {F} ON true", "({F} NATURAL JOIN t x@)", "t <JOIN t x# USING (a)| >",
           "t JOIN wide USING (<a|,>)", "t, <t x#|,>", "t (a, <x#|,>)", "generate_series(1, {N}) t (a)",
-          "ROWS FROM (<unnest(ARRAY[1])|,>) t (a)", "unnest(<ARRAY[1]|,>) t (a)", "abs(1) t (<x# int|,>)",
+          "ROWS FROM (<unnest(ARRAY[1])|,>) t (a)", "unnest(<ARRAY[1]|,>) t (a)", "json_to_record(NULL) t (<x# int|,>)",
           "t TABLESAMPLE system (<1|,>)"],
     "Q": ["SELECT a FROM t", "({Q})", "SELECT {N} AS a FROM t", "SELECT a FROM {F}", "SELECT a FROM t WHERE {B}",
           "{Q} UNION SELECT u.a FROM t, t u", "{Q} UNION ALL SELECT (SELECT a FROM t)",
