@@ -51,6 +51,13 @@ class JoinBuilder {
     return joined;
   }
 
+  // LR6 in operators/row_lock.h.
+  [[gnu::noinline]] Joined read_ahead_of_locks(Joined joined) const {
+    if (target_ && target_->takes_any_order && !joined.has_one_row)
+      joined.root = with_read_ahead(std::move(joined.root), from_.used_slots(~RelationSet{0}));
+    return joined;
+  }
+
  private:
   // The outer side's order holds, or the inner side's if there is only one outer row.
   [[gnu::noinline]] void join(Joined& outer, RelationSet outer_members, Joined& inner,
@@ -208,8 +215,9 @@ class JoinBuilder {
 
 Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& planner,
                   std::optional<JoinTarget> target) {
-  return JoinBuilder(from, planner, target)
-      .build(JoinGraph(from, from.group(), request, planner), request, {});
+  JoinBuilder builder(from, planner, target);
+  return builder.read_ahead_of_locks(
+      builder.build(JoinGraph(from, from.group(), request, planner), request, {}));
 }
 
 Estimate estimate_joins(const FromClause& from, const RowRequest& request, Planner& planner) {

@@ -47,7 +47,7 @@ class LookaheadRows final : public Rows {
     if (taken_ == batch_.size()) {
       if (sorts_ && !last_read_.empty())
         unpack_slots(std::exchange(last_read_, {}), plan_.slots, execution_.frame());
-      if (has_more_input_ && large_table() == nullptr &&
+      if (has_more_input_ && !plan_.targets.empty() && large_table() == nullptr &&
           std::ranges::all_of(plan_.targets, [&](const LookaheadTarget& target) {
             return is_hashed(target) || target.hint.is_empty();
           }))
@@ -75,6 +75,7 @@ class LookaheadRows final : public Rows {
 
   // Null unless a hash table is worth reading ahead for.
   const JoinTable* large_table() const {
+    if (plan_.targets.empty()) return nullptr;
     const LookaheadTarget& target = plan_.targets.front();
     if (target.probe.empty() || sorts_) return nullptr;
     const auto* table = std::bit_cast<const JoinTable*>(execution_.frame()[*target.hash_handle].integer());
@@ -179,6 +180,7 @@ class LookaheadRows final : public Rows {
 };
 
 std::unique_ptr<Rows> Lookahead::make_rows(Execution& execution) const {
+  if (targets.empty() && execution.plan().calls_functions) return input->open(execution);
   return std::make_unique<LookaheadRows>(*this, execution);
 }
 
@@ -192,6 +194,14 @@ OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, L
   reader->slots = std::move(slots);
   reader->demand = targets.front().hint.is_whole_key ? demand : std::min(demand, Demand::all_rows);
   reader->targets = std::move(targets);
+  return reader;
+}
+
+OperatorPointer with_read_ahead(OperatorPointer input, std::vector<Slot> slots) {
+  auto reader = std::make_unique<Lookahead>();
+  reader->input = std::move(input);
+  reader->slots = std::move(slots);
+  reader->demand = Demand::all_rows;
   return reader;
 }
 

@@ -39,5 +39,7 @@ using LookaheadTargets = std::vector<LookaheadTarget>;
 // `slots` are those of the input that are used.
 OperatorPointer with_lookahead(OperatorPointer input, std::vector<Slot> slots, LookaheadTargets targets,
                                Demand demand = Demand::some_rows);
+// The same without any fetch, for the input of a statement that locks its rows (LR6 in row_lock.h).
+OperatorPointer with_read_ahead(OperatorPointer input, std::vector<Slot> slots);
 
 }  // namespace spillway::sql

@@ -13,6 +13,9 @@
 //   LR5. SKIP LOCKED need not visit the rows that have left its index since the snapshot, since each of them
 //        was locked meanwhile. A worker of a queue that had fallen behind would never catch up otherwise: the
 //        others delete rows faster than it can find them gone.
+//   LR6. A batch reads its next hundred rows before it locks the first. After a wait in the queue of a hot
+//   row, each
+//        read would have to undo the changes of all who were ahead, under that very lock.
 #pragma once
 
 #include <string>

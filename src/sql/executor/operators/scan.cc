@@ -5,6 +5,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
+#include "sql/executor/operators/early_reads.h"
 #include "sql/executor/operators/long_range.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/operators/scan_helpers.h"
@@ -27,6 +28,7 @@ class Entries {
   void start(EvaluationContext& context) {
     cursor_.reset();
     long_range_.reset();
+    early_reads_.reset();
     bytes_until_long_ = 0;
     ranges_.compute(scan_.search, context);
     opened_ = 0;
@@ -125,6 +127,26 @@ class Entries {
     return false;
   }
 
+  std::optional<Bytes> read(Bytes key) {
+    const bool found = key.size() <= max_key_bytes &&
+                       or_fail(execution_.view().get(
+                           tree_, key, found_, unwanted_parts(),
+                           scan_.index->is_primary() ? columns_shown(scan_, execution_) : nullptr));
+    return found ? std::optional<Bytes>(found_) : std::nullopt;
+  }
+
+  // With one snapshot, a changed row ends the transaction anyway, and rows beyond a LIMIT might count as
+  // read.
+  [[gnu::noinline]] void read_early_from(size_t first) {
+    if (execution_.session().block.options().isolation != Isolation::read_committed) return;
+    if (!early_reads_) early_reads_ = std::make_unique<EarlyReads>();
+    if (!early_reads_->is_empty()) return;
+    early_reads_->clear();
+    const size_t end = std::min<size_t>(ranges_.size(), round_up(first + 1, lookahead));
+    for (size_t i = first; i < end && !early_reads_->is_full(); ++i)
+      early_reads_->add(read(ranges_.prefix(in_scan_order(i))));
+  }
+
   // True if the range is a single key, and that was found.
   bool open_next_range() {
     check_for_interrupts();
@@ -132,12 +154,10 @@ class Entries {
     const size_t position = in_scan_order(opened_++);
     if (by_key_) {
       key_ = ranges_.prefix(position);
-      const bool found = key_.size() <= max_key_bytes &&
-                         or_fail(execution_.view().get(
-                             tree_, key_, found_, unwanted_parts(),
-                             scan_.index->is_primary() ? columns_shown(scan_, execution_) : nullptr));
-      value_ = found_;
-      return found;
+      if (ranges_.size() > 1 && !execution_.plan().writes_as.empty()) read_early_from(opened_ - 1);
+      const std::optional<Bytes> value = early_reads_ ? early_reads_->take() : read(key_);
+      value_ = value.value_or("");
+      return value.has_value();
     }
     cursor_.reset();
     if (const auto range = ranges_.range(position)) {
@@ -162,6 +182,7 @@ class Entries {
   int64_t bytes_alone_ = 0;                // How much the cursor reads before helpers are asked for.
   int64_t bytes_until_long_ = 0;           // What is left of that.
   std::unique_ptr<LongRange> long_range_;  // In place of the cursor.
+  std::unique_ptr<EarlyReads> early_reads_;
   std::string found_;
   Bytes key_;
   Bytes value_;
