@@ -122,7 +122,10 @@ void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().gate().begin_statement();
   session_->context().locker().set_idle(false);
 }
-void Transaction::note_idle() { session_->context().locker().set_idle(true); }
+void Transaction::note_idle() {
+  session_->context().locker().set_idle(true);
+  session_->reader().leave_batch_place();
+}
 
 void Transaction::release_buffers() {
   if (is_open()) return;

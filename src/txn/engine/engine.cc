@@ -14,6 +14,7 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       tail_(tail),
       pool_(pool),
       memory_(limits_.all_write_sets_bytes),
+      batch_limiter_(environment.worker_count()),
       locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random(), tail.throttle_clock()),
       snapshots_(tail),
       history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes),

@@ -11,6 +11,7 @@
 #include "log/tail.h"
 #include "pool/buffer_pool.h"
 #include "txn/common/limits.h"
+#include "txn/engine/batch_limiter.h"
 #include "txn/engine/large_write_sets.h"
 #include "txn/history/cache_file.h"
 #include "txn/history/snapshots.h"
@@ -62,6 +63,7 @@ class Engine {
   pool::BufferPool& pool() { return pool_; }
   MemoryBudget& memory() { return memory_; }
   LargeWriteSets& large_write_sets() { return large_write_sets_; }
+  BatchLimiter& batch_limiter() { return batch_limiter_; }
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   RecentErasures& recent_erasures() { return recent_erasures_; }
@@ -103,6 +105,7 @@ class Engine {
   Counters counters_;
   MemoryBudget memory_;
   LargeWriteSets large_write_sets_{memory_};
+  BatchLimiter batch_limiter_;
   LockManager locks_;
   Snapshots snapshots_;
   RecentErasures recent_erasures_;

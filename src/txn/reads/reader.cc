@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "btree/access/prefetcher.h"
 #include "io/tasks/preemption.h"
+#include "io/tasks/priority.h"
 #include "txn/reads/scan.h"
 
 namespace spillway::txn {
@@ -16,6 +17,7 @@ namespace {
 
 constexpr size_t idle_scans_kept = 2;
 constexpr size_t usual_fetched_keys = 8;
+constexpr size_t keys_of_a_limited_batch = 48;
 constexpr int most_waits_for_hints = 8;
 // Such a wait heeds no timeout or cancel request. The read that follows does, and waits for the rest.
 constexpr io::Duration longest_wait_for_hints = std::chrono::milliseconds(20);
@@ -375,6 +377,13 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
     for (const TreeKey& each : keys) is_missing |= prefetch(each.tree, each.key);
     return is_missing;
   }
+  const auto is_for_writing = [](const TreeHold& hold) { return hold.mode == TreeMode::write; };
+  if (io::is_long_work()) {
+    batch_place_.leave();
+  } else if (keys.size() >= keys_of_a_limited_batch && arrival == Arrival::await && !context_.has_locked() &&
+             std::ranges::any_of(context_.locker().trees, is_for_writing)) {
+    batch_place_.enter(context_.engine().batch_limiter(), context_.interrupt());
+  }
   bool was_missing = fetch_leaves_of(keys, arrival);
   // One alone has nothing to overlap with.
   const auto leads_on = [](const TreeKey& key) { return key.leads_to.has_value(); };
@@ -482,6 +491,7 @@ void Reader::end_transaction() {
   }
   erased_keys_.reset();
   fetched_keys_.reset();
+  batch_place_.leave();
   past_layouts_.clear();
   snapshot_.reset();
   imported_.reset();

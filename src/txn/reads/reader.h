@@ -110,6 +110,8 @@ class Reader {
   bool prefetch(TreeId tree, Bytes key);
   enum class Arrival : uint8_t { leave, await };
   bool prefetch(std::span<const TreeKey> keys, Arrival arrival);
+  // Before a wait for another transaction, or for the client.
+  void leave_batch_place() { batch_place_.leave(); }
   // For the keys that were prefetched together with this one, and came after it.
   void fetch_again_from(Bytes stored_key);
   bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction);
@@ -169,6 +171,7 @@ class Reader {
   std::vector<std::unique_ptr<Scan>> idle_scans_;
   std::unique_ptr<Caches> caches_;
   bool has_used_caches_ = false;
+  BatchLimiter::Place batch_place_;
   class FetchedKeys;
   std::unique_ptr<FetchedKeys> fetched_keys_;
   std::unique_ptr<ChangedKeys> erased_keys_;  // Since the view that was asked last. Few transactions need it.

@@ -151,6 +151,7 @@ Status Writer::lock_row(const RowWatch& watch, LockWait wait) {
 
 // A leaf that has left the cache while we were far back in the queue is fetched again.
 Writer::KeptLeaves Writer::keep_leaves() {
+  reader_.leave_batch_place();
   KeptLeaves kept;
   const auto keep = [&](const Tree& tree, Bytes key, PageId leaf) {
     if (leaf == btree::no_hint) return;
