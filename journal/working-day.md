@@ -16,6 +16,31 @@ a virtual machine with 32 EPYC cores. Latencies count from when a payment was du
 the host withheld, during the job and its preparation. A flood lasts 5 s, and its time is that of 10,000 requests. The time of
 a refill includes 2 s of the benchmark's own pauses.
 
+## At 120,000 payments a second
+
+This run is later than those below, and **misses the target beside nine jobs of eleven**. It had `--scale 512 --rows 1000000 --report-rows 10000000`, and 512 clients.
+
+| Beside | Median, ms | p99, ms | Longest, ms | The log's own p99, ms | Steal |
+|---|---|---|---|---|---|
+| Nothing | 1.3 | 3.1 | 11 | 2.0 | 0.2 |
+| 30 reports | 1.5 | **59** | 97 | 3.1 | 0.3 |
+| A flood of logins | 2.5 | 8.0 | 18 | 4.1 | 1.8 |
+| A flood of requests for metrics | 1.8 | 7.6 | 15 | 6.1 | 0.9 |
+| The refill of a memory node | 2.4 | **34** | 56 | 6.1 | 1.1 |
+| Scans and sorts | 2.5 | **348** | **391** | 6.1 | 1.3 |
+| A backup | 4.7 | **182** | 213 | 8.2 | 2.5 |
+| Five ALTER TABLE | 53 | **190** | 209 | 8.2 | 2.1 |
+| UPDATE | 8.0 | **53** | 70 | 6.1 | 1.6 |
+| COPY | 5.8 | **285** | **312** | 8.2 | 1.1 |
+| DELETE | 4.8 | **82** | 94 | 8.2 | 1.1 |
+| CREATE INDEX | 2.7 | **373** | **426** | 6.1 | 0.8 |
+
+The run's time ended before `verify` did. All jobs at once, at scale 1024, took 63 s, with a median of 766 ms, a p99 of **4.8 s** and balanced books. A login of the flood timed out.
+
+No wait inside the primary was nearly as long as these latencies, except beside the scans and the index, where the log stalled for up to 131 and 66 ms. But 512 clients can
+send 120,000 a second only while a payment takes under 4.3 ms, and beyond that they queue in pgbench. The host also withheld one or two cores. So the run does not say how much is ours.
+The benchmark's `psql` has since been made to give way, since thirty that start at once compete with pgbench.
+
 ## At 50,000 payments a second
 
 | Beside | Median, ms | p99, ms | Longest, ms | The job, s | Alone, s | Steal |
