@@ -1,7 +1,7 @@
 # What bounds statements of many rows?
 
 **Page faults, lookups of keys that cannot exist, batches that take each other's slices, and work under the lock of a hot row.** Without
-most of that they are about level with PostgreSQL. The aims of four times its rate, and of a million payments a second, were missed again.
+most of that they reach 0.8 to 2.2 times the rate of PostgreSQL. The aims of four times its rate, and of a million payments a second, were missed again.
 
 Unless it says otherwise, each figure is one run of `bench/workloads/run` for 3 s at scale 2048, with 4 memory nodes and files in a tmpfs. It had 12 cores of an EPYC VM whose
 other 20 were compiling. Runs of like code differed by up to 30%, so the counts are the firm part. The compiler's profile was out of date.
@@ -30,7 +30,7 @@ The first four were built together, so the table gives the count or the share th
 | The rows of a range are locked without a descent | The primary's time for a `bulk-update`, ms | 19.8 | 17.1 |
 | A load replaces a slice that has been read, and does not widen it | Whole pages fetched to load orders | 255,000 | 198,000 |
 | A batch reads its rows before it waits for the first | `mixed-batch` without its FOR UPDATE, a second | 844 | 1,287 |
-| Four batches at a time on a worker (`txn/engine/batch_limiter.h`), with places that last 20 ms | Waits of a batch | 15.2 | 9.3 |
+| Four batches at a time on a worker (`txn/engine/batch_limiter.h`) | Waits of a batch. With places that last 20 ms, not 100, they were 9.3 | 15.2 | 6.6 |
 
 UPDATE with FROM, DELETE with USING and upserts from a query now **sort their keys**, and fetch the first 128 at once, where 100 rows took four round trips.
 That was not timed apart. It ends the deadlocks between batches that name the same rows in different orders, if the plan looks the rows up by a unique key.
@@ -49,6 +49,25 @@ The key is still locked, since RETURNING may tell it to another client. A statem
 | Fetching the remaining keys again after any miss, up to three times | 15.3 waits, against 13.4. During each further wait, others took more slices |
 | No batch replaces a slice that another has yet to read | 15.2 waits, and a quarter more bytes. Both failures pointed to the number of batches under way |
 | Huge commits hold their splits while one keeps losing its plan | Loading orders lost 330 plans and spilled 6 times, against 258 and 4 |
+
+## Where it stands
+
+The last run also has other layers' changes of the same day.
+
+| | Before | After | PostgreSQL |
+|---|---|---|---|
+| Batches of 100, payments a second | 129,000 | 216,000 | 260,000 |
+| `mixed-batch`, payments a second | | 107,000 | 49,000 |
+| `wages`, a second | 15,800 | 17,800 | 18,300 |
+| `bank-orders`, a second | 19,400 | 20,900 | 13,900 |
+| `bulk-insert`, a second | 35 | 98 | 82 |
+| `bulk-update`, a second | 46 | 140 | 90 |
+| Loading payments, s | 5.9 | 4.4 | 6.7 |
+| Loading payroll, s | 4.4 | 3.2 | 8.1 |
+| Loading bank, s | 13.3 | 7.6 | 15.6 |
+| Loading orders, s | 17.5 | 14.3 | 11.4 |
+
+On these four workers, 30,000 payments a second beside 8 clients with batches had a p99 of 11 and 15 ms in two runs.
 
 ## On the standard rig
 
