@@ -46,7 +46,7 @@ It was neither GROUP BY nor the primary. There were two causes.
 
 **A load lost its remote copies.** The first audit read 160,000 pages from storage and took 10 s, and the second took 2. A load let the log's tail overtake the forwarder, so
 the memory nodes never got those pages, and the directory did not know. We reproduced that with all memory nodes on one core: 222 MB went unsent, and the audit read 15,000 pages from storage.
-Long work now waits for the forwarder before it takes a new page.
+Long work now waits for the forwarder before it takes a new page. The same run then left nothing unsent, and the audit read nothing from storage. The standard rig was not measured again.
 
 **The memory nodes' four cores.** A page costs a node 12 us there, about half of it in the kernel, and the audit scans each table twice at once. So we tried convoys again, and this time a leader waits until its follower is within 1,000 leaves.
 Each cell is two runs on one load.
