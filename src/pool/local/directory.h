@@ -163,13 +163,13 @@ class Directory {
   explicit Directory(uint64_t block_pages = DirectoryOptions().block_pages);
 
   // These two count as a use of the page's block, and add it if there is none.
-  Entry& operator[](PageId id) { return block_of(id).entries()[raw(id) & index_mask_]; }
+  Entry& operator[](PageId id) { return block_of(id).entries()[place_of(id)]; }
   uint8_t& leeway_code(PageId id) { return leeway_codes_of(block_of(id))[raw(id) & index_mask_]; }
 
   // These do neither. Null if the block is not there, or is about to be forgotten.
   Entry* find(PageId id) {
     Block* const block = find_block(id);
-    return block == nullptr ? nullptr : &block->entries()[raw(id) & index_mask_];
+    return block == nullptr ? nullptr : &block->entries()[place_of(id)];
   }
   // Whether all versions in the page's block are known.
   bool is_learned(PageId id) {
@@ -224,6 +224,8 @@ class Directory {
     uint64_t word_;
   };
 
+  // Four entries share a cache line, and hot leaves often have neighbouring ids. So neighbours lie apart.
+  size_t place_of(PageId id) const { return (raw(id) ^ (raw(id) % 4 * 16)) & index_mask_; }
   std::atomic<Slot>& slot_of(PageId id) const { return slots_[raw(id) >> block_bits_]; }
   Block& block_of(PageId id) {
     CHECK(raw(id) < max_pages);
