@@ -49,3 +49,70 @@ We had expected the append to be the gain and the rows to be the danger. The lea
 on all its other merchants. So each worker counts which leaves it writes last, and latches the hottest of them last of all.
 
 Even with room for 16, a batch held under four commits on average, because somebody soon wanted a row or the next task was of another kind.
+
+A transaction that meets a row of another worker's batch lets its own worker's next transaction go first, instead of spinning. That gained 2 points with 14 workers, and may have lost 4 with 30.
+
+## The hottest leaf
+
+These rows are for `visit-merchant` with 11 workers, where every transaction updates one merchant. It runs at about 1,900,000 a second.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Neighbouring pages have their latches in different cache lines. These are medians of five and six separate runs | +8% | Yes |
+| A reader looks for a writer before it counts itself in | +5.8% ± 2.4, and +3.2% ± 2.3 | Yes |
+| A writer pauses for up to 8 steps between looks, and waits three times as long. Of 1,000 commits, 1 then gives up, not 19 | +3.2% ± 1.5 | Yes |
+| The same with up to 32 steps | -3.6% ± 1.7 | No |
+| A writer waits seven times as long, without such pauses | -15.1% ± 1.8 | No |
+| The same, and it keeps new readers out meanwhile | -14.8% ± 2.0 | No |
+| The log's lines are asked for before the last leaf's redo is written | -7.3% ± 1.5 | No |
+| Growing pauses in all other spinning waits | -0.2% ± 2.8 | No |
+
+## The rest of the path
+
+These are from the small cluster, unless a row says otherwise.
+
+| Change | Found | Kept |
+|---|---|---|
+| A flush follows the buffered redo of 32 pages in step | 13% less CPU time than a storage node without it, in the same run | Yes |
+| A memory node asks for a line in each 4 KiB of a copy at once, so that the walks through the page tables overlap | 6.74 to 6.46 us | Yes |
+| It searches only among the slots that it has just checked | 7.94 to 7.79 us | Yes |
+| A short transaction's locks, hints and mutations have no buffers of their own | Preloading them fell from 1.3% of the primary's profile to 0.6%. The rate was not compared | Yes |
+| A memory node preloads for later operations between those that it performs, not for 16 at a time | 7.1 to 8.0 us. We had expected waiting and working to overlap | No |
+| It preloads for 8, 32 or 64 at a time | Within 2% | No |
+| It checks no block at all, which would be unsafe | 7.5 to 6.5 us. So cheaper checksums have little to gain | No |
+| The log's batches 1 ms apart, on the rig | Storage took 6.8 us, not 7.2. The rate changed by +0.1% ± 2.3 | No |
+| Requests to memory nodes half as far apart, and half as far again, on the rig | +1.9% ± 1.9, and -2.0% ± 2.3. Fewer messages saved the nodes 0.1 us | No |
+| No whole page on a second miss, on the rig | +1.0% ± 2.3. Misses stayed at 1.85 a transaction on the small cluster | No |
+| The slice of a range is screened without a second descent | -0.5% ± 2.1 | No |
+| Resident leaves are preloaded as the descents end, in the engine | +1.8% ± 2.0 | No |
+| Huge pages for the primary's heap | 1.51 and 1.61 samples outside the kernel for each inside, and then 1.51 twice | No |
+| Memory and storage nodes on six or seven cores, not eight, on the rig | 250,000 to 257,000 a second, against 264,000 | No |
+
+## Where each microsecond goes
+
+This is the rig with 1,280 clients, at 303,000 a second. It was before statements became flat lists and before the changes to the memory nodes, and the compiler's profile was out of date.
+
+| | us for a transaction | Largest parts, from a profile with 2,560 clients |
+|---|---|---|
+| The primary | 48.6 | The kernel 29%; spinning for want of work 17%; reading the clock, partly for that, 3.5% |
+| pgbench | 26.9 | The kernel 62% |
+| Memory nodes | 9.3 | Waiting in their preloads 27%; checking blocks and keys 24%; the kernel 20% |
+| Storage nodes | 7.1 | The kernel 39%; filing redo 15%; copying 14% |
+
+**The workers wait for pgbench,** whose nine threads used 8.2 cores. More threads than free cores made it worse, at 213,000 to 241,000, and fewer workers are saturated at a lower rate.
+
+With saturated workers and flat lists, on the small cluster, the primary took 33 to 36 us:
+
+| | Share, % |
+|---|---|
+| The kernel. Waking clients and nodes is over a quarter of it | 46 |
+| The protocol and SQL | 13 |
+| Transactions | 8 |
+| Tasks and sockets | 8 |
+| Trees and pages | 8 |
+| The pool | 7 |
+| Libraries: copying, the clock, the heap, checksums | 7 |
+| The links and the log | 3 |
+
+No line of ours has over 1.2%. Most of the larger ones are the first touch of a connection's or a task's state after a wait. The batch of commits cannot help there,
+and neither can a shorter commit. A transaction that waits for its pages would have to be a few cache lines in an array of its worker, with no stack or session to load again.
