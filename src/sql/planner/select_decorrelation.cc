@@ -42,8 +42,10 @@ std::optional<Conditions> SelectPlanner::decorrelate(const EnclosingQuery& passe
   targets_.resize(kept_outputs);
   for (const Expression* condition : on) {
     sql::visit(*condition, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::column && !is_argument(node.index))
-        targets_[find_or_add_target(&node)].name = node.name;
+      if (node.kind != ExpressionKind::column || is_argument(node.index)) return true;
+      // The readers of a LATERAL item know its own outputs by their names.
+      if (const size_t target = find_or_add_target(&node); target >= kept_outputs)
+        targets_[target].name = node.name;
       return true;
     });
   }
