@@ -67,6 +67,7 @@ The last run also has other layers' changes of the same day.
 | Loading bank, s | 13.3 | 7.6 | 15.6 |
 | Loading orders, s | 17.5 | 14.3 | 11.4 |
 
+At scale 1024, batches did 230,000 payments a second, and single payments 86,000.
 On these four workers, 30,000 payments a second beside 8 clients with batches had a p99 of 11 and 15 ms in two runs.
 
 ## On the standard rig
