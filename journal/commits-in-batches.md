@@ -52,6 +52,11 @@ Even with room for 16, a batch held under four commits on average, because someb
 
 A transaction that meets a row of another worker's batch lets its own worker's next transaction go first, instead of spinning. That gained 2 points with 14 workers, and may have lost 4 with 30.
 
+## Is the engine capped below 1,500,000?
+
+Not with 14 workers, which did 1,724,000 payments a second. But 30 workers did only 1,265,000. There the short way was given up 9 times for 100 commits, against once with 14 workers, most likely for
+the busiest leaf's latch. The changes below aim at that, and have not been measured with more than 11 workers.
+
 ## The hottest leaf
 
 These rows are for `visit-merchant` with 11 workers, where every transaction updates one merchant. It runs at about 1,900,000 a second.
