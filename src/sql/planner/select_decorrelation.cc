@@ -68,6 +68,11 @@ bool SelectPlanner::is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot
   const auto is_joined_by_argument = [&](const JoinItem& item) {
     return std::ranges::any_of(item.on, is_correlated);
   };
+  // A join would compute the outputs also for the rows that those conditions leave out.
+  const auto may_fail = [](const Expression* value) {
+    return !never_fails_on(*value, [](Slot) { return true; });
+  };
+  if (keeps_output && std::ranges::any_of(targets_, may_fail, &NamedValue::value)) return false;
   return !has_side_effects_ && !is_correlated_in_from_ && !is_grouped() && distinct_keys_ == 0 &&
          windows_.empty() && sets_.empty() && with_.empty() && window_.offset == nullptr &&
          (window_.count == nullptr || (!keeps_output && !is_correlated(window_.count))) &&

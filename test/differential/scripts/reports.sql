@@ -42,6 +42,8 @@ SELECT * FROM entry e, (SELECT e.id) x FULL JOIN bank b ON x.id = b.id
 SELECT e.id, n, b.id FROM entry e, (bank a CROSS JOIN LATERAL (SELECT a.id + 1 AS n) x) FULL JOIN bank b ON n = b.id WHERE e.id < 3
 SELECT (SELECT max(n) FROM bank a, LATERAL (SELECT e.id AS n) x FULL JOIN bank b ON n = b.id) FROM entry e
 SELECT e.id, x.*, x.id FROM entry e, LATERAL (SELECT account AS id, id AS account FROM entry WHERE id = e.id) x
+SELECT e.id, share FROM entry e, LATERAL (SELECT 6 / account AS share FROM entry WHERE account = e.id) x
+SELECT id FROM entry e WHERE id IN (SELECT 4 / account FROM entry WHERE account = e.id)
 SELECT id, sum(cents) OVER w, count(*) OVER (), lag(note) OVER w, lead(cents, 2, 0) OVER w FROM entry WINDOW w AS (PARTITION BY account ORDER BY id) ORDER BY 1
 SELECT id, avg(cents) OVER (w ROWS 2 PRECEDING), string_agg(note, ',') OVER (w ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM entry WINDOW w AS (ORDER BY id) ORDER BY 1
 SELECT id, sum(cents) OVER (ORDER BY day RANGE '2 days' PRECEDING), count(*) FILTER (WHERE cents > 5) OVER (ORDER BY day) FROM entry ORDER BY 1
