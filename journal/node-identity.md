@@ -74,6 +74,9 @@ like a power cut with one emptied disk, which must heal by itself (H1). That was
 The record holds the index from just before it was written. Elections and refused writes raise the figure again by one each, so the first reader that sees it too low withdraws the record.
 The expected failure called `Election` with the very arguments for which its neighbour demands an election, so no fix could have passed it. Its successor restores a real etcd.
 
+This narrows the loss, and does not end it. Each `GET /health` also takes an index without a revision, and a cluster's first record names a low one (12 on a local cluster). After 30 probes of the
+restored etcd, the former keepers elected a primary again. That case is an expected failure. Writing the record anew now and then would widen the margin, but no margin is a proof.
+
 An old copy of etcd's own directory, beside old copies of every keeper in reach, is still taken for what it is: a copy of the cluster that was put back.
 
 ## Switchovers

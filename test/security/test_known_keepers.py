@@ -4,12 +4,14 @@ import json
 import shutil
 import subprocess
 import types
+import urllib.request
 
 import pytest
 
 from harness import eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
 from harness.intruder import Etcd
+from harness.marks import known_bug
 from operations.test_names import insist, wait_until_known
 
 from .test_lone_keeper import claiming, edit_control
@@ -100,7 +102,9 @@ def etcdctl(*words):
     return subprocess.run(["etcdctl", *words], check=True, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("present_ones, etcd", [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored")])
+@known_bug("old record of the keepers", case="are-silent-probed")
+@pytest.mark.parametrize("present_ones, etcd",
+                         [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored"), ("are-silent", "probed")])
 def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, etcd):
     create_cluster(machines)
     await_memory(machines, DATABASE, KEEPERS)
@@ -128,10 +132,12 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
     capfd.readouterr()
     if present_ones == "are-silent":
         machines.kill(4, 5)
-    if etcd == "restored":
+    if etcd != "down":
         shutil.rmtree(machines.directory / "etcd")
         etcdctl("snapshot", "restore", tmp_path / "snapshot", "--data-dir", machines.directory / "etcd")
         machines.start_etcd()
+    for _ in range(100 if etcd == "probed" else 0):
+        eventually(lambda: urllib.request.urlopen(f"http://{machines.address(ETCD)}/health", timeout=30).read(), tolerate=OSError)
     machines.start_database_node(DATABASE)
     for number in KEEPERS:
         machines.start("storage", number)
