@@ -1,5 +1,5 @@
 """The checks of the workloads, on records made by hand."""
-from . import accounts, bookings, daybook, dossiers, grants, invoices, migrations, users
+from . import accounts, bookings, daybook, dossiers, grants, invoices, migrations, tills, users
 from .checker import check_endings
 from .connection import Lost, Refused, Silent
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
@@ -111,3 +111,14 @@ def test_a_right_is_held_from_its_grant_to_its_revocation():
     assert not found(False, 1) | found(True, 4) | found(True, 7) | found(False, 7) | found(False, 9) | found(True, 9, UNKNOWN)
     assert found(True, 1) == found(True, 9) == {"served without the right"}
     assert found(False, 4) == found(False, 9, REFUSED) == {"acknowledged but lost"}
+
+
+def test_an_answer_shows_only_what_lasted_even_if_its_transaction_fails():
+    def found(*steps):
+        history = [during(0, 1, ["append", "a1", 7]), during(2, 3, *steps, outcome=REFUSED)]
+        return {violation.kind for violation in tills.check(history, {"a1": (" 7", "7")})}
+
+    assert not found(["list", "a1", " 7", 2], ["append", "a1", 9], ["list", "a1", " 7 9", 2], ["sum", "a1", "16", 2])
+    assert found(["list", "a1", " 7 8", 2]) == found(["sum", "a1", "15", 2]) == {"read of what never lasted"}
+    assert found(["list", "a1", "", 2]) == found(["sum", "a1", "0", 2]) == {"stale read"}
+    assert found(["append", "a1", 7]) == {"wrong fate"}

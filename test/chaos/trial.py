@@ -27,6 +27,7 @@ from . import (
     savings,
     stocktaking,
     tariffs,
+    tills,
     users,
 )
 from .checker import Violation, check, check_endings, check_reads_alone
@@ -37,7 +38,7 @@ from .ledger import Ledger
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
-             "bookings": bookings, "dossiers": dossiers, "grants": grants,
+             "bookings": bookings, "dossiers": dossiers, "grants": grants, "tills": tills,
              "daybook": daybook, "feed": feed, "invoices": invoices, "retention": retention, "stocktaking": stocktaking,
              "migrations": migrations}
 _USUAL_PATIENCE_S = 40
