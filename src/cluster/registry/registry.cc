@@ -143,6 +143,8 @@ Result<log::MembershipRecord::Entry> Registry::read_membership() {
     RETURN_IF_ERROR(etcd_.put_if_unchanged(membership_key_, withdrawn, entry->revision).status());
     return found;
   }
+  // Health probes take indexes too. A restored etcd must get about half as many as in all its life to pass.
+  found.needs_renewal = dated.latest_raft_index / 2 > *written_after;
   const auto membership = parse_json<log::Membership>(entry->value, "membership");
   if (membership.ok() && membership->is_valid()) found.membership = *membership;
   return found;

@@ -17,6 +17,7 @@ class MembershipRecord {
   struct Entry {
     Membership membership;  // It has no voters if nothing is recorded.
     int64_t revision = 0;
+    bool needs_renewal = false;  // The writer should write it again, even if it is right.
   };
 
   virtual ~MembershipRecord() = default;

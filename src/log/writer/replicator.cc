@@ -154,7 +154,7 @@ Status Replicator::update_record(MembershipRecord& record) {
   const io::Instant now = io::now();
   if (!is_settled_ || now >= tracker_.lease_end()) return {};  // MR2.
   Membership due = tracker_.record_due(now);
-  if (found.membership == due && tracker_.recorded() == due) return {};
+  if (found.membership == due && tracker_.recorded() == due && !found.needs_renewal) return {};
   tracker_.set_recorded({});
   RETURN_IF_ERROR(record.write({due, found.revision}));
   tracker_.set_recorded(std::move(due));
