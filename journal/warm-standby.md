@@ -97,6 +97,9 @@ hold between regions, where the fixed pace remains as a cap. Using the window fo
 
 A planned restart read 0, 0, 0, 1 and 0 pages from storage under light load, but 495 on the standard rig, and 2 to 604 on the shared cores. We take those for fetches
 that were raced against storage because a node was 20 ms late, but did not count them apart.
+Races are not the only cause. At scale 8192, with 5,000, 20,000 and 20,000 a second, three restarts read 1, 6 and 2 pages, and no fetch was raced or unproven.
+The code allows this for a page in transfer: its redo already goes to the new home, so a miss that follows a change finds the old holder's copy stale. That fits one rejected copy in each of the last two runs,
+and the other reads were not traced. Closing that gap takes a fetch that waits for the transfer, or redo for both nodes.
 
 ### Following, measured again
 

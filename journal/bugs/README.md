@@ -135,6 +135,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A memory node that froze among slow ones stalled payments for 2 s](pool-frozen-among-slow-ones.md) |
 |  | [The refill passed over a page while a blank frame stood in its place](pool-refill-passed-over-a-blank-frame.md) |
 |  | [With no fault, an INSERT beside deletes failed with XX001](pool-split-meets-a-merge.md) |
+|  | [A warm successor could not prove the copies on its memory nodes](pool-warm-successor-without-proofs.md) |
 |  | [On a narrow link, a store that lags lets reads past the line, and they fail (open)](pool-lagging-store-on-a-narrow-link.md) |
 
 ## Transactions and schema changes

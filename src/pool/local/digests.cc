@@ -68,16 +68,21 @@ void Digests::forget(PageId id) {
   shard.departures.erase(short_id(id));
 }
 
-std::optional<bool> Digests::matches(const page::Page& copy) const {
-  const std::optional<Digest> digest = find(copy.id());
-  return digest ? std::optional(*digest == digest_of(copy)) : std::nullopt;
+bool Digests::has_structural(PageId id) const {
+  const std::optional<Departure> departure = find(id);
+  return departure && departure->leaf_of == no_root;
 }
 
-std::optional<Digests::Digest> Digests::find(PageId id) const {
+std::optional<bool> Digests::matches(const page::Page& copy) const {
+  const std::optional<Departure> departure = find(copy.id());
+  return departure ? std::optional(departure->digest == digest_of(copy)) : std::nullopt;
+}
+
+std::optional<Digests::Departure> Digests::find(PageId id) const {
   const Shard& shard = shards_[raw(id) % shard_count];
   const std::shared_lock held(shard.latch);
   const auto found = shard.departures.find(short_id(id));
-  return found == shard.departures.end() ? std::nullopt : std::optional(found->second.digest);
+  return found == shard.departures.end() ? std::nullopt : std::optional(found->second);
 }
 
 Digests::Digest Digests::digest_of(const page::Page& page) {

@@ -30,6 +30,8 @@ class Digests {
   void forget(PageId id);
 
   bool has(PageId id) const { return find(id).has_value(); }
+  // The same, but only for roots, inner nodes and the allocator's pages.
+  bool has_structural(PageId id) const;
   // Nothing if the page has not left this primary's cache.
   std::optional<bool> matches(const page::Page& copy) const;
 
@@ -49,7 +51,7 @@ class Digests {
   static constexpr size_t bucket_count = 4096;
 
   static Digest digest_of(const page::Page& page);
-  std::optional<Digest> find(PageId id) const;
+  std::optional<Departure> find(PageId id) const;
 
   std::array<Shard, shard_count> shards_;
 

@@ -3,6 +3,7 @@
 #include <climits>
 #include <optional>
 
+#include "pool/local/frame.h"
 #include "pool/local/guards.h"
 #include "pool/misses/fetch_tag.h"
 
@@ -88,6 +89,9 @@ Credit Screen::ask_parent(const page::Page& leaf) const {
         node->level() == 0 || node->level() >= above || !node->fences().contains(key)) {
       return Credit::unproven;
     }
+    // A scan comes by a parent once for many leaves. If it left meanwhile, the rest would come from storage.
+    if (Frame& frame = Frame::of(*node); !frame.is_hot())
+      frame.heat.store(Frame::max_heat, std::memory_order_relaxed);
     const auto [next, found] = node->search(key);
     if (!found && next == 0) return Credit::unproven;
     const size_t index = found ? next : next - 1;

@@ -3,6 +3,7 @@
 #include "base/testing/status_matchers.h"
 #include "page/apply.h"
 #include "page/group_builder.h"
+#include "pool/local/frame.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/testing/simulated_pool.h"
 
@@ -54,6 +55,28 @@ TEST(Screen, ASightingProvesOnlyASliceOfThatTreeAndVersionWithinTheAskedKeys) {
     EXPECT_EQ(credit_of(leaf_of(tree), later), Credit::unproven);
     digests.guard(tree);
     EXPECT_EQ(credit_of(slice_of(leaf_of(tree), {"c", "d"}), later), Credit::unproven);
+  });
+}
+
+TEST(Screen, AParentThatProvesALeafIsKeptHot) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    constexpr PageId root{raw(tree)};
+    constexpr PageId neighbour{10};
+    page::GroupBuilder group;
+    group.begin_format(root, {.level = 1, .root = tree});
+    group.add_entry({"", bytes_of(neighbour)});
+    group.add_entry({"a", bytes_of(leaf_id)});
+    group.add_entry({"z", bytes_of(neighbour)});
+    const auto parent = std::make_unique<Frame>();
+    ASSERT_OK(page::apply(*page::RecordReader(group.finish(), log_start).next(), parent->page));
+    Directory directory;
+    directory[root].residence.set_resident(parent->page);
+    const Digests digests;
+    const Screen screen(directory, digests, rig.storage().tail(), /*holds_trees=*/true);
+
+    ASSERT_FALSE(parent->is_hot());
+    EXPECT_EQ(screen.credit_of(leaf_of(tree), {memory::Action::fetch, leaf_id}), Credit::believed);
+    EXPECT_TRUE(parent->is_hot());
   });
 }
 

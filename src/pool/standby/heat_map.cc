@@ -10,9 +10,10 @@ namespace {
 
 constexpr size_t entries_between_yields = 1024;
 
-PageHeat heat_of(Entry& entry, const Digests& digests) {
+PageHeat heat_of(PageId id, Entry& entry, const Digests& digests) {
   const std::shared_lock lock(entry.latch);
   PageHeat heat{entry.residence.heat(), Caching::none};
+  if (entry.residence.is_absent() && digests.has_structural(id)) heat.caching = Caching::digest;
   if (!entry.residence.is_resident()) return heat;
   const page::Page& page = *entry.residence.page();
   if (page.kind() == page::Kind::blank || page.kind() == page::Kind::free) return heat;
@@ -35,7 +36,7 @@ HeatMap map_heat(const Internals& primary, uint64_t part) {
     map.blocks.push_back(*first);
     for (uint64_t i = 0; i < directory.block_pages(); ++i) {
       Entry* const entry = directory.find(*first + i);
-      map.pages.push_back(entry != nullptr ? heat_of(*entry, primary.digests) : PageHeat{});
+      map.pages.push_back(entry != nullptr ? heat_of(*first + i, *entry, primary.digests) : PageHeat{});
       if (map.pages.size() % entries_between_yields == 0) io::yield();
     }
   }

@@ -15,6 +15,7 @@ enum class Caching : uint8_t {
   none,
   hot_leaf,
   essential,  // No memory node is believed about it (S2), so a new primary would have to ask storage.
+  digest,     // The same, but it has left the primary's cache, so its digest is enough.
 };
 
 struct PageHeat {
@@ -23,7 +24,7 @@ struct PageHeat {
 };
 
 struct HeatMap {
-  // Making one takes the primary about a millisecond.
+  // Making one takes the primary some milliseconds at most.
   static constexpr uint64_t max_pages = 64 * 1024;
 
   uint64_t part = 0;  // A sweep asks for one after the other, from zero.

@@ -85,19 +85,23 @@ PageId Warmer::page_at(const HeatMap& map, size_t index) const {
 Status Warmer::adopt(const HeatMap& map) {
   RETURN_IF_ERROR(learn_blocks_in(map));
   std::vector<PageId> essential;
+  std::vector<PageId> without_digest;
   for (size_t i = 0; i < map.pages.size(); ++i) {
     if (i % pages_between_yields == 0) io::yield();
     const PageId id = page_at(map, i);
     if (!adopt_heat(id, map.pages[i])) continue;
     if (map.pages[i].caching == Caching::essential) {
       essential.push_back(id);
+    } else if (map.pages[i].caching == Caching::digest) {
+      without_digest.push_back(id);
     } else if (missed_now_.size() < parts_.frames.count()) {
       missed_now_.insert(id);
       if (missed_before_.contains(id) && leaves_.size() < most_waiting_leaves) leaves_.push_back(id);
     }
   }
   changed_.notify();
-  RETURN_IF_ERROR(load_all(essential));
+  RETURN_IF_ERROR(load_all(essential, Caching::essential));
+  RETURN_IF_ERROR(load_all(without_digest, Caching::digest));
   keep_in_full_nodes(map);
   return {};
 }
@@ -110,6 +114,7 @@ bool Warmer::adopt_heat(PageId id, PageHeat heat) {
   while (residence.heat() < heat.misses) residence.warm();
   while (residence.heat() > heat.misses) residence.cool();
   if (heat.caching == Caching::none) return false;
+  if (heat.caching == Caching::digest) return residence.is_absent() && !pool_.digests.has(id);
   if (residence.is_resident())
     Frame::of(*residence.page()).heat.store(Frame::max_heat, std::memory_order_relaxed);
   return residence.is_absent();
@@ -135,7 +140,7 @@ void Warmer::keep_in_full_nodes(const HeatMap& map) {
   transfers.finish();
 }
 
-Status Warmer::load_all(const std::vector<PageId>& ids) {
+Status Warmer::load_all(const std::vector<PageId>& ids, Caching caching) {
   Status failure;
   size_t next = 0;
   io::TaskGroup readers(pool_.transfers.environment);
@@ -143,7 +148,7 @@ Status Warmer::load_all(const std::vector<PageId>& ids) {
     readers.spawn(
         [&] {
           while (next < ids.size() && failure.ok()) {
-            if (Status loaded = load(ids[next++]); !loaded.ok()) failure = std::move(loaded);
+            if (Status loaded = load(ids[next++], caching); !loaded.ok()) failure = std::move(loaded);
           }
         },
         io::StackSize::large);
@@ -157,13 +162,13 @@ void Warmer::load_leaves() {
   while (changed_.wait_until(io::no_deadline, [this] { return !leaves_.empty(); }).ok()) {
     const PageId id = leaves_.front();
     leaves_.pop_front();
-    load(id).ignore();  // The next sweep names it again.
+    load(id, Caching::hot_leaf).ignore();  // The next sweep names it again.
     if (!io::sleep_for(pause_between_leaves).ok()) return;
   }
 }
 
 // It fails only if storage is out of reach. A page that has moved on, or that is damaged, is left out.
-Status Warmer::load(PageId id) {
+Status Warmer::load(PageId id, Caching caching) {
   const Directory::Hold hold(parts_.directory, id);
   Entry& entry = parts_.directory[id];
   std::unique_lock lock(entry.latch);
@@ -177,14 +182,23 @@ Status Warmer::load(PageId id) {
   if (read.is(Code::conflict) || read.is(Code::corrupt)) return {};
   RETURN_IF_ERROR(read);
   parts_.counters.storage_reads.add();
+  const auto make_latest = [&](page::Page& page) {  // WM1.
+    if (!entry.residence.is_absent() || !pool_.screen.is_safe(page) ||
+        !roll_forward(parts_.tail, page, entry.residence.version()) || !pool_.screen.is_safe(page))
+      return false;
+    CHECK(page.id() == id && page.lsn() == entry.residence.version());  // R2.
+    return true;
+  };
+  if (caching == Caching::digest) {
+    lock.lock();
+    if (make_latest(*copy)) pool_.digests.remember(*copy, /*has_changed=*/true);
+    return {};
+  }
   ASSIGN_OR_RETURN(Frame* const frame, parts_.evictor.take_frame(deadline));
   frame->page = *copy;
 
   lock.lock();
-  if (entry.residence.is_absent() && pool_.screen.is_safe(frame->page) &&
-      roll_forward(parts_.tail, frame->page, entry.residence.version()) &&
-      pool_.screen.is_safe(frame->page)) {
-    CHECK(frame->page.id() == id && frame->page.lsn() == entry.residence.version());  // R2.
+  if (make_latest(frame->page)) {
     admit_whole(entry, *frame, parts_.frames, /*is_hot=*/true);
     pool_.loader.note_arrival(id, entry);
   } else {

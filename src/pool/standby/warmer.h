@@ -5,6 +5,8 @@
 //   WM2. It asks no memory node for a page. That could overtake the forwarder, and a standby does not know
 //        the trees about which such a node must not be believed (S3).
 //   WM3. Leaves are read one at a time, and only if they have been hot in two sweeps over the database.
+//   WM4. A root or inner node that has left the primary's cache is read once, for its digest, and takes no
+//        frame. Without that, a successor could not use the copy on its own memory nodes (S2).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -37,9 +39,9 @@ class Warmer {
   PageId page_at(const HeatMap& map, size_t index) const;
   bool adopt_heat(PageId id, PageHeat heat);
   void keep_in_full_nodes(const HeatMap& map);
-  Status load_all(const std::vector<PageId>& ids);
+  Status load_all(const std::vector<PageId>& ids, Caching caching);
   void load_leaves();
-  Status load(PageId id);
+  Status load(PageId id, Caching caching);
 
   const Internals pool_;
   const Loader::Parts& parts_;
