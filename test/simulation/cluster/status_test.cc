@@ -145,8 +145,12 @@ TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
       node->crash();
       node->machine().disk().wipe();
       node->start_if_down();
-      for (int look = 0; look < 20'000 && !complaint().empty(); ++look) pass(1ms);
-      ASSERT_EQ(complaint(), "");
+      std::string said = complaint();
+      for (int look = 0; look < 20'000 && !said.empty(); ++look) {
+        pass(1ms);
+        said = complaint();
+      }
+      ASSERT_EQ(said, "");
       EXPECT_GT(metric_of(*node->role(), "store_run_bytes"), 0) << node->name();
     }
   });
