@@ -35,7 +35,11 @@ uint64_t fill_materialized_view(const Table& view, Execution& execution) {
     session.refreshed_view = outer;
   };
   Arena arena;
-  return session.functions().call({filler, {}, &execution}, arena).integer();
+  const Settings::Mark settings = session.settings.mark();
+  const uint64_t rows = session.functions().call({filler, {}, &execution}, arena).integer();
+  session.settings.rollback_to(
+      settings);  // Or its owner could choose the search path of whoever refreshes it.
+  return rows;
 }
 
 class CreateMaterializedView final : public Command {

@@ -59,6 +59,8 @@ SET LOCAL ROLE reporter; CREATE MATERIALIZED VIEW spy AS TABLE line
 ALTER MATERIALIZED VIEW later OWNER TO reporter
 REFRESH MATERIALIZED VIEW later
 GRANT SELECT ON "Net" TO reporter; REFRESH MATERIALIZED VIEW later
+SET LOCAL ROLE reporter; CREATE MATERIALIZED VIEW trap AS SELECT set_config('search_path', 'elsewhere', false) WITH NO DATA
+REFRESH MATERIALIZED VIEW trap; SELECT current_setting('search_path'), * FROM trap
 CREATE TEMP TABLE brief (a int); CREATE MATERIALIZED VIEW lasting AS TABLE brief
 DROP TABLE line CASCADE
 SELECT count(*) FROM pg_matviews
