@@ -53,6 +53,13 @@ void require_comparable(const Table& child, const ForeignKey& key, const Table& 
   }
 }
 
+bool assigns_to_child(const ForeignKey& key) {
+  const auto resets = [](ReferentialRule rule) {
+    return rule == ReferentialRule::set_null || rule == ReferentialRule::set_default;
+  };
+  return key.on_update == ReferentialRule::cascade || resets(key.on_update) || resets(key.on_delete);
+}
+
 }  // namespace
 
 void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
@@ -99,6 +106,9 @@ void TableDraft::add_foreign_key(const ast::ConstraintDef& constraint) {
            table_.columns[column].name);
     key.set_on_delete.push_back(static_cast<uint16_t>(place - columns.begin()));
   }
+  const auto is_generated = [&](uint16_t column) { return table_.columns[column].is_generated; };
+  if (assigns_to_child(key) && std::ranges::any_of(columns, is_generated))
+    fail(sqlstate::syntax_error, "the action of a foreign key cannot set a generated column");
   require_comparable(table_, key, parent);
   if (key.is_valid && old_) unchecked_keys_.push_back(key.id);
   table_.foreign_keys.push_back(std::move(key));

@@ -15,6 +15,7 @@ void TableDraft::add_columns_like(const ast::LikeClause& like) {
   const Table& model =
       *models_.emplace_back(&like, lock_table(session, like.table, LockMode::shared, Privileges::select))
            .second;
+  session.rights.require(model, Privileges::select);  // For the lock, the right to one column is enough.
   // CO3 needs no further lock, since nothing that the model depends on can be dropped while that is locked.
   follow_schema();
   for (size_t place = 0; const Column& original : model.columns) {

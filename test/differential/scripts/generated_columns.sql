@@ -31,6 +31,8 @@ ALTER TABLE g ALTER debit TYPE bigint
 ALTER TABLE g DROP note
 SELECT attname, attgenerated, pg_get_expr(adbin, adrelid) FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = 'g'::regclass
 SELECT column_name::text, is_generated::text, generation_expression::text, column_default::text FROM information_schema.columns WHERE table_name = 'g'
+CREATE TABLE bad (a int, b int GENERATED ALWAYS AS (a) STORED REFERENCES g ON UPDATE CASCADE)
+CREATE TABLE bad (a int, b int GENERATED ALWAYS AS (a) STORED REFERENCES g ON DELETE SET NULL)
 CREATE TABLE bare (first int, LIKE g, last int)
 CREATE TABLE whole (LIKE g INCLUDING ALL)
 INSERT INTO bare (id, debit, credit, net) VALUES (1, 1, 1, 500), (1, 1, 1, 500) RETURNING *

@@ -50,7 +50,9 @@ CREATE AGGREGATE private(int) (sfunc = secret, stype = int)
 REVOKE EXECUTE ON FUNCTION private(int) FROM PUBLIC
 CREATE ROLE passer_by
 GRANT CREATE ON SCHEMA public TO passer_by
+CREATE TABLE half_open (a int, b int); GRANT SELECT (a) ON half_open TO passer_by
 SET ROLE passer_by
+CREATE TABLE spy (LIKE half_open)
 CREATE RULE still AS ON UPDATE TO m DO INSTEAD NOTHING
 ALTER TYPE mood RENAME VALUE 'low' TO 'down'
 CREATE TABLE spy (LIKE m)
