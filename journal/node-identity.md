@@ -75,7 +75,8 @@ The record holds the index from just before it was written. Elections and refuse
 The expected failure called `Election` with the very arguments for which its neighbour demands an election, so no fix could have passed it. Its successor restores a real etcd.
 
 This narrows the loss, and does not end it. Each `GET /health` also takes an index without a revision, and a cluster's first record names a low one (12 on a local cluster). After 30 probes of the
-restored etcd, the former keepers elected a primary again. That case is an expected failure. Writing the record anew now and then would widen the margin, but no margin is a proof.
+restored etcd, the former keepers elected a primary again. So the primary writes the record anew whenever the figure has doubled, and an etcd that is always probed needs about half of its former
+life to pass. No margin is a proof: an etcd that gets its first probes after the restore is an expected failure.
 
 An old copy of etcd's own directory, beside old copies of every keeper in reach, is still taken for what it is: a copy of the cluster that was put back.
 

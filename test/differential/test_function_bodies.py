@@ -3,6 +3,8 @@ import re
 from pathlib import Path
 from random import Random
 
+from harness.marks import known_bug
+
 from .twins import Statement, difference
 
 SCRIPT = (Path(__file__).parent / "scripts" / "plpgsql.sql").read_text()
@@ -49,3 +51,15 @@ def test_a_body_that_both_servers_run_gives_the_same_result(twins, seed):
                 differences.append(difference(statement, ours, theirs))
     assert compared > 200
     assert not differences, "\n".join(differences)
+
+
+@known_bug("cursor of a loop")
+def test_a_loop_over_a_cursor_can_fetch_from_it_too(twins):
+    twins.check("DO $$ DECLARE c CURSOR FOR VALUES (1), (2); n int; BEGIN FOR r IN c LOOP FETCH c INTO n; END LOOP; END $$")
+
+
+@known_bug("function in an index")
+def test_a_function_in_an_index_needs_the_right_to_execute_it(twins):
+    twins.check("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'; CREATE TABLE t (a int);"
+                "CREATE INDEX ON t (twice(a)); REVOKE EXECUTE ON FUNCTION twice FROM PUBLIC")
+    twins.check("SET LOCAL ROLE pg_write_all_data; INSERT INTO t VALUES (1)")

@@ -102,9 +102,14 @@ def etcdctl(*words):
     return subprocess.run(["etcdctl", *words], check=True, capture_output=True, text=True).stdout
 
 
+def probe_health_of_etcd(machines, times):
+    for _ in range(times):
+        eventually(lambda: urllib.request.urlopen(f"http://{machines.address(ETCD)}/health", timeout=30).read(), tolerate=OSError)
+
+
 @known_bug("old record of the keepers", case="are-silent-probed")
-@pytest.mark.parametrize("present_ones, etcd",
-                         [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored"), ("are-silent", "probed")])
+@pytest.mark.parametrize("present_ones, etcd", [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored"),
+                                                ("are-silent", "probed"), ("are-silent", "always-probed")])
 def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, etcd):
     create_cluster(machines)
     await_memory(machines, DATABASE, KEEPERS)
@@ -117,6 +122,9 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
         start_successor(machines, number)
     shutil.copy(machines.disk(DATABASE) / "roster.json", tmp_path)
     eventually(lambda: etcd_of(machines).get("membership"))
+    if etcd == "always-probed":
+        probe_health_of_etcd(machines, 400)
+        eventually(lambda: etcd_of(machines).get("membership")["after_raft_index"] >= 200)
     etcdctl("--endpoints", machines.address(ETCD), "snapshot", "save", tmp_path / "snapshot")
     machines.kill(3)
     for leaving, joining in (3, 4), (2, 5):
@@ -136,14 +144,14 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
         shutil.rmtree(machines.directory / "etcd")
         etcdctl("snapshot", "restore", tmp_path / "snapshot", "--data-dir", machines.directory / "etcd")
         machines.start_etcd()
-    for _ in range(100 if etcd == "probed" else 0):
-        eventually(lambda: urllib.request.urlopen(f"http://{machines.address(ETCD)}/health", timeout=30).read(), tolerate=OSError)
+    if etcd.endswith("probed"):
+        probe_health_of_etcd(machines, 100)
     machines.start_database_node(DATABASE)
     for number in KEEPERS:
         machines.start("storage", number)
     if present_ones == "are-silent":
         assert "took over the log" not in wait_for_words(capfd, "took over the log", "so these may be former keepers")
-        if etcd == "restored":
+        if etcd in ("restored", "always-probed"):
             eventually(lambda: etcdctl("--endpoints", machines.address(ETCD), "get", etcd_of(machines).prefix + "membership").endswith("withdrawn\n"))
         for number in 4, 5:
             machines.start("storage", number)
