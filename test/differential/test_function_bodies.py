@@ -3,6 +3,8 @@ import re
 from pathlib import Path
 from random import Random
 
+import pytest
+
 from harness.marks import known_bug
 
 from .twins import Statement, difference
@@ -63,3 +65,13 @@ def test_a_function_in_an_index_needs_the_right_to_execute_it(twins):
     twins.check("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'; CREATE TABLE t (a int);"
                 "CREATE INDEX ON t (twice(a)); REVOKE EXECUTE ON FUNCTION twice FROM PUBLIC")
     twins.check("SET LOCAL ROLE pg_write_all_data; INSERT INTO t VALUES (1)")
+
+
+@known_bug("lenient bodies")
+@pytest.mark.parametrize("statement", [
+    "DO $$ DECLARE r record; BEGIN FOR r IN INSERT INTO t VALUES (1) RETURNING a LOOP COMMIT; END LOOP; END $$",
+    "REFRESH MATERIALIZED VIEW m"], ids=["commit", "refresh"])
+def test_a_body_cannot_disturb_the_write_that_runs_it(twins, statement):
+    twins.check("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO m VALUES (2); RETURN 1; END';"
+                "CREATE MATERIALIZED VIEW m AS SELECT f() WITH NO DATA; CREATE TABLE t (a int)")
+    twins.check(statement)
