@@ -39,9 +39,29 @@ The allocator used to give out the lowest free id, so one new leaf of a hot tabl
 A cold successor finds the end of the database by an exponential search. It then learns the blocks that the memory nodes list, and those also name the pages of a node that was lost.
 If all memory nodes and all database nodes are lost together, nothing says what was hot, and the refill follows the first misses.
 
+## Measured
+
+`bench/cold_data`, with 1 GiB of remote memory and a hot table of 40 MB. Each cell is one run on a busy machine. A time lasts until the killed nodes are back, the refill has ended and
+the standby is warm. The larger size took 4.4 GiB of disk, and stands for 0.33 TB.
+
+| Blank pages | 2 million, before | 20 million, before | 2 million, now | 20 million, now |
+|---|---|---|---|---|
+| The primary's directory, MiB | 36 | 332 | 2 | 2 |
+| Both database nodes start cold, s | 3.1 | 20.1 | 1.3 | 1.2 |
+| The primary is killed, s | 2.3 | 19.3 | 0.6 | 0.7 |
+| A memory node is killed, s | 1.1 | 3.4 | 0.5 | 0.5 |
+
+Projected to 6 TB hot of 25 TB, the directory takes 7.9 GB at its limit, in place of 24.4 GB. The floors of all 25 TB take 24 MB of that. A cold successor learns 366 million versions in place of 1,526 million.
+
+The main job, at scale 4096 on three workers, ran at 0.97 to 1.10 times its former rate in eight pairs of runs. It fits into remote memory, and so forgets nothing.
+
+A miss in a forgotten block takes one more round trip to a store. The memory of forgotten blocks is used again, but is not given back to the system.
+
 ## How it was checked
 
 Half of the cluster's simulations have blocks of one to four pages, which are forgotten after 8 to 256 ms. Without the floor, seed 4 reads an old balance.
 
-They found one bug, once in some 2,000 seeds. A writer's stale hint led to a page that had been freed and forgotten. Stores list that as never written, so the commit failed with `XX000`.
+Without the hold on a block that is being learned, 1,000 seeds pass, so `versions_test.cc` tells that story by hand.
+
+One seed found a bug. A writer's stale hint led to a page that had been freed and forgotten. Stores list that as never written, so the commit failed with `XX000`.
 We had checked only that descents cope. Such a page now comes back as free, just below its floor.
