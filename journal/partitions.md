@@ -30,3 +30,24 @@ name in the partitions. They also found PostgreSQL 15.18 losing rows: with a key
 A plan for 400 partitions is large. After each DDL, 512 clients made their own at once, and ran the primary out of memory. Now one plans and the
 others wait for it. And the chaos workload `retention` got `57014` that nobody had asked for: the failure of one helper of a parallel scan was
 reported as the cancelling of the others.
+
+## What 400 partitions cost
+
+A profile showed no further fetches, but misses of the processor's cache: on each partition's writer, bounds, tree and root. The table's own writer now checks and encodes
+the row if all partitions are alike, and the search of the bounds has no branches. The gain was too small for a busy machine to show. The median of the pairs of runs was 87% before
+(four pairs, 82% to 91%) and 86% afterwards (eight pairs, 54% to 110%). So the aim of 90% is not shown. A connection also keeps only 64 trees at hand, and looking up the others was 1.2% of the profile.
+
+## The ageing ledger at full rate
+
+`bench/ageing` ran once with its defaults, on 32 virtual cores. It dropped 10.0 times its remote memory, and the books balanced after 81.6 million payments.
+
+| Days, of 10 s | 0 to 39 | 40 to 59 | 60 to 84 |
+|---|---|---|---|
+| A day's rate, in thousands | 66 to 227 | 118 to 121 | 119 to 121 |
+| A day's p99, from when a transaction was due | 0.45 to 20.6 s | 5 to 209 ms | 3 to 12 ms |
+| The most on the disks, MiB | 4,185 | 3,996 | 3,580 |
+| The most in the memory nodes, MiB | 991 | 991 | 892 |
+| The most in the primary, MiB | 356 | 359 | 361 |
+
+Why the first 400 s fell behind is not known. It is not age, since it ended while the ledger grew older. The host withheld 1,624 s of processor time during the run, but we did not record when.
+`status` said Healthy throughout.
