@@ -65,3 +65,8 @@ Without the hold on a block that is being learned, 1,000 seeds pass, so `version
 
 One seed found a bug. A writer's stale hint led to a page that had been freed and forgotten. Stores list that as never written, so the commit failed with `XX000`.
 We had checked only that descents cope. Such a page now comes back as free, just below its floor.
+
+## A deposed primary saw damage
+
+Seeds 7103759 and 7106380 told a client that a sound page did not fit its parent. A primary that had been replaced learned a forgotten block again, and took a page that its
+successor had freed for one of its own freeing. It now draws that conclusion only while it is in touch with the keepers.

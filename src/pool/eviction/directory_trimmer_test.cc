@@ -56,6 +56,15 @@ TEST(DirectoryTrimmer, AStalePointerFindsAPageFreeThatWasFreedAndForgotten) {
   });
 }
 
+TEST(DirectoryTrimmer, ADeposedPrimaryCannotTellWhoFreedAForgottenPage) {
+  SimulatedPool::run({.directory = {8, 0, 1s}}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.pages().free(PageId{100}));
+    wait_until_within(rig, 64);
+    rig.storage().tail().fail(error(Code::fenced, "a successor leads"));
+    EXPECT_CODE(rig.pool().pin(PageId{100}, Need::whole(), io::no_deadline), Code::fenced);
+  });
+}
+
 TEST(DirectoryTrimmer, ASuccessorLearnsAndRefillsOnlyTheBlocksThatTheNodesHold) {
   SimulatedPool::run({.pages = 4000, .node_pages = 100, .directory = {32, 600, 1s}}, [](SimulatedPool& rig) {
     rig.kill_node(0);

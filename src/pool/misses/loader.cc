@@ -83,7 +83,7 @@ Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline)
       RETURN_IF_ERROR(versions_.learn(id, deadline));
       continue;
     }
-    recall_if_freed(id, entry);
+    RETURN_IF_ERROR(recall_if_freed(id, entry));
     if (entry.residence.is_freed()) {
       lock.unlock();
       if (!load_freed(id)) RETURN_IF_ERROR(await_frame(pinned, deadline));
@@ -106,11 +106,16 @@ Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline)
 
 // Stores list a free page as never written. But a writer's stale hint may lead to one that we have freed and
 // then forgotten, and must find it free. On a standby it may be free only further on in the log.
-void Loader::recall_if_freed(PageId id, Entry& entry) {
+Status Loader::recall_if_freed(PageId id, Entry& entry) {
   if (!entry.residence.is_absent() || entry.residence.version() != no_lsn || standbys_fetches_ != nullptr)
-    return;
-  if (const Lsn floor = directory_.floor_of(id); floor != no_lsn)
-    entry.residence.set_freed(Lsn{raw(floor) - 1});
+    return {};
+  const Lsn floor = directory_.floor_of(id);
+  if (floor == no_lsn) return {};
+  // Unless we still lead, a successor may have freed it, and a sound tree would look damaged.
+  RETURN_IF_ERROR(tail_.failure());
+  if (tail_.is_cut_off() || tail_.lacks_majority()) return tail_.explain_silence();
+  entry.residence.set_freed(Lsn{raw(floor) - 1});
+  return {};
 }
 
 Status Loader::await_frame(PinnedPage& pinned, io::Deadline deadline) {

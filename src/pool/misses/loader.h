@@ -83,7 +83,7 @@ class Loader {
   FetchTag tag_for_this_worker(RootId sighted_in, Arrivals* arrivals);
 
   // Under the entry's exclusive latch.
-  void recall_if_freed(PageId id, Entry& entry);
+  Status recall_if_freed(PageId id, Entry& entry);
   void admit_empty(PageId id, Entry& entry, Frame& frame);
   bool make_way_for_long_work(Entry& entry, const PageFetch& fetch);
   void give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins);
