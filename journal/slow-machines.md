@@ -20,6 +20,11 @@ Late timers on workers that have hardly run are only the suspicion that starts a
 The standby first had to get half of the processor. On a machine with four or five runnable threads for each core it gets about that, so only 2 of 6 tries ended within 15 s.
 Now it need only not crawl itself, and still do three times as well as the primary. Then 9 of 9 took 6 to 7 s, with 41 to 83% for the standby, though the machine was a little less busy.
 
+With TLS and about 170 busy clients it took 15, 15, 17, 17 and 20 s. Each connection then cost the primary a second, and it opened them one after another.
+Now it calls the standbys during its own trial, holds the second trial without a new suspicion, does not ask etcd where the successor is, and probes it while it opens
+the last channel. Together these gave 10.0 to 13.8 s in six tries under that load; they were not timed apart. With two standbys and 200 clients of pgbench, four pairs
+took 12.9 to 16.9 s before and 10.4 to 11.8 s after. The steps still run on the slow node, so more standbys or a slower node can take longer.
+
 It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so only the policy has unit tests.
 
 ## A memory node that flaps

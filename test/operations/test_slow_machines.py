@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import eventually
+from harness import eventually, read_metrics
 from harness.background import Background
 from harness.writers import Writers
 
@@ -43,6 +43,22 @@ def test_a_primary_that_runs_a_tenth_of_the_time_is_replaced_once(start_cluster,
             eventually(lambda: "crawls" in trouble_of(cluster, slow))
         eventually(lambda: cluster.status()["health"] == "healthy")
     assert cluster.status()["epoch"] == epoch + 1
+
+
+def test_so_is_one_whose_clients_make_each_handshake_of_tls_slow(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, standbys=2)
+    slow, standbys = cluster.primary(), cluster.nodes("standby")
+    (script := tmp_path / "busy.sql").write_text("SELECT count(*) FROM generate_series(1, 1000)")
+    with subprocess.Popen(["pgbench", "--no-vacuum", "--client=200", "--time=90", "--progress=1", f"--file={script}", cluster.dsn],
+                          stderr=subprocess.PIPE) as pgbench:
+        try:
+            assert pgbench.stderr.readline().startswith(b"progress")
+            with stuttering(slow):
+                start = time.monotonic()
+                eventually(lambda: any(read_metrics(node["metrics_url"])["spillway_leading"] for node in standbys))
+                assert time.monotonic() - start < 15
+        finally:
+            pgbench.kill()
 
 
 def test_it_stays_if_the_standby_is_as_slow(start_cluster):

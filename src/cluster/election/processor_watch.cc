@@ -64,15 +64,20 @@ bool oversleeps(io::Random& random) {
   return io::sleep_until(due).ok() && io::now() > due + late_timer;
 }
 
+bool are_workers_late_without_running(io::Environment& environment) {
+  const WorkerFigures figures = observe_workers(environment, oversleeps);
+  return figures.late > suspicious_lateness && figures.running < ProcessorWatch::crawling_share;
+}
+
 }  // namespace
 
-std::optional<double> ProcessorWatch::watch() {
+std::optional<double> ProcessorWatch::watch(absl::FunctionRef<void()> before_trial) {
   if (io::clock_is_virtual()) {
     io::sleep_for(observation_time).ignore();
     return std::nullopt;
   }
-  const WorkerFigures figures = observe_workers(environment_, oversleeps);
-  const bool is_suspect = figures.late > suspicious_lateness && figures.running < crawling_share;
+  const bool is_suspect = crawls_in_a_row_ == 1 || are_workers_late_without_running(environment_);
+  if (is_suspect) before_trial();
   last_share_ = is_suspect ? hold_trial() : 1;
   const bool crawls = last_share_ < crawling_share && !io::is_cancelled();
   crawls_in_a_row_ = crawls ? crawls_in_a_row_ + 1 : 0;

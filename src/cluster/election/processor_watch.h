@@ -7,6 +7,8 @@
 // A simulated machine has no processor, and never crawls.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 
@@ -21,7 +23,7 @@ class ProcessorWatch {
   explicit ProcessorWatch(io::Environment& environment) : environment_(environment) {}
 
   // Takes a second, or two if there is a suspicion. If the node crawls, returns the outcome of the trial.
-  std::optional<double> watch();
+  std::optional<double> watch(absl::FunctionRef<void()> before_trial);
   // Keeps every worker awake for a second, and returns the share of that time in which they ran. It means the
   // same on a loaded primary and on an idle standby. Other tasks go first.
   double hold_trial();

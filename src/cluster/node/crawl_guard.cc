@@ -8,8 +8,23 @@
 #include "cluster/node/control.h"
 
 namespace spillway::cluster {
+namespace {
 
 constexpr io::Duration trial_time_limit = std::chrono::seconds(3);
+
+struct Rival {
+  NodeRecord node;
+  std::unique_ptr<io::Channel> channel;  // Null if it has not answered.
+};
+
+// Zero if it does not say.
+double share_of(io::Channel& standby) {
+  const Result<std::string> answer =
+      send_request(standby, {.kind = ControlKind::trial}, io::after(trial_time_limit));
+  return answer.ok() ? std::strtod(answer->c_str(), nullptr) : 0;
+}
+
+}  // namespace
 
 CrawlGuard::CrawlGuard(io::Environment& environment, ClusterId cluster, Node node)
     : environment_(environment),
@@ -30,28 +45,37 @@ Result<std::string> CrawlGuard::stand_trial() {
 }
 
 void CrawlGuard::watch() {
-  const std::optional<double> own = processor_.watch();
-  std::pair<double, std::string> best;
-  if (own) {
-    // One at a time, since they may share a machine.
-    for (const NodeRecord& standby : node_.standbys())
-      best = std::max(best, {share_of(standby), standby.name});
+  std::vector<Rival> rivals;
+  io::TaskGroup calls(environment_);
+  const std::optional<double> own = processor_.watch([&] {
+    for (const NodeRecord& standby : node_.standbys()) rivals.push_back({standby, nullptr});
+    for (Rival& rival : rivals) {
+      calls.spawn(
+          [this, &rival] {
+            auto channel = open_control(environment_, cluster_, rival.node.address);
+            if (channel.ok()) rival.channel = std::move(*channel);
+          },
+          io::StackSize::large);
+    }
+  });
+  if (!own) calls.cancel();
+  calls.join();
+
+  double best_share = 0;
+  NodeRecord best;
+  for (const Rival& rival : rivals) {  // One at a time, since they may share a machine.
+    const double share = own && rival.channel ? share_of(*rival.channel) : 0;
+    if (share <= best_share) continue;
+    best_share = share;
+    best = rival.node;
   }
-  if (!policy_.should_hand_over(own, best.first) || node_.standbys().empty()) return;
+  if (!policy_.should_hand_over(own, best_share) || node_.standbys().empty()) return;
   spdlog::warn(
       "handing over to {}, which gets {:.0f}% of the processor time that it asks for; this node gets {:.0f}%",
-      best.second, 100 * best.first, 100 * own.value_or(0));
-  const Result<std::string> outcome = node_.hand_over(best.second);
+      best.name, 100 * best_share, 100 * own.value_or(0));
+  const Result<std::string> outcome = node_.hand_over(best);
   if (node_.standbys().empty()) policy_.note_handover(io::now());
   if (!outcome.ok()) spdlog::warn("could not hand over: {}", outcome.status());
-}
-
-double CrawlGuard::share_of(const NodeRecord& standby) {
-  const Result<std::unique_ptr<io::Channel>> channel = open_control(environment_, cluster_, standby.address);
-  if (!channel.ok()) return 0;
-  const Result<std::string> answer =
-      send_request(**channel, {.kind = ControlKind::trial}, io::after(trial_time_limit));
-  return answer.ok() ? std::strtod(answer->c_str(), nullptr) : 0;
 }
 
 }  // namespace spillway::cluster

@@ -1,6 +1,7 @@
 // CrawlGuard replaces a primary that is slow but not dead (N2). Such a one keeps its lease, so no standby
 // would ever take over by itself. It runs on every database node. Only tasks of the worker that made it may
 // call it.
+// On a node that crawls under load, a handshake takes a second. So connections are opened side by side.
 #pragma once
 
 #include <functional>
@@ -17,7 +18,7 @@ class CrawlGuard {
  public:
   struct Node {
     std::function<std::vector<NodeRecord>()> standbys;  // None unless this node leads.
-    std::function<Result<std::string>(const std::string& successor)> hand_over;
+    std::function<Result<std::string>(const NodeRecord& successor)> hand_over;
   };
 
   CrawlGuard(io::Environment& environment, ClusterId cluster, Node node);
@@ -28,8 +29,6 @@ class CrawlGuard {
 
  private:
   void watch();
-  // Zero if it does not say.
-  double share_of(const NodeRecord& standby);
 
   io::Environment& environment_;
   const ClusterId cluster_;

@@ -66,7 +66,7 @@ class DatabaseRole final : public Role {
         tasks_(environment),
         crawl_guard_(environment, node.cluster,
                      {[this] { return standbys(); },
-                      [this](const std::string& successor) { return hand_over(successor); }}) {
+                      [this](const NodeRecord& successor) { return hand_over_while_crawling(successor); }}) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
                     [this](const ControlRequest& request) { return carry_out(request); });
@@ -302,15 +302,30 @@ class DatabaseRole final : public Role {
         objections += fmt::format("; {} could not lead: {}", node.name, fit.message());
         continue;
       }
-      io::TaskGroup standing_back(environment_);
-      election_.stand_back_for(node.name, standing_back);
-      if (term_ != nullptr) term_->cancel();
-      RETURN_IF_ERROR(wait_until([this] { return term_ == nullptr; }));
-      return send_request(**channel, {.kind = ControlKind::take_over}, io::after(take_over_time_limit));
+      return step_down_for(node, **channel);
     }
     if (!objections.empty()) return error(Code::unavailable, "nothing was handed over{}", objections);
     return error(Code::unavailable, "no standby{} answers, so nothing was handed over",
                  successor.empty() ? "" : " named " + successor);
+  }
+
+  // The successor has only just answered, so etcd need not be asked where it is.
+  Result<std::string> hand_over_while_crawling(const NodeRecord& successor) {
+    Status fit(Code::cancelled, "cancelled");
+    io::TaskGroup probing(environment_);
+    probing.spawn([&] { fit = probe(successor); }, io::StackSize::large);
+    ASSIGN_OR_RETURN(const auto channel, open_control(environment_, node_.cluster, successor.address));
+    probing.join();
+    RETURN_IF_ERROR(fit);
+    return step_down_for(successor, *channel);
+  }
+
+  Result<std::string> step_down_for(const NodeRecord& successor, io::Channel& channel) {
+    io::TaskGroup standing_back(environment_);
+    election_.stand_back_for(successor.name, standing_back);
+    if (term_ != nullptr) term_->cancel();
+    RETURN_IF_ERROR(wait_until([this] { return term_ == nullptr; }));
+    return send_request(channel, {.kind = ControlKind::take_over}, io::after(take_over_time_limit));
   }
 
   Status probe(const NodeRecord& standby) {
