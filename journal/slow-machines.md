@@ -25,6 +25,9 @@ Now it calls the standbys during its own trial, holds the second trial without a
 the last channel. Together these gave 10.0 to 13.8 s in six tries under that load; they were not timed apart. With two standbys and 200 clients of pgbench, four pairs
 took 12.9 to 16.9 s before and 10.4 to 11.8 s after. The steps still run on the slow node, so more standbys or a slower node can take longer.
 
+That was not enough. With more kinds of clients, on a busier machine, two later tries took 17 and 20 s, the second beside a frozen keeper. Deciding took 9 and 13 s, and stepping down 7 and 6.
+A bound needs the standby to do these steps, or the primary to put them before its clients' work. Neither is built.
+
 It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so only the policy has unit tests.
 
 ## A memory node that flaps
