@@ -66,6 +66,83 @@ host's, but did not run the versions alternately. The peak moves in steps of a t
 | `8e3026a` | 193 | 600 | 10 | 123 | 82% | 85% of its own peak |
 | `8e3026a` | 181 | 600 | 6.2 | 13 | 99% | 80% of its own peak |
 
+## An earlier comparison with 0.2.0
+
+`97eb78c0` and `b691af1` ran in turn on the standard rig, on a 32-core AMD EPYC. The host was short of processors during the
+first run of the former and the first two of the latter. Rates in this section and the next are not in thousands.
+
+| | Clients | First run | Second run | Third run |
+|---|---|---|---|---|
+| Flat out for 10 s, transactions a second | 2,560 | 242,000 | 329,000 | 304,000 |
+| The same for 0.2.0 | 512 | 189,000 | 136,000 | 186,000 |
+| Flat out again, for 4 s | 1,280 | 262,000 | 327,000 | 306,000 |
+| The same for 0.2.0 | 512 | 99,000 | 208,000 | 215,000 |
+| Peak, in steps of 4 s | 1,280 | 48,000 | 263,000 | 221,000 |
+| The same for 0.2.0 | 512 | 83,000 | 69,000 | 163,000 |
+| Loading, s | 16 | 51 | 51 | 50 |
+| The same for 0.2.0 | 16 | 63 | 60 | 55 |
+| The audit just after loading, s | 6 | 5.2 | 6.8 | 4.8 |
+| The same for 0.2.0 | 6 | 11.3 | 7.2 | 7.0 |
+| With `--tls` at scale 1024, as a share of the plain rate. The 12 s include logging in | 1,536 | 37% | 55% | 61% |
+| The same for 0.2.0 | 512 | 17% | 15% | 19% |
+
+In three pairs of runs before that, `wages` did 12,700 to 14,600 a second, and 7,400 to 11,800 on 0.2.0. After the work on scans, the audit took 1.4 to 2.1 s in eight runs.
+
+## Behind the manual's figures for 0.3.0
+
+The main table is from `10451de3`, and the rest from `ec395255`, on two 32-core EPYCs of family 25.
+
+| Against `b691af1` | Wanted | Found |
+|---|---|---|
+| Flat out | 1.8 times | 1.63 times |
+| Peak | 1.8 times | 1.60 times |
+| The primary's CPU with four workers | 50% | 84% |
+| CPU of the memory nodes | 7 us | 7.7 us |
+| CPU of the storage nodes | 5 us | 6.8 us |
+| Loading | 1.6 times as fast | 1.10 times |
+| TLS, as a share of the plain rate | 70% | 77%, but 67% with the logins |
+| The peak with 64 memory nodes | 85% | 104% of the other machine's |
+| The peak with zones 2 ms apart | 85% | None |
+| p99.9 at 80% of the peak | 25 ms, in three runs of 300 s | 17.6 ms, in one of 100 s |
+
+- The yardstick counts what was finished, and its clock runs during logins. So a step of 4 s reports about a tenth less than was offered with 1,280 clients, and 6% less with 512.
+- The peak of 90,000 came after p99s of 10.4 to 14.9 ms at five higher rates. The first of those steps had 12.6 ms with hardly any steal, so the host does not explain all of it.
+- With zones 2 ms apart, p99 was 617 ms at 206,000 a second, 101 at 203,000, 14.3 at 177,000, just over 10 at 151,000, and 13.0 at 125,000. We did not look for the cause.
+- The steady run had a p99 of 6.0 ms, and its longest payment took 79 ms. With 2,560 clients and five threads, the load generator did 303,000 a second.
+- Loading is probably bound by the one disk that all storage nodes share. It wrote 31.5 GiB in 31 to 35 s on the second machine. At scale 1024 it wrote 7.1 GiB in 6.4 s, and 0.2.0 wrote 16.5 in 13.4 s.
+  All of these are near 1 GiB a second. The disk was not measured by itself.
+
+### Other ways to post
+
+The host took 1.5% of the processors during the workloads' first run on 0.2.0, 3.9% during that on 0.3.0, and at most 0.2% later.
+
+| Transactions a second | 0.3.0 | 0.2.0 |
+|---|---|---|
+| `multi-row-batch` | 3,585; 3,540; 3,921 | 950; 1,289; 1,161 |
+| `interactive` | 105,097; 103,012; 98,379 | 59,859; 89,269; 86,527 |
+| `wages` | 28,183; 31,676; 31,677 | 5,822; 10,654; 10,110 |
+| `bank-orders` | 46,926; 67,940; 68,629 | 36,043; 35,379; 37,695 |
+| `bulk-insert` | 99; 137; 148 | 15; 16; 18 |
+| The main job with four workers, in the last 4 s of 6 | 104,028; 109,692; 114,999 | 74,755; 96,486; 97,347 |
+| The primary's CPU in those, us | 42.2; 39.2; 37.5 | 60.0; 46.6; 45.9 |
+
+### Losing a zone
+
+The manual's run did 172,000 a second flat out and 94,000 within 10 ms, on a busy host. While a zone warmed up, p99 was 8 ms in the median second and 14 in the worst.
+The planned restart of a memory node sent 3,414 reads to storage, beside 822,000 to remote memory. The loss of the standby's zone sent 1,539, beside 1,453,000.
+
+It replaced this run of `953b75c1` at 110,000 a second, which lacked [two changes](warm-standby.md#on-the-standard-rig). The rates differ, so the two do not show what those gained.
+
+| | Longest delay of a payment |
+|---|---|
+| The primary's zone is killed | 1.7 s |
+| It falls silent | 4.2 s |
+| The standby's zone is killed | 42 ms |
+| The third zone is killed | 11 ms |
+| A zone returns empty, and warms up | 1.5 s |
+| A switchover to it | 283 ms |
+| A planned restart of a memory node | 29 ms |
+
 ## Against the first version
 
 It is the commit in `bench/BASELINE`. The two ran alternately on a slower 32-core AMD EPYC at `290935f`: the standard rig, and

@@ -88,5 +88,5 @@ With all jobs at once, on a busy machine, the p99 was from 4 to 103 s. So run he
 No run on separate machines has been repeated, so these are calculations.
 
 - Backups to several servers now have two copies. The guide doubles their room, and the times of a backup and of `check-backup`.
-- A transaction takes about 41 us on the standard rig's primary, which makes 5 busy cores at 120,000 a second. The 104 us above make 13.
-- The standard rig, which is 1/256 of the ledger, loads in 51 s. That makes 3.6 hours, against the 4.3 above.
+- A transaction takes about 46 us on the standard rig's primary, which makes 5.5 busy cores at 120,000 a second. The 104 us above make 13.
+- The standard rig, which is 1/256 of the ledger, loads in 49 s. That makes 3.5 hours, against the 4.3 above.

@@ -78,7 +78,7 @@ EPYC (family 26) took 21 us. A plain loop took 1.8 times as long on 16 or more o
 ## The final comparison
 
 `97eb78c0`, with a new profile, did 242, 329 and 304 on the standard rig, and `b691af1` 189, 136 and 186. The medians' ratio is 1.64, short of the 1.8 that we wanted.
-TLS reached 61% at best, not 70%. [All figures](../docs/performance.md#results) are in the manual.
+TLS reached 61% at best, not 70%. [All figures](results-over-time.md#an-earlier-comparison-with-020) are kept.
 
 ## What is left
 
