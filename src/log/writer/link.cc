@@ -52,7 +52,7 @@ Status Link::converse() {
     ASSIGN_OR_RETURN(const Report report, expect<Report>(message));
     RETURN_IF_ERROR(io::check_epoch_ceiling(report.promised));
     connection_.has_reported = true;
-    // It may tell of a successor's log, and other tasks can send before that has ended the connection.
+    // Nobody checks the report of a keeper that has left the membership, and it may be of a successor's log.
     connection_.next = std::max(connection_.next, std::min(report.received, context_.tracker.released()));
     RETURN_IF_ERROR(context_.on_report(keeper_, report));
     if (std::exchange(is_lost_, false)) {
