@@ -145,7 +145,17 @@ It replaced this run of `953b75c1` at 110,000 a second, which lacked [two change
 
 ## Against the first version
 
-It is the commit in `bench/BASELINE`. The two ran alternately on a slower 32-core AMD EPYC at `290935f`: the standard rig, and
+It is the commit in `bench/BASELINE`. It took turns with `ec395255` on the standard rig and a 32-core EPYC, flat out for 8 s after a warm-up of 3. The books balanced.
+Rates are in thousands.
+
+| | Clients | Flat out | In the last 4 s | The host took, % | Loading, s |
+|---|---|---|---|---|---|
+| **0.3.0** | 2,560 | 293, 255, 247 | **315, 280, 275** | 3.2, 7.1, 5.0 | 28, 42, 34 |
+| The first version | 512 | 30, 62, 59 | 41, 83, 84 | 1.2, 0.2, 1.7 | 29, 43, 43 |
+
+Logging in takes much of the first version's 8 s, so compare the last 4: the medians' ratio is 3.4. The times for loading cannot be told apart.
+
+Earlier, the two ran alternately on a slower 32-core AMD EPYC at `290935f`: the standard rig, and
 `bench/yardstick/payments peak --mix uniform --seconds 20 --warmup 5`. Every run is shown.
 
 | | Peak | Flat out | Loading, s |
