@@ -86,7 +86,7 @@ first run of the former and the first two of the latter. Rates in this section a
 | With `--tls` at scale 1024, as a share of the plain rate. The 12 s include logging in | 1,536 | 37% | 55% | 61% |
 | The same for 0.2.0 | 512 | 17% | 15% | 19% |
 
-In three pairs of runs before that, `wages` did 12,700 to 14,600 a second, and 7,400 to 11,800 on 0.2.0. After the work on scans, the audit took 1.4 to 2.1 s in eight runs.
+In three pairs of runs before that, `wages` did 12,700 to 14,600 a second, and 7,400 to 11,800 on 0.2.0. After the work on scans, the audit took 1.4 to 2.1 s in eight runs, none of them the first after a load.
 
 ## Behind the manual's figures for 0.3.0
 
