@@ -147,8 +147,18 @@ class Queries:
             aliases += added
             on += self.pick("", "", f" AND {self.simple_test(aliases)}")
             text += f" {self.pick('', '', 'LEFT', 'LEFT', 'RIGHT', 'FULL')} JOIN {right} ON {on}"
+        if self.random.random() < 0.15:
+            text += self.lateral(aliases)
         tests = [self.test(aliases, depth) for _ in range(self.pick(0, 1, 1, 2))]
         return f"{text} WHERE {' AND '.join(tests) or 'true'}", aliases
+
+    def lateral(self, aliases):
+        """Adds its alias to the list."""
+        x, matches = self.pick(*aliases), f"FROM {self.pick(*SIZES)} WHERE {self.pick('id', 'a')} = {self.column(aliases)}"
+        query = self.pick(f"SELECT {x}.id, {self.column(aliases)} AS a, {x}.b + 1 AS b, coalesce({x}.c, 1) AS c, "
+                          f"{x}.flag, {x}.word, {x}.made", f"SELECT * {matches}", f"SELECT * {matches} ORDER BY id LIMIT 2")
+        aliases.append(self.alias())
+        return f" {self.pick('', 'LEFT')} JOIN LATERAL ({query}) {aliases[-1]} ON {self.pick('true', self.simple_test(aliases))}"
 
     def select(self):
         source, aliases = self.source(2, most_joins=self.pick(0, 1, 3))
@@ -164,6 +174,9 @@ class Queries:
                          f"SELECT o.id, l.* FROM tiny o, LATERAL (SELECT {other} {source} AND {one} = o.id) l {page}",
                          f"SELECT o.id, l.* FROM tiny o LEFT JOIN LATERAL (SELECT {other} {source} AND {one} = o.a) l ON true {page}",
                          f"SELECT {one}, {other} {source} ORDER BY CASE WHEN {self.known_test()} THEN {other} END, 1, 2 LIMIT 9",
+                         f"SELECT o.id, l.* FROM small o, LATERAL (SELECT max({other}) {source} AND {one} = o.a) l {page}",
+                         f"SELECT count(*), sum(n) FROM (SELECT {other} AS n {source} ORDER BY {one}{self.direction()} "
+                         f"FETCH FIRST {self.pick(1, 5, 40)} ROWS WITH TIES) s",
                          self.page_of_list,
                          f"SELECT {one}, sum({other}) {source} GROUP BY 1 {page}")
         return Statement(text, ordered=True)
@@ -208,7 +221,7 @@ def test_queries(tables, seed):
     require_same([(statement, *tables.run(statement)) for statement in statements])
     plans = "\n".join(line for statement in statements for (line,) in tables.spillway.execute(f"EXPLAIN {statement.text}"))
     for step in ["Semi Join", "Anti Join", "Left Join", "Hash Lookup", "Hashed After", "Presorted Batches", "Full Join",
-                 "For Each Of"]:
+                 "For Each Of", "Memoize"]:
         assert step in plans
 
 

@@ -58,7 +58,7 @@ void pack_slots(const Value* frame, std::span<const Slot> slots, std::string& pa
   }
 }
 
-void unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame) {
+size_t unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame) {
   const char* at = packed.data();
   for (const Slot slot : slots) {
     Value value;
@@ -70,6 +70,7 @@ void unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame) {
     }
     frame[slot] = value;
   }
+  return at - packed.data();
 }
 
 }  // namespace spillway::sql

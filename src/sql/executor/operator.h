@@ -105,6 +105,7 @@ void check_stack_depth();
 
 // Copy slots into bytes that need no other memory, and back. The bytes never leave the process.
 void pack_slots(const Value* frame, std::span<const Slot> slots, std::string& packed);
-void unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame);
+// Returns how many bytes it has read.
+size_t unpack_slots(Bytes packed, std::span<const Slot> slots, Value* frame);
 
 }  // namespace spillway::sql

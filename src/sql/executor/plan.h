@@ -72,6 +72,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   // It calls a stored function or fires a trigger, whose statements may read and write any table. So it runs
   // only on the task of its session, and each row is written whole before the next is computed.
   bool calls_functions = false;
+  bool is_volatile = false;        // Some value in its text is.
   bool has_time_literals = false;  // Such as 'today', whose meaning depends on the time or its zone.
   SearchPath search_path;          // As it was when it was made.
   bool is_reusable = true;         // Otherwise it depends on the state of its session.

@@ -33,7 +33,7 @@ class BindingTest : public testing::Test, public EmptyScope {
   const Expression* column(std::string_view, std::string_view name) override {
     return name == "i" ? make_column(0, int4, name, arena_) : make_column(1, varchar, name, arena_);
   }
-  PlannedSubquery subquery(const ast::SelectStmt&) override { return {&subquery_, {int4}}; }
+  PlannedSubquery subquery(const ast::SubqueryExpr&) override { return {&subquery_, {int4}}; }
 
   const Expression& bind(std::string_view text) {
     const ParseTree tree(fmt::format("SELECT {}", text));

@@ -110,6 +110,14 @@ const Expression* make_packed_field(const Expression* row, size_t position, Aren
                            arena);
 }
 
+const Expression* make_field_of_computed_row(const Expression& row, uint32_t column, size_t position,
+                                             Arena& arena) {
+  Expression field = *make_packed_field(&row, position, arena);
+  field.stability = row.depends_on.is_volatile ? Stability::volatile_call : Stability::stable;
+  return make_node(field, std::array{make_column(column, row.type, label_of(row), arena), field.arguments[1]},
+                   arena);
+}
+
 const Expression* make_field_list(const Expression* set, size_t position, Arena& arena) {
   return make_field_reader("FIELDS", list_packed_field, set->element->argument(position).type.array(), set,
                            position, arena);

@@ -13,6 +13,9 @@ bool is_packed_row(const Expression& conversion);
 bool packed_row_precedes(const Expression& conversion, Value left, Value right);
 
 const Expression* make_packed_field(const Expression* row, size_t position, Arena& arena);
+// The same for a row that has been computed before, and left in that column.
+const Expression* make_field_of_computed_row(const Expression& row, uint32_t column, size_t position,
+                                             Arena& arena);
 // An array of that field of all rows of a set.
 const Expression* make_field_list(const Expression* set, size_t position, Arena& arena);
 

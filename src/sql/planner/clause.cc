@@ -11,6 +11,7 @@
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/grouping.h"
+#include "sql/planner/memoization.h"
 #include "sql/planner/select.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/set_calls.h"
@@ -251,12 +252,18 @@ const Expression* Clause::aggregate(const AggregateCall& call) {
   return make_column(known->slot, call.type, fmt::format("{}({})", call.name, shown), planner_.arena());
 }
 
-PlannedSubquery Clause::subquery(const ast::SelectStmt& select) {
-  return bind_subquery(select, [&](const BoundPointer& query, InnerQuery& inner) {
-    Joined rows = query->plan({});
-    inner.set_root(
-        planner_.subquery_lookahead().add(inner, planner_.enclosing_queries().back(), std::move(rows)));
+PlannedSubquery Clause::subquery(const ast::SubqueryExpr& link) {
+  return bind_subquery(*link.select, [&](const std::shared_ptr<BoundSelect>& query, InnerQuery& inner) {
+    plan_subquery(link, *query, inner);
   });
+}
+
+void Clause::plan_subquery(const ast::SubqueryExpr& link, BoundSelect& query, InnerQuery& inner) {
+  const bool is_exists = link.kind == ast::SubqueryExpr::Kind::exists;
+  Joined rows = query.plan({.window = is_exists ? first_row_only() : RowWindow()});
+  memoize(rows.root, rows.entries, {query.first, is_exists ? 0 : query.columns.size(), is_exists}, planner_);
+  inner.set_root(
+      planner_.subquery_lookahead().add(inner, planner_.enclosing_queries().back(), std::move(rows)));
 }
 
 PlannedSubquery Clause::bind_subquery(

@@ -44,7 +44,7 @@ class Clause : public Scope {
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* qualified_column(const ast::ColumnRef& name) override;
   const Expression* aggregate(const AggregateCall& call) override;
-  PlannedSubquery subquery(const ast::SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SubqueryExpr& link) override;
   NamedType type(const ast::TypeName& written) override { return planner_.find_type(written); }
   const Expression* constrain(const Expression* value, uint32_t domain) override;
   std::optional<std::vector<RowMember>> whole_row(const ast::Expr& node) override;
@@ -65,6 +65,7 @@ class Clause : public Scope {
   PlannedSubquery bind_subquery(
       const ast::SelectStmt& select,
       absl::FunctionRef<void(const std::shared_ptr<BoundSelect>&, InnerQuery& inner)> plan);
+  void plan_subquery(const ast::SubqueryExpr& link, BoundSelect& query, InnerQuery& inner);
 
   Planner& planner_;
 

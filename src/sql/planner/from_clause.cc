@@ -178,28 +178,64 @@ FromClause::Part FromClause::read(const ast::FromItem& item) {
 }
 
 FromClause::Part FromClause::read(const ast::SubqueryRef& subselect) {
-  const ast::SelectStmt& select = *subselect.select;
-  if (!subselect.lateral) return add_query(bind_query(select, planner_), {}, subselect.alias);
-  return beside_left_items([&] {
-    const std::shared_ptr<BoundSelect> query = bind_query(select, planner_);
-    const EnclosingQuery passed = planner_.enclosing_queries().back();
-    // One that reads the items to its left only in its WHERE is a plain inner join.
-    const bool may_join = !passed.arguments.empty() && !select.distinct && select.order_by.empty() &&
-                          !query->columns.empty() && !is_on_nullable_side_ && !is_right_of_outer_join_ &&
-                          around_ == nullptr && planner_.view_context().uses == nullptr;
-    const size_t width = query->columns.size();
-    std::optional<Conditions> on = may_join ? query->decorrelate(passed, width) : std::nullopt;
-    if (!on) return add_lateral(plan_whole(query), {}, subselect.alias);
+  if (!subselect.lateral) return add_query(bind_query(*subselect.select, planner_), {}, subselect.alias);
+  return beside_left_items([&] { return read_lateral(subselect); });
+}
 
-    NamedValues columns = output_of(*query, planner_.arena());
-    columns.resize(width);
-    Part part = add_relation({.first = query->first, .width = query->columns.size(), .query = query},
-                             std::move(columns), subselect.alias);
-    for (const Expression* test : *on) planner_.mark_used(*test);
-    part.group.conditions = *std::move(on);
-    note_lateral_inputs(passed.arguments);
-    return part;
-  });
+FromClause::Part FromClause::read_lateral(const ast::SubqueryRef& subselect) {
+  const ast::SelectStmt& select = *subselect.select;
+  const std::shared_ptr<BoundSelect> query = bind_query(select, planner_);
+  const EnclosingQuery passed = planner_.enclosing_queries().back();
+  const bool may_rewrite = !passed.arguments.empty() && !select.distinct && select.order_by.empty() &&
+                           !query->columns.empty() && around_ == nullptr &&
+                           planner_.view_context().uses == nullptr;
+  if (std::optional<Part> part = may_rewrite ? as_computed_columns(*query, subselect.alias) : std::nullopt)
+    return *std::move(part);
+
+  // One that reads the items to its left only in its WHERE is a plain join.
+  const size_t width = query->columns.size();
+  std::optional<Conditions> on =
+      may_rewrite && may_join_on(passed.arguments) ? query->decorrelate(passed, width) : std::nullopt;
+  if (!on) {
+    PlannedQuery planned = plan_whole(query);
+    if (select.values.empty()) memoize(planned.root, planned.entries, {planned.first, width}, planner_);
+    return add_lateral(std::move(planned), {}, subselect.alias);
+  }
+  NamedValues columns = output_of(*query, planner_.arena());
+  columns.resize(width);
+  Part part = add_relation({.first = query->first, .width = query->columns.size(), .query = query},
+                           std::move(columns), subselect.alias);
+  for (const Expression* test : *on) planner_.mark_used(*test);
+  part.group.conditions = *std::move(on);
+  note_lateral_inputs(passed.arguments);
+  return part;
+}
+
+// LATERAL (SELECT cents / 50 AS fee) adds no relation, only a name for a value.
+std::optional<FromClause::Part> FromClause::as_computed_columns(const BoundSelect& query,
+                                                                const ast::Alias& alias) {
+  const EnclosingQuery& passed = planner_.enclosing_queries().back();
+  const auto is_of_outer_query = [&](const Expression* argument) { return relations_in(*argument) == 0; };
+  if (keeps_columns_apart_ || is_on_nullable_side_ || is_right_of_outer_join_ || is_left_of_join_ ||
+      std::ranges::any_of(passed.arguments, is_of_outer_query))
+    return std::nullopt;
+  const std::optional<Conditions> values = query.outputs_over_arguments(passed);
+  if (!values) return std::nullopt;
+  NamedValues columns = output_of(query, planner_.arena());
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if ((*values)[i]->type != columns[i].value->type) return std::nullopt;  // Folding has changed a modifier.
+    columns[i].value = with_domain((*values)[i], query.columns[i].domain, planner_.arena());
+  }
+  rename_columns(columns, alias);
+  return Part{.names = {std::string(alias.name), std::move(columns)}};
+}
+
+// The ON of a left join can name only its two sides.
+bool FromClause::may_join_on(Expressions arguments) const {
+  if (!is_on_nullable_side_ && !is_right_of_outer_join_) return true;
+  return left_of_subquery_ != 0 && std::ranges::all_of(arguments, [&](const Expression* argument) {
+           return relations_in(*argument) != 0 && (relations_in(*argument) & ~left_of_subquery_) == 0;
+         });
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
@@ -254,12 +290,17 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
   if (join.kind == ast::JoinRef::Kind::full) return read_full_join(join);
   const bool is_nullable = is_on_nullable_side_;
   is_on_nullable_side_ = is_nullable || join.kind == ast::JoinRef::Kind::right;
+  is_left_of_join_ = true;
   Part left = read(join.left);
+  is_left_of_join_ = false;
   is_on_nullable_side_ = is_nullable || join.kind == ast::JoinRef::Kind::left;
   left_sides_.push_back(&left.names);
   const bool was_right = std::exchange(is_right_of_outer_join_,
                                        is_right_of_outer_join_ || join.kind != ast::JoinRef::Kind::inner);
+  if (join.kind == ast::JoinRef::Kind::left && join.right.is<ast::SubqueryRef>())
+    left_of_subquery_ = left.group.members();
   Part right = read(join.right);
+  left_of_subquery_ = 0;
   is_right_of_outer_join_ = was_right;
   left_sides_.pop_back();
   is_on_nullable_side_ = is_nullable;
@@ -272,7 +313,9 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
   if (join.kind == ast::JoinRef::Kind::left) right.names.set_shape(Names::Shape::nullable_row);
   if (join.kind == ast::JoinRef::Kind::right) left.names.set_shape(Names::Shape::nullable_row);
   Relation* const nullable =
-      (join.kind == ast::JoinRef::Kind::right ? left : right).group.items.front().relation;
+      join.kind == ast::JoinRef::Kind::inner
+          ? nullptr
+          : (join.kind == ast::JoinRef::Kind::right ? left : right).group.items.front().relation;
   const auto count_uses = [&] { return planner_.count_uses(nullable->first, nullable->width); };
   // A view that is being defined must know every column that it reads.
   const bool was_unread = nullable != nullptr && count_uses() == 0 && planner_.view_context().uses == nullptr;

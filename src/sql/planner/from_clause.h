@@ -46,6 +46,7 @@ struct Relation {
   bool is_uncorrelated = false;  // It has the same rows in each run of a correlated subquery.
 };
 
+class BoundSelect;
 struct JoinGroup;
 
 // A relation, or a left join of two groups whose ON clause is among the right one's conditions.
@@ -78,6 +79,10 @@ struct JoinGroup {
 class FromClause {
  public:
   explicit FromClause(Planner& planner) : planner_(planner) {}
+
+  // For grouping sets, which may leave out one column and keep another that has the same definition. Call it
+  // first.
+  void keep_columns_apart() { keeps_columns_apart_ = true; }
 
   void add(const ast::FromItem& item) { add(read(item)); }
   // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
@@ -128,6 +133,9 @@ class FromClause {
   Part read(const ast::SubqueryRef& subselect);
   Part read(const ast::FunctionRef& function);
   Part read(const ast::JoinRef& join);
+  Part read_lateral(const ast::SubqueryRef& subselect);
+  std::optional<Part> as_computed_columns(const BoundSelect& query, const ast::Alias& alias);
+  bool may_join_on(Expressions arguments) const;
   Part beside_left_items(absl::FunctionRef<Part()> read_item);
   Part add_lateral(PlannedQuery query, std::string name, const ast::Alias& alias);
   void note_lateral_inputs(Expressions values);
@@ -157,8 +165,11 @@ class FromClause {
   RelationSet nullable_ = 0;
   bool is_on_nullable_side_ = false;     // Of an outer join, for the item that is being read.
   bool is_right_of_outer_join_ = false;  // Likewise.
-  size_t computing_levels_ = 0;          // The merged views around that item that compute columns.
-  size_t merged_relations_ = 0;          // How many more there are because views have been merged.
+  bool is_left_of_join_ = false;         // That item is all of a left side, which must have a relation.
+  RelationSet left_of_subquery_ = 0;     // The left side of a left join whose whole right side is that item.
+  bool keeps_columns_apart_ = false;
+  size_t computing_levels_ = 0;  // The merged views around that item that compute columns.
+  size_t merged_relations_ = 0;  // How many more there are because views have been merged.
   std::vector<const Expression*> lateral_inputs_;
   std::vector<const Names*> left_sides_;  // Of the joins whose right side is being read.
   const FromClause* around_ = nullptr;    // The one with the FULL JOIN, if this is a side of one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/operators/streaming.h"
+#include "sql/expression/row_subquery.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/foreign_keys.h"
@@ -40,6 +41,23 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
   return std::ranges::all_of(writer.partitions(), is_decided_in) &&
          std::ranges::none_of(writer.table().indexes, changes_key) && writer.references().is_empty() &&
          std::ranges::none_of(writer.checks(), is_volatile) && !is_any_volatile(change.assignments);
+}
+
+// For SET (a, b) = (SELECT ...). The first of its columns adds the subquery to the list.
+const Expression* bind_subquery_output(const ast::SetItem& item, Clause& clause,
+                                       std::vector<Assignment>& subqueries, Planner& planner) {
+  Arena& arena = planner.arena();
+  if (item.output == 0) {
+    const PlannedSubquery planned = clause.subquery(*item.value->as<ast::SubqueryExpr>());
+    if (planned.column_types.size() != item.outputs)
+      fail(sqlstate::syntax_error, "number of columns does not match number of values");
+    std::vector<const Expression*> fields(item.outputs);
+    for (uint32_t i = 0; i < item.outputs; ++i)
+      fields[i] = make_column(i, planned.column_types[i], {}, arena);
+    subqueries.push_back(
+        {planner.add_slots(1), make_row_subquery(planned, make_packed_row(fields, arena), arena)});
+  }
+  return make_field_of_computed_row(*subqueries.back().value, subqueries.back().slot, item.output, arena);
 }
 
 class IgnoredWrite final : public Command {
@@ -217,13 +235,18 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
                           Planner& planner) {
   Clause clause(planner, names, "UPDATE");
   std::vector<const Expression*> values;
+  std::vector<Assignment> subqueries;
   for (const ast::SetItem& item : targets) {
-    values.push_back(item.value->is<ast::DefaultValue>() ? nullptr : clause.bind(*item.value));
+    values.push_back(item.outputs > 0 ? bind_subquery_output(item, clause, subqueries, planner)
+                     : item.value->is<ast::DefaultValue>() ? nullptr
+                                                           : clause.bind(*item.value));
   }
 
   const RequirementId updating =
       planner.require(target.table, Privileges::update, Requirement::Columns::listed_or_any);
-  RowChange change{.old_row = target.slots.first, .new_row = planner.add_slots(target.table.columns.size())};
+  RowChange change{.old_row = target.slots.first,
+                   .new_row = planner.add_slots(target.table.columns.size()),
+                   .subqueries = std::move(subqueries)};
   for (size_t i = 0; i < targets.size(); ++i) {
     const size_t position = target_column(target.table, targets[i].column);
     planner.require_column(updating, target.table.number_of_column(position));

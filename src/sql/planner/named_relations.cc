@@ -109,7 +109,8 @@ FromClause::Part FromClause::read_view(const StoredView& view) {
   const bool computes = !std::ranges::all_of(query.targets, is_plain_column);
   const bool fits = relations > 0 && merged_relations_ + relations <= max_relations / 2 &&
                     (!computes || (!is_on_nullable_side_ && computing_levels_ < most_computing_levels));
-  if (!view.is_mergeable || notes_uses || !fits) return add_query(bind_query(query, planner_), {}, {});
+  if (!view.is_mergeable || notes_uses || !fits || keeps_columns_apart_)
+    return add_query(bind_query(query, planner_), {}, {});
 
   merged_relations_ += relations - 1;
   const size_t levels = std::exchange(computing_levels_, computing_levels_ + (computes ? 1 : 0));

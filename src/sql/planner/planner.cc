@@ -167,6 +167,7 @@ bool Planner::may_vary() const {
 void Planner::note_if_volatile(const Expression* value) {
   if (value == nullptr || !value->depends_on.is_volatile) return;
   ++volatile_values_;
+  plan_.is_volatile = true;
   for (EnclosingQuery& query : enclosing_queries_) query.has_volatile_subquery = true;
 }
 

@@ -21,6 +21,9 @@ class BoundSelect : public BoundQuery {
   // It may drop DISTINCT and ORDER BY.
   // Nothing, and no change, if that cannot be done or no condition could be pushed into it.
   virtual std::optional<Conditions> decorrelate(const EnclosingQuery& passed, size_t kept_outputs) = 0;
+  // For one that only computes a row: its outputs, over the values of its outer query. Nothing for any other,
+  // or if computing them wherever they are named could be noticed.
+  virtual std::optional<Conditions> outputs_over_arguments(const EnclosingQuery& passed) const = 0;
 };
 
 std::shared_ptr<BoundSelect> bind_query(const ast::SelectStmt& select, Planner& planner,

@@ -39,6 +39,7 @@ SelectPlanner::SelectPlanner(const ast::SelectStmt& select, Planner& planner)
                    (is_union(select) && !select.set_operation->all)) {
   limit_lists(select);
   planner.plan().is_query = true;
+  if (!select.grouping_sets.empty()) from_.keep_columns_apart();
 }
 
 // The clauses are bound in PostgreSQL's order, so that the same mistake is reported first.
@@ -87,6 +88,10 @@ void SelectPlanner::bind_other_clauses(std::span<const Type> destinations) {
   grouping_.set_sets(select_.grouping_sets, keys, select_.has_distinct_sets);
   window_.offset = bind_row_count(select_.offset, "OFFSET");
   window_.count = bind_row_count(select_.limit, "LIMIT");
+  if (select_.with_ties && ast::is_null_literal(*select_.limit))
+    fail(sqlstate::invalid_row_count_in_limit,
+         "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+  tie_keys_ = select_.with_ties ? select_.order_by.size() : 0;
 
   const bool locks_rows = !select_.locking.empty();
   reject(locks_rows && (is_grouped() || is_distinct_ || select_.distinct),

@@ -3,6 +3,7 @@
 
 #include "sql/expression/tree.h"
 #include "sql/planner/select_planner.h"
+#include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
 namespace {
@@ -78,6 +79,29 @@ bool SelectPlanner::is_correlated_only_by_conditions(absl::FunctionRef<bool(Slot
          (window_.count == nullptr || (!keeps_output && !is_correlated(window_.count))) &&
          std::ranges::none_of(targets_, is_correlated, &NamedValue::value) &&
          std::ranges::none_of(from_.group().items, is_joined_by_argument);
+}
+
+std::optional<Conditions> SelectPlanner::outputs_over_arguments(const EnclosingQuery& passed) const {
+  // Each item of a chain may name the outputs of the last one several times.
+  constexpr uint32_t most_weight = 64;
+  if (!from_.relations().empty() || !from_.group().conditions.empty() || !is_transparent() || is_grouped() ||
+      !windows_.empty() || !with_.empty() || !order_.empty())
+    return std::nullopt;
+  const auto is_light = [](const Expression* value) {
+    bool calls_out = false;
+    sql::visit(*value, [&](const Expression& node) {
+      return !(calls_out |= node.subquery != nullptr || node.external != nullptr);
+    });
+    return !calls_out && value->weight <= most_weight;
+  };
+  if (!std::ranges::all_of(outputs_, is_light, &Assignment::value) ||
+      !std::ranges::all_of(passed.arguments, is_light))
+    return std::nullopt;
+  Conditions values;
+  for (const Assignment& output : outputs_)
+    values.push_back(
+        over_arguments(*output.value, passed.argument_slots, passed.arguments, planner_.arena()));
+  return values;
 }
 
 }  // namespace spillway::sql

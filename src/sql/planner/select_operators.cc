@@ -88,7 +88,10 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
   if (!postponed.empty())
     root = with_outputs_computed(std::move(root), std::move(postponed),
                                  rows.has_one_row ? std::nullopt : std::optional(sorted_slots()));
-  rows.root = with_.around(with_limit(std::move(root), window_));
+  std::vector<KeyPart> ties;
+  for (const SortedTarget& key : std::span(order_).first(tie_keys_))
+    ties.push_back({{outputs_[key.target].value->type}, output(key.target)});
+  rows.root = with_.around(with_limit(std::move(root), window_, std::move(ties)));
   check_depth(*rows.root);
 }
 
@@ -202,6 +205,7 @@ OperatorPointer SelectPlanner::with_sort(OperatorPointer input, std::span<const 
     sort->slots = from_.used_slots(from_.group().members());
   } else if (distinct_keys_ == 0 && !varies(window_.count) && !varies(window_.offset)) {
     sort->window = window_;
+    sort->keeps_ties = tie_keys_ > 0;
   }
   std::ranges::copy(sorted_slots(), std::back_inserter(sort->slots));
   return sort;
@@ -211,7 +215,8 @@ OperatorPointer SelectPlanner::with_sort(OperatorPointer input, std::span<const 
 std::vector<Slot> SelectPlanner::sorted_slots() const {
   std::vector<Slot> slots;
   for (size_t i = 0; i < outputs_.size(); ++i) {
-    if (i < visible_ || i >= targets_.size() || distinct_keys_ > 0) slots.push_back(outputs_[i].slot);
+    if (i < visible_ || i >= targets_.size() || distinct_keys_ > 0 || tie_keys_ > 0)
+      slots.push_back(outputs_[i].slot);
   }
   return slots;
 }

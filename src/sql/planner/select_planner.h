@@ -28,6 +28,7 @@ class SelectPlanner final : public BoundSelect {
   bool is_unique_by(absl::FunctionRef<bool(Slot)> is_fixed) const override;
   void drop_unused_outputs() override;
   std::optional<Conditions> decorrelate(const EnclosingQuery& passed, size_t kept_outputs) override;
+  std::optional<Conditions> outputs_over_arguments(const EnclosingQuery& passed) const override;
 
  private:
   struct SortedTarget {
@@ -111,6 +112,7 @@ class SelectPlanner final : public BoundSelect {
   std::vector<SortedTarget> order_;
   size_t distinct_keys_ = 0;  // How many of those DISTINCT ON has.
   RowWindow window_;
+  size_t tie_keys_ = 0;  // How many keys of the order WITH TIES compares.
   std::vector<RowLock> locks_;
   Conditions rechecks_;              // For the semi joins.
   std::vector<Assignment> outputs_;  // One for each target, and then what postponed outputs read.

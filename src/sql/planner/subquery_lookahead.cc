@@ -33,15 +33,19 @@ LookaheadTargets SubqueryLookahead::targets_in(Expressions values) const {
   return all;
 }
 
+const Expression* over_arguments(const Expression& value, std::span<const Slot> slots, Expressions arguments,
+                                 Arena& arena) {
+  return rewrite(value, arena, [&](const Expression& node) {
+    const auto slot =
+        node.kind == ExpressionKind::column ? std::ranges::find(slots, node.index) : slots.end();
+    return slot == slots.end() ? nullptr : arguments[slot - slots.begin()];
+  });
+}
+
 LookaheadTargets over_arguments(LookaheadTargets targets, std::span<const Slot> slots, Expressions arguments,
                                 Arena& arena) {
   const auto replace_slots = [&](const Expression*& value) {
-    if (value == nullptr) return;
-    value = rewrite(*value, arena, [&](const Expression& node) {
-      const auto slot =
-          node.kind == ExpressionKind::column ? std::ranges::find(slots, node.index) : slots.end();
-      return slot == slots.end() ? nullptr : arguments[slot - slots.begin()];
-    });
+    if (value != nullptr) value = over_arguments(*value, slots, arguments, arena);
   };
   const auto reads_other_slot = [&](const Expression* value) {
     return reads_column(*value, [&](Slot slot) { return std::ranges::count(slots, slot) == 0; });

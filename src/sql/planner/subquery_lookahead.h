@@ -28,7 +28,9 @@ class SubqueryLookahead {
   std::map<const Subquery*, Entries> entries_;
 };
 
-// The same places, computed from the arguments instead of the slots in which a subquery finds those.
+// The same value or places, computed from the arguments instead of the slots in which a subquery finds those.
+const Expression* over_arguments(const Expression& value, std::span<const Slot> slots, Expressions arguments,
+                                 Arena& arena);
 LookaheadTargets over_arguments(LookaheadTargets targets, std::span<const Slot> slots, Expressions arguments,
                                 Arena& arena);
 // Adds as much of the target as can be computed ahead of its row's turn, if any.

@@ -22,7 +22,7 @@ class CheckClause : public Clause {
 
   Variables* variables() const override { return nullptr; }
 
-  PlannedSubquery subquery(const ast::SelectStmt& /*select*/) override {
+  PlannedSubquery subquery(const ast::SubqueryExpr& /*link*/) override {
     fail(sqlstate::feature_not_supported,
          "cannot use subquery in a check constraint, an index or a DEFAULT expression");
   }

@@ -50,11 +50,11 @@ void WhereClause::find_candidates(const ast::Expr& node) {
     candidates_.push_back({&node, link});
 }
 
-PlannedSubquery WhereClause::subquery(const ast::SelectStmt& select) {
+PlannedSubquery WhereClause::subquery(const ast::SubqueryExpr& link) {
   const auto candidate =
-      std::ranges::find(candidates_, &select, [](const Candidate& each) { return each.link->select; });
-  if (candidate == candidates_.end()) return Clause::subquery(select);
-  return bind_subquery(select, [&](const std::shared_ptr<BoundSelect>& query, InnerQuery& inner) {
+      std::ranges::find(candidates_, link.select, [](const Candidate& each) { return each.link->select; });
+  if (candidate == candidates_.end()) return Clause::subquery(link);
+  return bind_subquery(*link.select, [&](const std::shared_ptr<BoundSelect>& query, InnerQuery& inner) {
     *candidate = {candidate->written, candidate->link, &inner, query, planner_.enclosing_queries().back()};
   });
 }
@@ -74,10 +74,7 @@ WhereClause::Parts WhereClause::split(Joins joins, const FromClause& from) {
     if (!join) {
       planner_.enclosing_queries().push_back(candidate.passed);
       const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
-      Joined rows =
-          candidate.query->plan({.window = candidate.link->left == nullptr ? first_row_only() : RowWindow()});
-      candidate.inner->set_root(
-          planner_.subquery_lookahead().add(*candidate.inner, candidate.passed, std::move(rows)));
+      plan_subquery(*candidate.link, *candidate.query, *candidate.inner);
       continue;
     }
     parts.conditions.erase(condition);

@@ -40,7 +40,7 @@ class WhereClause final : private Clause {
   };
 
   void find_candidates(const ast::Expr& node);
-  PlannedSubquery subquery(const ast::SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SubqueryExpr& link) override;
   std::optional<SemiJoin> as_join(const Expression& condition, const Candidate& candidate);
   bool reads_own_row(const Expression& value) const;
 

@@ -32,7 +32,11 @@ class LookaheadRows final : public Rows {
         execution_(execution),
         input_(plan.input->open(execution)),
         evaluation_(execution),
-        prefetcher_(execution) {}
+        prefetcher_(execution) {
+    for (const LookaheadTarget& target : plan.targets) {
+      if (target.hit_flag) execution.frame()[*target.hit_flag] = Value::of_bool(false);
+    }
+  }
 
   void start() override {
     input_->start();
@@ -49,7 +53,7 @@ class LookaheadRows final : public Rows {
         unpack_slots(std::exchange(last_read_, {}), plan_.slots, execution_.frame());
       if (has_more_input_ && !plan_.targets.empty() && large_table() == nullptr &&
           std::ranges::all_of(plan_.targets, [&](const LookaheadTarget& target) {
-            return is_hashed(target) || target.hint.is_empty();
+            return is_in_memory(target) || target.hint.is_empty();
           }))
         return input_->next();
       read_batch();
@@ -69,8 +73,9 @@ class LookaheadRows final : public Rows {
     Bytes key = {};
   };
 
-  bool is_hashed(const LookaheadTarget& target) const {
-    return target.hash_handle && execution_.frame()[*target.hash_handle].integer() != 0;
+  bool is_in_memory(const LookaheadTarget& target) const {
+    const auto is_set = [&](std::optional<Slot> slot) { return slot && execution_.frame()[*slot].is_true(); };
+    return is_set(target.hash_handle) || is_set(target.hit_flag);
   }
 
   // Null unless a hash table is worth reading ahead for.
@@ -139,7 +144,7 @@ class LookaheadRows final : public Rows {
   void add_hint_to(KeyBatch& keys) {
     evaluation_.reset();
     for (const LookaheadTarget& target : plan_.targets) {
-      if (is_hashed(target)) continue;
+      if (is_in_memory(target)) continue;
       target.hint.add_to(keys, evaluation_.context(), execution_.plan());
       prefetcher_.add(target, batch_.size() - 1, evaluation_.context());
     }

@@ -32,6 +32,7 @@ struct LookaheadTarget {
   // The key to prefetch in that table. Empty unless the lookup is opened together with the lookahead, since
   // the handle could otherwise be that of a table which is gone.
   std::span<const KeyPart> probe = {};
+  std::optional<Slot> hit_flag = {};  // Of a Memoize above the lookup.
 };
 
 using LookaheadTargets = std::vector<LookaheadTarget>;

@@ -27,7 +27,7 @@ class SortRows final : public Rows {
 
  private:
   void read_input() {
-    sorter_.emplace(execution_, sort_.window.evaluate(execution_).end);
+    sorter_.emplace(execution_, sort_.window.evaluate(execution_).end, sort_.keeps_ties);
     const std::unique_ptr<Rows> input = sort_.input->open(execution_);
     Evaluation evaluate(execution_);
     std::string key;

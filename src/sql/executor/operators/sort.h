@@ -16,7 +16,8 @@ struct Sort final : Operator {
   OperatorPointer input;
   std::vector<KeyPart> key;
   std::vector<Slot> slots;  // What the operators above it need.
-  RowWindow window;         // The rows after it will not be asked for.
+  RowWindow window;         // The rows after it will not be asked for,
+  bool keeps_ties = false;  // unless they equal its last.
 };
 
 }  // namespace spillway::sql

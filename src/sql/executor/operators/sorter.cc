@@ -14,9 +14,11 @@ constexpr size_t long_record_bytes = 1 * MiB;
 
 }  // namespace
 
-Sorter::Sorter(Execution& execution, uint64_t wanted)
+Sorter::Sorter(Execution& execution, uint64_t wanted, bool keeps_ties)
     : execution_(execution),
       wanted_(std::max<uint64_t>(wanted, 1)),
+      keeps_ties_(keeps_ties),
+      kept_(wanted_),
       memory_limit_bytes_(execution.settings().work_memory_bytes()),
       memory_(execution.workspace()) {}
 
@@ -35,7 +37,7 @@ void Sorter::add(Bytes key, Bytes payload) {
   keep(record);
   if (!has_room) {
     spill();
-  } else if (entries_.size() / 2 > wanted_ && entries_.size() > min_dropped) {
+  } else if (entries_.size() / 2 > kept_ && entries_.size() > min_dropped) {
     drop_unwanted();
   }
 }
@@ -62,8 +64,10 @@ void Sorter::sort_entries() {
 
 void Sorter::drop_unwanted() {
   sort_entries();
-  entries_.resize(wanted_);
-  cutoff_ = entries_.back().record().key;
+  cutoff_ = entries_[wanted_ - 1].record().key;
+  if (keeps_ties_) *cutoff_ += '\0';
+  for (kept_ = wanted_; kept_ < entries_.size() && wants(entries_[kept_].record().key);) ++kept_;
+  entries_.resize(kept_);
   const Arena old_arena = std::exchange(arena_, Arena());
   memory_.release();
   for (const Entry& entry : std::exchange(entries_, {})) {

@@ -14,8 +14,9 @@ namespace spillway::sql {
 
 class Sorter {
  public:
-  // Only the first `wanted` records will be read, so the others may be dropped early.
-  explicit Sorter(Execution& execution, uint64_t wanted = UINT64_MAX);
+  // Only the first `wanted` records will be read, and perhaps those that equal the last of them. The others
+  // may be dropped early.
+  explicit Sorter(Execution& execution, uint64_t wanted = UINT64_MAX, bool keeps_ties = false);
 
   // False if a record with this key would be dropped, so that its payload need not be made.
   bool wants(Bytes key) const { return !cutoff_ || key < *cutoff_; }
@@ -45,6 +46,8 @@ class Sorter {
 
   Execution& execution_;
   const uint64_t wanted_;
+  const bool keeps_ties_;
+  uint64_t kept_;  // How many the last dropping has left.
   std::optional<std::string> cutoff_;
 
   const size_t memory_limit_bytes_;

@@ -164,9 +164,17 @@ struct Limit final : Operator {
     bool next() override {
       if (bounds.skipped == bounds.end) return false;
       while (taken < bounds.end && input->next()) {
-        if (++taken > bounds.skipped) return true;
+        if (++taken == bounds.end && !limit.ties.empty()) last_key = key_of_row();
+        if (taken > bounds.skipped) return true;
       }
-      return false;
+      return taken == bounds.end && !limit.ties.empty() && input->next() && key_of_row() == last_key;
+    }
+
+    std::string key_of_row() const {
+      Evaluation evaluate(execution);
+      std::string key;
+      for (const KeyPart& part : limit.ties) append_key(part.field, evaluate(*part.value), key);
+      return key;
     }
 
     const Limit& limit;
@@ -174,6 +182,7 @@ struct Limit final : Operator {
     std::unique_ptr<Rows> input;
     RowWindow::Bounds bounds;
     uint64_t taken = 0;
+    std::string last_key;
   };
 
   std::unique_ptr<Rows> make_rows(Execution& execution) const override {
@@ -194,6 +203,7 @@ struct Limit final : Operator {
 
   OperatorPointer input;
   RowWindow window;
+  std::vector<KeyPart> ties;
 };
 
 }  // namespace
@@ -247,11 +257,12 @@ RowWindow::Bounds RowWindow::evaluate(Execution& execution) const {
   return bounds;
 }
 
-OperatorPointer with_limit(OperatorPointer input, RowWindow window) {
+OperatorPointer with_limit(OperatorPointer input, RowWindow window, std::vector<KeyPart> ties) {
   if (window.count == nullptr && window.offset == nullptr) return input;
   auto limit = std::make_unique<Limit>();
   limit->input = std::move(input);
   limit->window = window;
+  limit->ties = std::move(ties);
   return limit;
 }
 

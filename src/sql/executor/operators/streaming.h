@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/executor/key_search.h"
 #include "sql/executor/operator.h"
 
 namespace spillway::sql {
@@ -32,6 +33,7 @@ struct RowWindow {
   const Expression* offset = nullptr;
 };
 
-OperatorPointer with_limit(OperatorPointer input, RowWindow window);
+// With `ties`, it goes on while the rows equal the last one of the window in those.
+OperatorPointer with_limit(OperatorPointer input, RowWindow window, std::vector<KeyPart> ties = {});
 
 }  // namespace spillway::sql

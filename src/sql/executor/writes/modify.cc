@@ -26,6 +26,7 @@ bool erase_unread(Transaction& transaction, TreeId tree, Bytes key) {
 
 void RowChange::make_new_row(Execution& execution, Evaluation& evaluation, const Table& table) const {
   std::copy_n(execution.frame() + old_row, table.columns.size(), execution.frame() + new_row);
+  evaluation.assign(subqueries);
   evaluation.assign(assignments);
 }
 

@@ -29,6 +29,7 @@ struct RowChange {
 
   Slot old_row = 0;
   Slot new_row = 0;
+  std::vector<Assignment> subqueries;  // Each leaves a row whose fields several assignments read.
   std::vector<Assignment> assignments;
 };
 

@@ -322,7 +322,7 @@ const Expression* NodeBinder::compare_row_with_subquery(std::string_view symbol,
                                                         const ast::SubqueryExpr& link) {
   reject(link.kind != ast::SubqueryExpr::Kind::scalar || !comparison_with_symbol(symbol),
          "this comparison of a row with a subquery");
-  const PlannedSubquery planned = scope_.subquery(*link.select);
+  const PlannedSubquery planned = scope_.subquery(link);
   const Operands lefts = bind_all(left.fields);
   const Expression* row =
       make_row_subquery(planned, make_packed_row(columns_to_match(lefts, planned, arena_), arena_), arena_);
@@ -351,7 +351,7 @@ const Expression* NodeBinder::bind_row_membership(const ast::SubqueryExpr& link,
 
 const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   using Kind = ast::SubqueryExpr::Kind;
-  PlannedSubquery planned = scope_.subquery(*link.select);
+  PlannedSubquery planned = scope_.subquery(link);
   planned.is_semi_join = is_semi_join(link, planned);
   if (link.kind == Kind::exists) return make_exists(planned, arena_);
   if (link.left != nullptr && link.left->is<ast::RowExpr>()) return bind_row_membership(link, planned);

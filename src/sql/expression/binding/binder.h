@@ -47,7 +47,7 @@ class Scope {
   }
   // The arguments were bound in this same scope, and hold no aggregate.
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
-  virtual PlannedSubquery subquery(const ast::SelectStmt& select) = 0;
+  virtual PlannedSubquery subquery(const ast::SubqueryExpr& link) = 0;
   virtual NamedType type(const ast::TypeName& written);
   // The value, once it has passed the constraints of a domain that type() has given.
   virtual const Expression* constrain(const Expression* value, uint32_t /*domain*/) { return value; }

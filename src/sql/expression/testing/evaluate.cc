@@ -60,7 +60,7 @@ const Expression* EmptyScope::column(std::string_view, std::string_view name) {
 }
 
 const Expression* EmptyScope::aggregate(const AggregateCall&) { unsupported("an aggregate"); }
-PlannedSubquery EmptyScope::subquery(const ast::SelectStmt&) { unsupported("a subquery"); }
+PlannedSubquery EmptyScope::subquery(const ast::SubqueryExpr&) { unsupported("a subquery"); }
 
 const ast::Expr* first_output(const ParseTree& tree) {
   if (tree.statements().empty()) return nullptr;

@@ -16,7 +16,7 @@ class EmptyScope : public Scope {
  public:
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* aggregate(const AggregateCall& call) override;
-  PlannedSubquery subquery(const ast::SelectStmt& select) override;
+  PlannedSubquery subquery(const ast::SubqueryExpr& link) override;
 };
 
 // The first output column of a SELECT, or null if `tree` is anything else.

@@ -110,6 +110,7 @@ struct SelectStmt {
   List<SortItem> order_by;
   const Expr* offset = nullptr;
   const Expr* limit = nullptr;
+  bool with_ties = false;
   List<LockingClause> locking;
 };
 
@@ -121,6 +122,9 @@ struct SetItem {
   std::string_view column;
   const Expr* value;
   bool sets_part;  // As in SET a.b = 1, which is most often a mistaken SET table.column = 1.
+  // In SET (a, b) = (SELECT ...), the value is that subquery, and the column gets one of its outputs.
+  size_t output = 0;
+  size_t outputs = 0;
 };
 
 struct OnConflictClause {

@@ -23,11 +23,21 @@ ast::InsertStmt::Overriding kind_of(PgQuery__OverridingKind overriding) {
   return overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE ? system_value : nothing;
 }
 
+// Null unless the target is one of SET (a, b) = (SELECT ...).
+const PgQuery__MultiAssignRef* part_of_subquery(const PgQuery__ResTarget& target) {
+  if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return nullptr;
+  const RawNode& source = *target.val->multi_assign_ref->source;
+  const bool is_subquery = source.node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
+                           source.sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK;
+  return is_subquery ? target.val->multi_assign_ref : nullptr;
+}
+
 // In SET (a, b) = (1, 2), each target refers to its part of the row.
 const RawNode* assigned_value(const PgQuery__ResTarget& target) {
   if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return target.val;
   const PgQuery__MultiAssignRef& part = *target.val->multi_assign_ref;
-  reject(part.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR, "setting several columns from a subquery");
+  reject(part.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR,
+         "setting several columns from anything but a row or a subquery");
   for (const RawNode* value : std::span(part.source->row_expr->args, part.source->row_expr->n_args)) {
     if (value->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) continue;
     const RawNode* last = value->column_ref->fields[value->column_ref->n_fields - 1];
@@ -84,7 +94,6 @@ ast::Stmt Transformer::data_statement(const RawNode& node, std::string_view refu
 }
 
 const ast::SelectStmt* Transformer::select(const PgQuery__SelectStmt& raw) {
-  reject(raw.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
   auto outer_windows = std::exchange(named_windows_, {});
   ast::SelectStmt& made = *arena_.make(ast::SelectStmt{.with = with(raw.with_clause)});
   if (raw.op == PG_QUERY__SET_OPERATION__SETOP_NONE) {
@@ -96,6 +105,7 @@ const ast::SelectStmt* Transformer::select(const PgQuery__SelectStmt& raw) {
   made.order_by = sort_items(nodes(raw.sort_clause, raw.n_sort_clause));
   made.offset = child(raw.limit_offset);
   made.limit = child(raw.limit_count);
+  made.with_ties = raw.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES;
   made.locking = each(nodes(raw.locking_clause, raw.n_locking_clause),
                       [&](const RawNode& clause) { return locking(*clause.locking_clause); });
   named_windows_ = std::move(outer_windows);
@@ -244,8 +254,14 @@ const ast::OnConflictClause* Transformer::on_conflict(const PgQuery__OnConflictC
 }
 
 ast::List<ast::SetItem> Transformer::set_items(RawNodes list) {
+  const ast::Expr* subquery = nullptr;
   return each(list, [&](const RawNode& node) {
     const PgQuery__ResTarget& target = *node.res_target;
+    if (const PgQuery__MultiAssignRef* part = part_of_subquery(target)) {
+      if (part->colno == 1) subquery = child(part->source);
+      return ast::SetItem{text(target.name), subquery, target.n_indirection > 0,
+                          static_cast<size_t>(part->colno - 1), static_cast<size_t>(part->ncolumns)};
+    }
     return ast::SetItem{text(target.name), child(assigned_value(target)), target.n_indirection > 0};
   });
 }
