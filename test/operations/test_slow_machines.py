@@ -61,6 +61,28 @@ def test_so_is_one_whose_clients_make_each_handshake_of_tls_slow(start_cluster, 
             pgbench.kill()
 
 
+def test_so_is_one_with_a_crowd_beside_a_frozen_standby_and_keeper(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, standbys=2)
+    slow, (frozen_standby, standby) = cluster.primary(), cluster.nodes("standby")
+    frozen = [frozen_standby, cluster.nodes("storage")[0]]
+    (script := tmp_path / "busy.sql").write_text("SELECT count(*) FROM generate_series(1, 4000)")
+    with subprocess.Popen(["pgbench", "--no-vacuum", "--client=500", "--jobs=2", "--time=90", "--progress=1", f"--file={script}",
+                           cluster.dsn], stderr=subprocess.PIPE) as pgbench:
+        try:
+            assert pgbench.stderr.readline().startswith(b"progress")
+            for node in frozen:
+                os.kill(node["pid"], signal.SIGSTOP)
+            with stuttering(slow, 0.005, 0.095):
+                start = time.monotonic()
+                eventually(lambda: read_metrics(standby["metrics_url"])["spillway_leading"])
+                print(f"replaced after {(taken := time.monotonic() - start):.1f} s")
+                assert taken < 15
+        finally:
+            pgbench.kill()
+            for node in frozen:
+                os.kill(node["pid"], signal.SIGCONT)
+
+
 def test_it_stays_if_the_standby_is_as_slow(start_cluster):
     cluster = start_cluster()
     primary, standby, epoch = cluster.primary(), cluster.nodes("standby")[0], cluster.status()["epoch"]

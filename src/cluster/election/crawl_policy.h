@@ -19,11 +19,14 @@ class CrawlPolicy {
   static constexpr io::Duration first_rest = std::chrono::seconds(10);
   static constexpr io::Duration longest_rest = std::chrono::hours(1);
 
-  // Both are shares of the processor. `own` is nothing if the primary does not crawl.
+  // Both are shares of the processor.
+  static bool outdoes(double standby, double own) {
+    return standby >= std::max(ProcessorWatch::crawling_share, least_gain * own);
+  }
+
+  // `own` is nothing if the primary does not crawl.
   bool should_hand_over(std::optional<double> own, double best_standby) {
-    const bool is_outdone =
-        own && best_standby >= std::max(ProcessorWatch::crawling_share, least_gain * *own);
-    times_outdone_ = is_outdone ? times_outdone_ + 1 : 0;
+    times_outdone_ = own && outdoes(best_standby, *own) ? times_outdone_ + 1 : 0;
     return times_outdone_ >= 2;
   }
 

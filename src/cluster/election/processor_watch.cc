@@ -1,7 +1,6 @@
 #include "cluster/election/processor_watch.h"
 
-#include <ctime>
-#include <vector>
+#include <pthread.h>
 
 #include "io/random.h"
 #include "io/tasks/virtual_clock.h"
@@ -16,81 +15,83 @@ constexpr io::Duration observation_time = 1s;
 constexpr io::Duration shortest_nap = 25ms;
 constexpr io::Duration longest_nap = 75ms;
 constexpr io::Duration late_timer = 2ms;
-constexpr double suspicious_lateness = 0.5;
+constexpr double suspicious_punctuality = 0.5;
 constexpr size_t crawls_to_report = 2;
 
-io::Duration cpu_time_of_thread() {
+io::Duration read_clock(clockid_t clock) {
   timespec time{};
-  CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+  CHECK(clock_gettime(clock, &time) == 0);
   return std::chrono::seconds(time.tv_sec) + io::Duration(time.tv_nsec);
 }
 
-// Each is a fraction of the time.
-struct WorkerFigures {
-  double running = 0;
-  double late = 0;
-};
-
-// The mean over all workers, each of which repeats `step`. That says whether it ended late.
-template <typename Step>
-WorkerFigures observe_workers(io::Environment& environment, Step step) {
-  std::vector<WorkerFigures> figures(environment.worker_count());
-  io::TaskGroup observers(environment);
-  for (size_t worker = 0; worker < figures.size(); ++worker) {
-    observers.spawn_on(worker, [&, &own = figures[worker],
-                                random = io::Random(environment.random())]() mutable {
-      const io::Instant start = io::now();
-      const io::Duration ran_before = cpu_time_of_thread();
-      io::Duration late{};
-      while (io::now() < start + observation_time && !io::is_cancelled()) {
-        const io::Instant begun = io::now();
-        if (step(random)) late += io::now() - begun;
-      }
-      const double passed_s = io::to_seconds(io::now() - start);
-      own = {io::to_seconds(cpu_time_of_thread() - ran_before) / passed_s, io::to_seconds(late) / passed_s};
-    });
-  }
-  observers.join();
-  WorkerFigures mean;
-  for (const WorkerFigures& one : figures) {
-    mean.running += one.running / static_cast<double>(figures.size());
-    mean.late += one.late / static_cast<double>(figures.size());
-  }
-  return mean;
+clockid_t cpu_clock_of_this_thread() {
+  clockid_t clock{};
+  CHECK(pthread_getcpuclockid(pthread_self(), &clock) == 0);
+  return clock;
 }
 
-bool oversleeps(io::Random& random) {
-  const io::Instant due = io::after(random.between(shortest_nap, longest_nap));
-  return io::sleep_until(due).ok() && io::now() > due + late_timer;
-}
-
-bool are_workers_late_without_running(io::Environment& environment) {
-  const WorkerFigures figures = observe_workers(environment, oversleeps);
-  return figures.late > suspicious_lateness && figures.running < ProcessorWatch::crawling_share;
+void take_naps(io::Random random, std::atomic<io::Duration>& punctual) {
+  while (true) {
+    const io::Duration nap = random.between(shortest_nap, longest_nap);
+    const io::Instant due = io::after(nap);
+    if (!io::sleep_until(due).ok()) return;
+    if (io::now() <= due + late_timer) punctual = punctual.load() + nap;
+  }
 }
 
 }  // namespace
 
-std::optional<double> ProcessorWatch::watch(absl::FunctionRef<void()> before_trial) {
-  if (io::clock_is_virtual()) {
-    io::sleep_for(observation_time).ignore();
-    return std::nullopt;
+ProcessorWatch::ProcessorWatch(io::Environment& environment, std::function<double()> simulated_share)
+    : simulated_share_(std::move(simulated_share)),
+      workers_(environment.worker_count()),
+      tasks_(environment) {
+  if (io::clock_is_virtual()) return;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    tasks_.spawn_on(index, [&worker = workers_[index], seed = environment.random()] {
+      worker.cpu_clock = cpu_clock_of_this_thread();
+      take_naps(io::Random(seed), worker.punctual);
+    });
   }
-  const bool is_suspect = crawls_in_a_row_ == 1 || are_workers_late_without_running(environment_);
-  if (is_suspect) before_trial();
-  last_share_ = is_suspect ? hold_trial() : 1;
-  const bool crawls = last_share_ < crawling_share && !io::is_cancelled();
+}
+
+ProcessorWatch::Shares ProcessorWatch::observe() const {
+  const auto add_up = [this] {
+    std::pair<io::Duration, io::Duration> sums;
+    for (const Worker& worker : workers_) {
+      if (const std::optional<clockid_t> clock = worker.cpu_clock) sums.first += read_clock(*clock);
+      sums.second += worker.punctual.load();
+    }
+    return sums;
+  };
+  const io::Instant start = io::now();
+  const auto [ran_before, punctual_before] = add_up();
+  if (!io::sleep_for(observation_time).ok()) return {.running = 1, .punctual = 1};
+  if (io::clock_is_virtual()) return {.running = simulated_share_ ? simulated_share_() : 1};
+  const auto [ran, punctual] = add_up();
+  const double passed_s = io::to_seconds(io::now() - start) * static_cast<double>(workers_.size());
+  return {io::to_seconds(ran - ran_before) / passed_s, io::to_seconds(punctual - punctual_before) / passed_s};
+}
+
+bool ProcessorWatch::is_suspect() const {
+  const Shares shares = observe();
+  return shares.punctual < suspicious_punctuality && shares.running < crawling_share;
+}
+
+std::optional<double> ProcessorWatch::watch() {
+  const double share = crawls_in_a_row_ == 1 || is_suspect() ? hold_trial() : 1;
+  const bool crawls = share < crawling_share;
+  if (crawls) last_share_ = share;
   crawls_in_a_row_ = crawls ? crawls_in_a_row_ + 1 : 0;
-  return crawls ? std::optional(last_share_) : std::nullopt;
+  return crawls ? std::optional(share) : std::nullopt;
 }
 
 double ProcessorWatch::hold_trial() {
-  if (io::clock_is_virtual()) return 1;
-  const auto stay_awake = [](io::Random&) {
-    io::yield();
-    return false;
-  };
-  return observe_workers(environment_, stay_awake).running;
+  for (size_t index = 0; index < workers_.size() && !io::clock_is_virtual(); ++index) {
+    tasks_.spawn_on(index, [end = io::after(observation_time)] {
+      while (io::now() < end && !io::is_cancelled()) io::yield();
+    });
+  }
+  return observe().running;
 }
 
 std::string ProcessorWatch::trouble() const {

@@ -1,16 +1,19 @@
 // ProcessorWatch finds out whether this node crawls: whether its threads get far less of the processor than
-// they ask for, as under a CPU quota, beside a noisy neighbour, or on a machine that swaps. Only tasks of the
-// worker that made it may call it.
+// they ask for, as under a CPU quota, beside a noisy neighbour, or on a machine that swaps. One task calls
+// watch(), and any may call the rest.
 //   PW1. Load alone never makes a node crawl. A worker that is late because it is busy has had its time.
 //   PW2. It costs a few timers a second, until they come late on workers that have hardly run. Only then does
 //        it hold a trial.
-// A simulated machine has no processor, and never crawls.
+//   PW3. It never waits for the workers that it watches. On a node that crawls under load, a task may queue
+//        there for a second.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
+#include <atomic>
+#include <ctime>
+#include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "io/environment.h"
 
@@ -20,10 +23,11 @@ class ProcessorWatch {
  public:
   static constexpr double crawling_share = 0.25;
 
-  explicit ProcessorWatch(io::Environment& environment) : environment_(environment) {}
+  // A simulated machine has no processor. Its trials end as `simulated_share` says, or well if that is empty.
+  ProcessorWatch(io::Environment& environment, std::function<double()> simulated_share);
 
   // Takes a second, or two if there is a suspicion. If the node crawls, returns the outcome of the trial.
-  std::optional<double> watch(absl::FunctionRef<void()> before_trial);
+  std::optional<double> watch();
   // Keeps every worker awake for a second, and returns the share of that time in which they ran. It means the
   // same on a loaded primary and on an idle standby. Other tasks go first.
   double hold_trial();
@@ -32,9 +36,24 @@ class ProcessorWatch {
   std::string trouble() const;
 
  private:
-  io::Environment& environment_;
-  size_t crawls_in_a_row_ = 0;
-  double last_share_ = 1;
+  struct Worker {
+    std::atomic<std::optional<clockid_t>> cpu_clock;  // Nothing until it has run its first task.
+    std::atomic<io::Duration> punctual;               // The sum of its naps that ended in time.
+  };
+  // Each is a fraction of the time, and the mean over all workers.
+  struct Shares {
+    double running = 0;
+    double punctual = 0;
+  };
+
+  Shares observe() const;
+  bool is_suspect() const;
+
+  const std::function<double()> simulated_share_;
+  std::vector<Worker> workers_;
+  std::atomic<size_t> crawls_in_a_row_ = 0;
+  std::atomic<double> last_share_ = 1;
+  io::TaskGroup tasks_;
 };
 
 }  // namespace spillway::cluster

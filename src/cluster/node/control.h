@@ -19,7 +19,7 @@ enum class ControlKind : uint8_t {
   hand_over,     // To the primary: let `successor` lead.
   probe,         // To a standby, from a primary that is about to hand over: could you lead?
   trial,         // To a standby, from a primary that crawls: what share of the processor do you get?
-  take_over,     // To a standby, from a primary that has just stopped leading.
+  take_over,     // To a standby, from a primary that has just stopped leading, or that crawls.
   verify,        // To the primary: check every page and tree.
   give_order,    // To the primary, as are the next two. All three are answered with the order, in JSON.
   show_order,    // Only the id of `order` counts,

@@ -4,78 +4,84 @@
 
 #include <algorithm>
 #include <cstdlib>
-
-#include "cluster/node/control.h"
+#include <mutex>
 
 namespace spillway::cluster {
 namespace {
 
 constexpr io::Duration trial_time_limit = std::chrono::seconds(3);
-
-struct Rival {
-  NodeRecord node;
-  std::unique_ptr<io::Channel> channel;  // Null if it has not answered.
-};
-
-// Zero if it does not say.
-double share_of(io::Channel& standby) {
-  const Result<std::string> answer =
-      send_request(standby, {.kind = ControlKind::trial}, io::after(trial_time_limit));
-  return answer.ok() ? std::strtod(answer->c_str(), nullptr) : 0;
-}
+constexpr io::Duration time_to_take_over = std::chrono::seconds(10);
 
 }  // namespace
 
-CrawlGuard::CrawlGuard(io::Environment& environment, ClusterId cluster, Node node)
+CrawlGuard::CrawlGuard(io::Environment& environment, ClusterId cluster,
+                       std::function<double()> simulated_share)
     : environment_(environment),
       cluster_(cluster),
-      node_(std::move(node)),
-      processor_(environment),
+      processor_(environment, std::move(simulated_share)),
       tasks_(environment) {
-  tasks_.spawn(
+  tasks_.spawn_on(
+      io::reserved_worker_index,
       [this] {
         while (!io::is_cancelled()) watch();
       },
       io::StackSize::large);
 }
 
+void CrawlGuard::set_standbys(std::vector<NodeRecord> standbys) {
+  const std::lock_guard lock(latch_);
+  standbys_.swap(standbys);
+}
+
+std::vector<NodeRecord> CrawlGuard::standbys() const {
+  const std::lock_guard lock(latch_);
+  return standbys_;
+}
+
 Result<std::string> CrawlGuard::stand_trial() {
-  if (policy_.is_resting(io::now())) return error(Code::unavailable, "it has lately crawled as the primary");
+  if (const std::lock_guard lock(latch_); policy_.is_resting(io::now()))
+    return error(Code::unavailable, "it has lately crawled as the primary");
   return fmt::format("{:.3f}", processor_.hold_trial());
 }
 
 void CrawlGuard::watch() {
-  std::vector<Rival> rivals;
-  io::TaskGroup calls(environment_);
-  const std::optional<double> own = processor_.watch([&] {
-    for (const NodeRecord& standby : node_.standbys()) rivals.push_back({standby, nullptr});
-    for (Rival& rival : rivals) {
-      calls.spawn(
-          [this, &rival] {
-            auto channel = open_control(environment_, cluster_, rival.node.address);
-            if (channel.ok()) rival.channel = std::move(*channel);
-          },
-          io::StackSize::large);
-    }
-  });
-  if (!own) calls.cancel();
-  calls.join();
-
-  double best_share = 0;
-  NodeRecord best;
-  for (const Rival& rival : rivals) {  // One at a time, since they may share a machine.
-    const double share = own && rival.channel ? share_of(*rival.channel) : 0;
-    if (share <= best_share) continue;
-    best_share = share;
-    best = rival.node;
-  }
-  if (!policy_.should_hand_over(own, best_share) || node_.standbys().empty()) return;
+  const std::optional<double> own = processor_.watch();
+  if (!own) challenger_ = {};
+  const double challengers = own ? find_challenger(*own) : 0;
+  if (const std::lock_guard lock(latch_); !policy_.should_hand_over(own, challengers)) return;
   spdlog::warn(
       "handing over to {}, which gets {:.0f}% of the processor time that it asks for; this node gets {:.0f}%",
-      best.name, 100 * best_share, 100 * own.value_or(0));
-  const Result<std::string> outcome = node_.hand_over(best);
-  if (node_.standbys().empty()) policy_.note_handover(io::now());
-  if (!outcome.ok()) spdlog::warn("could not hand over: {}", outcome.status());
+      challenger_.name, 100 * challengers, 100 * own.value_or(0));
+  const Status appointed = appoint_challenger();
+  if (!appointed.ok()) spdlog::warn("could not hand over: {}", appointed);
+  const std::lock_guard lock(latch_);
+  if (appointed.ok() || standbys_.empty()) policy_.note_handover(io::now());
+}
+
+// Returns its share, or zero if there is none. They stand trial one at a time, since they may share a
+// machine.
+double CrawlGuard::find_challenger(double own_share) {
+  std::vector<NodeRecord> nodes = standbys();
+  std::ranges::partition(nodes, [&](const NodeRecord& node) { return node.name == challenger_.name; });
+  for (const NodeRecord& node : nodes) {
+    const Result<std::string> answer = ask(node, ControlKind::trial, trial_time_limit);
+    const double share = answer.ok() ? std::strtod(answer->c_str(), nullptr) : 0;
+    if (!CrawlPolicy::outdoes(share, own_share) || !ask(node, ControlKind::probe, trial_time_limit).ok())
+      continue;
+    challenger_ = node;
+    return share;
+  }
+  return 0;
+}
+
+Status CrawlGuard::appoint_challenger() {
+  if (standbys().empty()) return error(Code::fenced, "this node no longer leads");
+  return ask(challenger_, ControlKind::take_over, time_to_take_over).status();
+}
+
+Result<std::string> CrawlGuard::ask(const NodeRecord& standby, ControlKind kind, io::Duration limit) {
+  ASSIGN_OR_RETURN(const auto channel, open_control(environment_, cluster_, standby.address));
+  return send_request(*channel, {.kind = kind, .successor = standby.name}, io::after(limit));
 }
 
 }  // namespace spillway::cluster

@@ -63,10 +63,8 @@ class DatabaseRole final : public Role {
                   .temporary_directory = settings.directory,
                   .limits = settings.limits},
                  watcher_, bookmark_, std::move(read_port)),
-        tasks_(environment),
-        crawl_guard_(environment, node.cluster,
-                     {[this] { return standbys(); },
-                      [this](const NodeRecord& successor) { return hand_over_while_crawling(successor); }}) {
+        crawl_guard_(environment, node.cluster, settings.simulated_processor_share),
+        tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
                     [this](const ControlRequest& request) { return carry_out(request); });
@@ -209,6 +207,7 @@ class DatabaseRole final : public Role {
       if (watcher_.roster().has_pool_in(node_.self.zone))
         bookmark_.note(timeline, txn::DatabaseParts::durable_end_of(database));
       primary_->heads().set_database_nodes(database_nodes());
+      crawl_guard_.set_standbys(standbys_in(watcher_.roster()));
       RETURN_IF_ERROR(primary_->heads().check());
     }
   }
@@ -220,10 +219,14 @@ class DatabaseRole final : public Role {
     return addresses;
   }
 
-  std::vector<NodeRecord> standbys() const {
-    if (!primary_) return {};
-    std::vector<NodeRecord> nodes = watcher_.roster().nodes(NodeKind::database);
-    std::erase_if(nodes, [&](const NodeRecord& node) { return node.address == node_.self.address; });
+  // The warm ones first. A former name of ours is listed at our address.
+  std::vector<NodeRecord> standbys_in(const Roster& roster) const {
+    std::vector<NodeRecord> nodes = roster.nodes(NodeKind::database);
+    std::erase_if(nodes, [this](const NodeRecord& node) {
+      return node.name == node_.self.name || node.address == node_.self.address;
+    });
+    std::ranges::partition(
+        nodes, [this](const NodeRecord& node) { return primary_ && primary_->briefer().is_warm(node.name); });
     return nodes;
   }
 
@@ -244,6 +247,7 @@ class DatabaseRole final : public Role {
   void stand_by(io::TaskGroup& embedded) {
     const std::unique_ptr<Primary> closing = std::move(primary_);
     election_.note_stepping_down();
+    crawl_guard_.set_standbys({});
     watcher_.advertise("", Epoch{});
     embedded.cancel();
     clients_->stand_by([&] {
@@ -286,15 +290,8 @@ class DatabaseRole final : public Role {
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
     std::string objections;
-    std::vector<NodeRecord> nodes = roster.nodes(NodeKind::database);
-    const auto is_warm = [this](const NodeRecord& node) {
-      return primary_ && primary_->briefer().is_warm(node.name);
-    };
-    std::ranges::rotate(nodes, std::ranges::find_if(nodes, is_warm));
-    for (const NodeRecord& node : nodes) {
-      // A former name of ours is listed at our address.
-      const bool is_self = node.name == node_.self.name || node.address == node_.self.address;
-      if (is_self || (!successor.empty() && node.name != successor)) continue;
+    for (const NodeRecord& node : standbys_in(roster)) {
+      if (!successor.empty() && node.name != successor) continue;
       const Result<std::unique_ptr<io::Channel>> channel =
           open_control(environment_, node_.cluster, node.address);
       if (!channel.ok()) continue;
@@ -307,17 +304,6 @@ class DatabaseRole final : public Role {
     if (!objections.empty()) return error(Code::unavailable, "nothing was handed over{}", objections);
     return error(Code::unavailable, "no standby{} answers, so nothing was handed over",
                  successor.empty() ? "" : " named " + successor);
-  }
-
-  // The successor has only just answered, so etcd need not be asked where it is.
-  Result<std::string> hand_over_while_crawling(const NodeRecord& successor) {
-    Status fit(Code::cancelled, "cancelled");
-    io::TaskGroup probing(environment_);
-    probing.spawn([&] { fit = probe(successor); }, io::StackSize::large);
-    ASSIGN_OR_RETURN(const auto channel, open_control(environment_, node_.cluster, successor.address));
-    probing.join();
-    RETURN_IF_ERROR(fit);
-    return step_down_for(successor, *channel);
   }
 
   Result<std::string> step_down_for(const NodeRecord& successor, io::Channel& channel) {
@@ -359,8 +345,8 @@ class DatabaseRole final : public Role {
   uint64_t takeovers_ = 0;
   uint64_t barrier_channels_ = 0;
   io::Signal changed_;
+  CrawlGuard crawl_guard_;
   io::TaskGroup tasks_;
-  CrawlGuard crawl_guard_;  // It has a task that uses all the rest.
 };
 
 // Strangers see what is made from it, so it must be a secret that serves nothing else.

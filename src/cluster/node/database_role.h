@@ -34,6 +34,7 @@ struct DatabaseSettings {
   // A client in the node's own process, such as the simulation's bank. It runs as a task in each term, and
   // is cancelled along with the other clients.
   std::function<void(Database&)> embedded_client;
+  std::function<double()> simulated_processor_share;  // See ProcessorWatch.
 };
 
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,

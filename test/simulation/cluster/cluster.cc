@@ -162,17 +162,20 @@ NodeMachine& Cluster::add_memory_node() {
 NodeMachine& Cluster::add_database_node() {
   const auto start = [this, keepers = keepers_addresses()](io::Machine& machine,
                                                            const NodeSettings& settings) {
-    return cluster::start_database_role(machine, settings,
-                                        {.directory = directory,
-                                         .local_cache_bytes = setup_.local_cache_bytes,
-                                         .storage_nodes = keepers,
-                                         .clients = {.listen = {"127.0.0.1", client_port}},
-                                         .log_tail_bytes = setup_.log_tail_bytes,
-                                         .limits = setup_.limits,
-                                         .embedded_client = [this, &machine](Database& database) {
-                                           bank_.serve(machine, database);
-                                           setup_.when_sessions_end();
-                                         }});
+    return cluster::start_database_role(
+        machine, settings,
+        {.directory = directory,
+         .local_cache_bytes = setup_.local_cache_bytes,
+         .storage_nodes = keepers,
+         .clients = {.listen = {"127.0.0.1", client_port}},
+         .log_tail_bytes = setup_.log_tail_bytes,
+         .limits = setup_.limits,
+         .embedded_client =
+             [this, &machine](Database& database) {
+               bank_.serve(machine, database);
+               setup_.when_sessions_end();
+             },
+         .simulated_processor_share = [this, &machine] { return crawling_[machine.name()] ? 0.05 : 1.0; }});
   };
   return add_node({.kind = NodeKind::database, .readers = {"127.0.0.1", read_port}},
                   1 + simulation_.random().below(4), start);

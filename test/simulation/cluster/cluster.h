@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -41,6 +42,9 @@ class Cluster {
   // What the keeper has not synced of that node's log.
   uint64_t log_lag_of(const NodeMachine& keeper) const;
 
+  // For a database node. Its trials then fail, though it is no slower for that.
+  void set_crawling(const NodeMachine& node, bool crawls) { crawling_[node.name()] = crawls; }
+
   // Each starts a node with an empty disk.
   NodeMachine& add_keeper();
   // With --trust-disk, for that one start.
@@ -64,6 +68,7 @@ class Cluster {
   const Setup& setup_;
   Bank& bank_;
   std::set<std::string> to_be_trusted_;
+  std::map<std::string, bool> crawling_;
   FakeEtcd etcd_;
   BackupServers backup_servers_;
   std::deque<NodeMachine> all_;

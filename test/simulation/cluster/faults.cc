@@ -58,6 +58,12 @@ std::vector<Scenario::Fault> Scenario::faults_of_machines() {
        }},
       {"lose any database node's zone", 3, [](Scenario& run) { run.lose_zone_of(run.any_database_node()); }},
       {"hold up single workers", 6, [](Scenario& run) { run.hold_up_workers(); }},
+      {"let the primary crawl until it is about to hand over", 2,
+       [](Scenario& run) {
+         run.cluster_.set_crawling(run.primary(), true);
+         io::sleep_for(run.random_.between(4000ms, 5500ms)).ignore();
+         run.hold_up_workers();
+       }},
       {"start a rival", 4, [](Scenario& run) { run.operator_.appoint_a_rival(); }},
       {"let the clocks drift", 3,
        [](Scenario& run) {
@@ -423,6 +429,7 @@ void Scenario::heal() {
     machine.disk().set_delay({20us, setup_.longest_disk_delay});
     machine.disk().set_hung(false);
     node->make_room_on_disk();
+    cluster_.set_crawling(*node, false);
     node->start_if_down();
   }
   inspector_.observe();

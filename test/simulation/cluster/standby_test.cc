@@ -189,6 +189,30 @@ TEST_F(Standbys, EachPoolIsRefilledFromTheOther) {
   });
 }
 
+// N2. The primary's role runs on its last worker, which here gets no time at all.
+TEST_F(Standbys, OneReplacesAPrimaryThatCrawlsWithoutWaitingForItsWorkersOrForAFrozenStandby) {
+  run(3, 3, [&] {
+    while (cluster_->primary()->machine().worker_count() == 1) {
+      lose_the_primarys_zone();
+      start_all();
+      await_warmth();
+    }
+    NodeMachine* const slow = cluster_->primary();
+    const Cluster::Nodes nodes = standbys();
+    nodes[0]->machine().pause();
+    cluster_->set_crawling(*slow, true);
+    for (size_t worker = 1; worker < slow->machine().worker_count(); ++worker)
+      slow->machine().hold_worker(worker, 9s);
+    EXPECT_OK(io::sleep_for(9s));
+    EXPECT_EQ(cluster_->primary(), nodes[1]);
+    EXPECT_EQ(metric(cluster_->primary(), "started_warm"), 1);
+    nodes[0]->machine().resume();
+    cluster_->set_crawling(*slow, false);
+    await_warmth();
+    EXPECT_EQ(cluster_->primary(), nodes[1]);
+  });
+}
+
 TEST_F(Standbys, AColdOneIsNamedAndLeavesTheTakeoverToAWarmOne) {
   run(3, 3, [&] {
     for (size_t cold : {0, 1, 0}) {
