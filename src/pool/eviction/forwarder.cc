@@ -112,8 +112,12 @@ void Forwarder::forward(const page::Record& record) {
   }
   if (holder == Holder::nobody()) return;
   const Bytes encoded(record.payload.data() - sizeof(page::RecordHeader), record.encoded_size());
-  if (submit(remote_.resolve(record.page, holder),
-             {memory::Action::apply, record.page, record.lsn, encoded})) {
+  const memory::Operation apply{memory::Action::apply, record.page, record.lsn, encoded};
+  if (submit(remote_.resolve(record.page, holder), apply)) {
+    // W5. If the move began only after we had looked up the holder, it is the new one that lacks the record.
+    const Holder present = believed();
+    const Holder other = present != holder ? present : old_holders_.find(record.page);
+    if (other != Holder::nobody()) submit(other, apply);
     return;
   }
   // The refill may have given the page another holder meanwhile.

@@ -6,6 +6,7 @@
 //       page has no holder any more.
 //   W3. It waits only for a node that is answering in time. For any other it drops the record (R4).
 //   W4. Without memory nodes it leaves the holders alone. On a standby they speak of the primary's nodes.
+//   W5. While a page moves between two nodes, both get its redo.
 #pragma once
 
 #include <atomic>
@@ -14,6 +15,7 @@
 #include "log/tail_view.h"
 #include "memory/remote_tier.h"
 #include "page/redo.h"
+#include "pool/eviction/old_holders.h"
 #include "pool/local/counters.h"
 #include "pool/local/directory.h"
 
@@ -33,6 +35,7 @@ class Forwarder {
     return tail_.durable() - forwarded;
   }
   Status wait_for_lag(uint64_t most_bytes, io::Deadline deadline) const;
+  OldHolders& old_holders() { return old_holders_; }
 
  private:
   void follow_log();
@@ -46,6 +49,7 @@ class Forwarder {
   memory::RemoteTier& remote_;
   Counters& counters_;
   std::string groups_;
+  OldHolders old_holders_;
   alignas(cache_line_bytes) std::atomic<Lsn> position_;
   alignas(cache_line_bytes) io::TaskGroup tasks_;
 };

@@ -51,6 +51,7 @@ void Receiver::on_answer(const memory::Operation& operation, Holder holder, Outc
   if (operation.action == Action::fetch && outcome == Outcome::awaited) {
     return fetch_elsewhere(operation, holder, Decoder(copy).get<Holder>());
   }
+  if (operation.is_for_scan && outcome == Outcome::absent && follow_move(operation, holder)) return;
   // A store has sent the node a copy that had this record in it already.
   if (operation.action == Action::apply && outcome == Outcome::other_version) return;
   if (operation.action == Action::fetch && outcome == Outcome::done && copy.empty())
@@ -87,12 +88,26 @@ void Receiver::fall_back_on_storage(const memory::Operation& fetch) {
   pass_on({.fetch = fetch});
 }
 
-// The page is in transfer. Its old holder still has it, and it is current unless it has changed since.
+// The page is in transfer. Its old holder still has it, and gets its redo (W5).
 void Receiver::fetch_elsewhere(const memory::Operation& fetch, Holder awaiting, Holder old_holder) {
   // Only the holder may send us on, or two nodes could pass the fetch back and forth for ever.
-  const bool is_sent = parts_.directory[fetch.page].holder == awaiting && old_holder != awaiting &&
-                       parts_.remote.submit(old_holder, fetch);
-  if (!is_sent || parts_.remote.health_of(old_holder) != memory::Health::up) fall_back_on_storage(fetch);
+  if (parts_.directory[fetch.page].holder != awaiting || old_holder == awaiting)
+    return fall_back_on_storage(fetch);
+  fetch_again(fetch, old_holder);
+}
+
+// A scan's fetch is deferred, so the whole transfer of its page may have overtaken it (O4).
+bool Receiver::follow_move(const memory::Operation& fetch, Holder asked) {
+  const Holder holder = parts_.directory[fetch.page].holder;
+  if (holder == asked || parts_.remote.is_guest() || !parts_.remote.is_steady(holder)) return false;
+  fetch_again(fetch, holder);
+  return true;
+}
+
+void Receiver::fetch_again(memory::Operation fetch, Holder node) {
+  fetch.is_for_scan = false;  // So it follows no second move.
+  if (!parts_.remote.submit(node, fetch) || parts_.remote.health_of(node) != memory::Health::up)
+    fall_back_on_storage(fetch);
 }
 
 void Receiver::take_answers(std::span<const FetchAnswer> answers) {

@@ -33,6 +33,8 @@ class Receiver : public memory::Listener {
   void pass_on(const FetchAnswer& answer);
   void fall_back_on_storage(const memory::Operation& fetch);
   void fetch_elsewhere(const memory::Operation& fetch, memory::Holder awaiting, memory::Holder old_holder);
+  bool follow_move(const memory::Operation& fetch, memory::Holder asked);
+  void fetch_again(memory::Operation fetch, memory::Holder node);
 
   // On the worker of a queue, or for a scan on the link's.
   void take_answers(std::span<const FetchAnswer> answers);

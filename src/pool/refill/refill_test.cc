@@ -133,6 +133,29 @@ TEST(Refill, PagesThatChangeWhileTheyAreUnderWayNeedNoSecondTransfer) {
   });
 }
 
+class MoveUnderLoad : public testing::TestWithParam<uint64_t> {};
+
+// The links are slow, so that many pages change, leave the cache and are missed again while they are under
+// way.
+TEST_P(MoveUnderLoad, ANodeLeavesAndReturnsAndStorageIsNeverAsked) {
+  SimulatedPool::run({.seed = GetParam(), .pages = 120}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.wait_until_balanced());
+    rig.simulation().network().set_delay({1ms, 3ms});
+    io::TaskGroup crowd(rig.primary());
+    for (int group = 0; group < 2; ++group) crowd.spawn([&] { EXPECT_OK(rig.work_for(2s).status()); });
+    for (const bool draining : {true, false, true, false}) {
+      rig.members()[0].draining = draining;
+      rig.announce_members();
+      ASSERT_OK(work_until_balanced(rig));
+      EXPECT_EQ(rig.pages_on(0) == 0, draining);
+    }
+    crowd.join();
+    EXPECT_EQ(rig.storage().pages_read(), 0);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, MoveUnderLoad, testing::Range<uint64_t>(0, 10));
+
 TEST(Refill, ThePagesThatAreMissedMostGoFirst) {
   SimulatedPool::run({.pages = 2000, .refill_pages_per_second = 200}, [](SimulatedPool& rig) {
     const auto miss_the_hot_pages = [&rig] {

@@ -123,6 +123,7 @@ Status Transfers::transfer(Batch& batch) {
   if (!outcome.ok() && route.twin) broken_twins_.insert(*route.twin);
   if (!outcome.ok()) working_paths_.erase({batch.source, order.destination});
   const Status settled = settle(route, order.pages);
+  if (route.old_holder != Holder::nobody()) release_old_holder(route, order.pages);
   return outcome.ok() ? settled : outcome;
 }
 
@@ -161,6 +162,7 @@ Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
     if (!remote.submit(route.home, {Action::await, id, version, bytes_of(announcement)})) {
       return error(Code::overloaded, "memory node {} is behind with its requests", order.destination);
     }
+    if (route.old_holder != Holder::nobody()) context_.forwarder.old_holders().add(id, route.old_holder);
     entry.holder = route.home;
     order.pages.push_back({id, version});
     newest = std::max(newest, version);
@@ -195,7 +197,6 @@ Status Transfers::settle(const Route& route, std::span<const page::WantedPage> p
     const Lsn version = version_to_keep(entry);
     const bool is_held = entry.holder == route.home && version < context_.forwarder.position();
     has_asked_about_all &= remote.submit(route.home, {Action::probe, id, is_held ? version : no_lsn});
-    if (entry.holder != route.old_holder) remote.submit(route.old_holder, {Action::drop, id, announced});
   }
   const Status settled = has_asked_about_all ? remote.flush(route.home, io::after(longest_step))
                                              : error(Code::unavailable, "a memory node left in mid-transfer");
@@ -208,6 +209,18 @@ Status Transfers::settle(const Route& route, std::span<const page::WantedPage> p
     }
   }
   return settled;
+}
+
+// The home answers in order. So each fetch that it has passed on is in the old holder's outbox by now, ahead
+// of the drop.
+void Transfers::release_old_holder(const Route& route, std::span<const page::WantedPage> pages) {
+  for (const page::WantedPage& page : pages) {
+    context_.forwarder.old_holders().remove(page.id);
+    Entry& entry = parts_.directory[page.id];
+    const std::shared_lock lock(entry.latch);
+    if (entry.holder != route.old_holder)
+      parts_.remote.submit(route.old_holder, {Action::drop, page.id, parts_.tail.durable()});
+  }
 }
 
 }  // namespace spillway::pool

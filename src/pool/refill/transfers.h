@@ -2,10 +2,12 @@
 // One task calls it. A batch goes from one source to one memory node, in three steps:
 //
 //   announce   The home is told to await each page, and becomes its holder. So from then on it is sent
-//              the page's redo, which it keeps until the page is there.
+//              the page's redo, which it keeps until the page is there. An old holder goes on getting the
+//              redo too, and serves the fetches meanwhile.
 //   order      The source sends the pages: the old holder if it has them, or else a store.
 //              With TF6, a node of another zone's pool comes before the stores.
-//   settle     The home is asked about each page. If it lacks one, that page has no holder again.
+//   settle     The home is asked about each page. If it lacks one, that page has no holder again. Only
+//              then is the old holder told to drop its copy.
 //
 //   TF1. Every record of a page is in the copy that the source sends, or is forwarded to the home, or both.
 //        The version that a store is asked for is read under the latch under which the holder changes.
@@ -37,7 +39,7 @@ class Transfers {
   struct Context {
     io::Environment& environment;
     Loader::Parts parts;
-    const Forwarder& forwarder;
+    Forwarder& forwarder;
     ClusterId cluster;
     uint64_t pages_per_second;  // For each node.
     bool is_standby = false;
@@ -88,6 +90,7 @@ class Transfers {
   Status announce(const Batch& batch, page::TransferOrder& order);
   Status give_order(Batch& batch, const page::TransferOrder& order);
   Status settle(const Route& route, std::span<const page::WantedPage> pages);
+  void release_old_holder(const Route& route, std::span<const page::WantedPage> pages);
 
   const Context context_;
   const OtherPool* const other_pool_;
