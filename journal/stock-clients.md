@@ -25,3 +25,21 @@ and those of five ORMs, left eight gaps. None was a column. Among them were a su
 | How does an aggregate follow a moving frame? | Two stacks of partial states, joined by the merge that spilling already needs | Inverse functions, which `min` and `max` lack. Computing each frame anew is quadratic |
 | How is FULL JOIN planned? | One operator, with each side as a subquery | A left join and an anti-join in a UNION. That reads both sides twice, and doubles with each further full join |
 | Who computes `power` of a numeric? | MPFR, with twelve digits to spare before the rounding | Series of our own |
+
+## The clients' own test suites
+
+Our own programs for each client ask only what we thought of. A client's own tests were written without sight of Spillway, so they were run against
+it and against PostgreSQL 15, and the lists of failures compared. None of their files is kept here.
+
+| Suite | PostgreSQL passed | Spillway passed at first sight | What differed |
+|---|---|---|---|
+| GORM 1.31 on pgx 5.14, without the tests of other databases | 389 of 390 | The same 389 | Nothing |
+| pgx 5.14: queries, transactions, batches, COPY and all its codecs | 478 | 422 | Nearly all were types that we refuse by name: ranges, geometry, bits, xml and tsvector |
+
+Hibernate 6 or later could not be had as a package. So 59 statements were written after the SQL in the source of its PostgreSQL dialect, and compared
+in the same way. Those of its default mappings, locks, schema updates and bulk changes agreed. It needs what we lack for `@Lob` (large objects), `OffsetTime`,
+named enums (CREATE CAST), jsonpath and row security.
+
+Both searches showed gaps that no client's start-up does. A whole row from the nullable side of an outer join was refused, which is how `json_agg(entry)` nests
+children. `tstzrange` gave 42883, which blames the user. And asking for every function in PostgreSQL's `pg_proc` listed everyday ones that were missing, such as `date_bin`,
+`width_bucket`, OVERLAPS, `make_timestamp` and `inet_client_addr`.

@@ -80,3 +80,58 @@ def test_dates_as_banks_write_them(twins, seed):
             clock = random.choice([clock for clock in clocks if day.startswith("%Y") or not clock.startswith("T")])
             texts.append(f"SELECT '{moment.strftime(day + clock)}'::{random.choice(['date', 'timestamp', 'timestamptz'])}")
     compare_all(twins, texts, most_refused=0.02)
+
+
+def test_buckets_periods_and_their_kin(twins, seed):
+    random = Random(seed)
+    twins.check("SET TIME ZONE 'Europe/Paris'")
+    days = ["2026-03-28 02:30", "2026-03-29 02:30", "2026-03-29 03:00", "2026-03-30", "1999-12-31 23:59:59.999999"]
+    values = {
+        "int": ["-1", "0", "1", "1", "2", "3", "12", "24", "59", "60", "2147483647"],
+        "small": ["1", "2", "3", "10", "12"],
+        "float8": [f"'{text}'::float8" for text in "0 -0.5 0.3 1 -1 2.75 10 59.9999996 60 1e300 NaN Infinity -Infinity".split()],
+        "numeric": ["0.0", "-2.5", "0.25", "1.0", "10.00", "12345678901234567890123456789012345678901.5"],
+        "timestamp": [f"timestamp '{day}'" for day in days],
+        "timestamptz": [f"timestamptz '{day}'" for day in days],
+        "time": ["time '00:00'", "time '10:00'", "time '12:30'", "time '24:00'"],
+        "interval": [f"interval '{text}'" for text in ["0", "15 min", "1 day", "-1 hour", "49 hours", "-1 day +3 hours", "65 days -1 s",
+                                                       "1 mon -1 hour", "-2 mons 31 days 25 hours"]],
+        "stride": ["'0'", "'15 min'", "'7 days'", "'-1 hour'", "'1 day -1 s'"],
+        "text": ["''", "'a'", "'banana'", "'été, Nîmes'"],
+        "bytea": ["''::bytea", "'an'::bytea", "'banana'::bytea", "'\\x00ff'::bytea"],
+        "pattern": ["''", "'a'", "'(a)n'", "'A+'", "', *'", "'n*'"],
+        "array": ["'{}'::int[]", "ARRAY[1, 3, 3, 24]", "ARRAY[1, NULL, 1]"],
+    }
+    nulls = {"small": "int", "stride": "interval", "pattern": "text", "array": "int[]"}
+
+    class Draw(dict):
+        def __missing__(self, kind):
+            return f"NULL::{nulls.get(kind, kind)}" if random.random() < 0.08 else random.choice(values[kind])
+
+    forms = [
+        "width_bucket({numeric}, -{small}, {small}, {int})", "width_bucket({numeric}, {small}, {small}, {int})",
+        "width_bucket({float8}, {float8}, {small}, {small})", "width_bucket({int}, {array})",
+        "date_bin({stride}, {timestamp}, {timestamp})", "date_bin({stride}, {timestamptz}, {timestamptz})",
+        "({timestamp}, {timestamp}) OVERLAPS ({timestamp}, {interval})", "({time}, {time}) OVERLAPS ({time}, {time})",
+        "({timestamptz}, {interval}) OVERLAPS ({timestamp}::date, {timestamptz})",
+        "age({timestamp}) = age(current_date, timestamp '2026-03-30')", "age({timestamptz}) = age(current_date, timestamptz '2026-03-30')",
+        "justify_hours({interval})::text", "justify_days({interval})::text", "justify_interval({interval})::text",
+        "make_time({int}, {int}, {float8})", "make_timestamp(2026, {small}, {small}, {int}, {small}, {float8})",
+        "make_timestamptz(2026, 3, 29, {small}, 30, 0)", "make_timestamptz(2026, {small}, 8, {small}, 30, 0, 'America/New_York')",
+        "overlay({text} PLACING {text} FROM {int})", "overlay({text} PLACING {text} FROM {int} FOR {int})",
+        "overlay({bytea} PLACING {bytea} FROM {int})", "position({bytea} IN {bytea})", "bit_length({text}), bit_length({bytea})",
+        "sha224({bytea}), sha384({bytea}), sha512({bytea})",
+        "regexp_like({text}, {pattern}), regexp_like({text}, {pattern}, 'i')", "regexp_count({text}, {pattern})",
+        "regexp_substr({text}, {pattern})", "ARRAY(SELECT regexp_split_to_table({text}, {pattern}))",
+        "array_dims({array}), array_ndims({array})", "array_positions({array}, {int})", "trim_array({array}, {int})",
+        "bit_and(n), bit_or(n::int8) FROM (VALUES ({int}), ({int})) t(n)", "atan2({float8}, {float8})",
+        *(name + "({float8})" for name in "acos acosh asin asinh atan atanh cbrt cos cosh cot degrees radians sin sinh tan tanh".split()),
+    ]
+    compare_all(twins, ["SELECT " + form.format_map(Draw()) for form in forms for _ in range(12 * form.count("{"))])
+
+
+def test_a_default_records_the_clients_address(twins):
+    twins.check("CREATE TABLE trail (id int PRIMARY KEY, address inet DEFAULT inet_client_addr(), port int DEFAULT inet_client_port())")
+    twins.check("INSERT INTO trail (id) VALUES (1)")
+    twins.check("SELECT address IS NOT DISTINCT FROM client_addr::inet, coalesce(port, -1) = client_port "
+                "FROM trail, pg_stat_activity WHERE pid = pg_backend_pid()")

@@ -171,7 +171,7 @@ ActivityReport Activity::report() const {
   ActivityReport report{.backend_id = backend_id_,
                         .user = user_,
                         .database = database_,
-                        .client = socket_ == nullptr ? std::nullopt : std::optional(socket_->peer()),
+                        .client = client(),
                         .session_start = session_start_,
                         .transaction_start = time_if_set(transaction_start_),
                         .statement_start = time_if_set(statement_start_),
@@ -207,6 +207,10 @@ std::vector<int32_t> Activity::blockers() const {
   std::vector<int32_t> ids;
   for (const TransactionTag tag : transaction_.blockers()) ids.push_back(static_cast<int32_t>(tag));
   return ids;
+}
+
+std::optional<io::Address> Activity::client() const {
+  return socket_ == nullptr ? std::nullopt : std::optional(socket_->peer());
 }
 
 void Activity::terminate() {

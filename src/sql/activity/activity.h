@@ -107,6 +107,7 @@ class Activity {
   // ---- For any thread
 
   int32_t backend_id() const { return backend_id_; }
+  std::optional<io::Address> client() const;
   const User& user() const { return user_; }
   ActivityReport report() const;
   // Zero unless a statement is running.

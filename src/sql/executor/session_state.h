@@ -118,6 +118,10 @@ class SessionState final : public FunctionHost {
   std::string database_name() override { return settings.database(); }
   std::optional<std::string_view> current_schema() override;
   int32_t backend_id() override { return activity.backend_id(); }
+  std::optional<std::pair<std::string, uint16_t>> client_address() override {
+    const std::optional<io::Address> client = activity.client();
+    return client ? std::optional(std::pair(client->host, client->port)) : std::nullopt;
+  }
   uint32_t find_object(TypeId kind, std::string_view name) override;
   std::string object_name(TypeId kind, uint32_t oid) override;
 

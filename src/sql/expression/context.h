@@ -40,6 +40,8 @@ class FunctionHost {
   virtual std::string database_name() = 0;
   virtual std::optional<std::string_view> current_schema() = 0;
   virtual int32_t backend_id() = 0;
+  // The IP address and the port, if the session has a client.
+  virtual std::optional<std::pair<std::string, uint16_t>> client_address() { return std::nullopt; }
   // For regclass and its kin. The first fails if the name means nothing, and the second never does.
   virtual uint32_t find_object(TypeId kind, std::string_view name) = 0;
   virtual std::string object_name(TypeId kind, uint32_t oid) = 0;

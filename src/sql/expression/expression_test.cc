@@ -109,7 +109,7 @@ TEST(Expression, HugeValuesAreRefused) {
 }
 
 TEST(Expression, WhatPostgresHasAndWeLackIsNotTheCallersMistake) {
-  for (const std::string_view text : {"cbrt(8)", "substring('abc', 'b', '#')", "'a' ~ '(?=b)'", "'1'::xml",
+  for (const std::string_view text : {"sind(8)", "substring('abc', 'b', '#')", "'a' ~ '(?=b)'", "'1'::xml",
                                       "'NaN'::numeric", "date 'J2451187'"}) {
     EXPECT_EQ(evaluate_sql(text), "0A000") << text;
   }

@@ -87,6 +87,13 @@ void add_extreme(const AggregateCall& call, Accumulator& accumulator, Value inpu
   }
 }
 
+template <typename Operation>
+void add_bits(const AggregateCall& /*call*/, Accumulator& accumulator, Value input) {
+  keep(accumulator, accumulator.count == 0
+                        ? input
+                        : Value::of_integer(Operation()(kept(accumulator).integer(), input.integer())));
+}
+
 // Migrations take max(ctid) for the newest of some duplicates. No key says which that is, but of one row it
 // is clear.
 void add_only_row(const AggregateCall& /*call*/, Accumulator& accumulator, Value input) {
@@ -150,6 +157,8 @@ Routines overloads_of(std::string_view name) {
   } else if (is_variance_name(name)) {
     add_overloads({int2, int4, int8, numeric}, numeric);
     add_overloads({float4, float8}, float8);
+  } else if (name.starts_with("bit_")) {
+    add_overloads({int2, int4, int8});
   } else if (name != "count") {
     add_overloads({boolean});
   }
@@ -192,8 +201,8 @@ Accumulator read_accumulator(Decoder& in) {
 }
 
 bool is_aggregate_name(std::string_view name) {
-  constexpr std::array<std::string_view, 8> names = {"count", "sum",      "avg",     "min",
-                                                     "max",   "bool_and", "bool_or", "every"};
+  constexpr std::array<std::string_view, 10> names = {"count",    "sum",     "avg",   "min",     "max",
+                                                      "bool_and", "bool_or", "every", "bit_and", "bit_or"};
   return std::ranges::count(names, name) > 0 || is_variance_name(name);
 }
 
@@ -230,6 +239,8 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
   } else {
     // False sorts before true, so bool_or is a maximum and bool_and a minimum.
     call.step = name == "max" || name == "bool_or" ? add_extreme<1> : add_extreme<-1>;
+    if (name == "bit_and") call.step = add_bits<std::bit_and<>>;
+    if (name == "bit_or") call.step = add_bits<std::bit_or<>>;
     if (call.type.is(tid)) call.step = add_only_row;
     call.combine = combine_kept;
     call.finish = finish_kept;

@@ -1,4 +1,4 @@
-// count, sum, avg, min, max, bool_and and bool_or.
+// count, sum, avg, min, max, bool_and, bool_or, bit_and and bit_or.
 #pragma once
 
 #include <cstdint>

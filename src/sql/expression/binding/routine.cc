@@ -121,12 +121,28 @@ std::optional<Routine> instantiate(ExpressionKind kind, const Routine& declared,
 
 Routines builtin_routines() {
   Routines all;
-  for (const Routines& group :
-       {number_routines(), string_routines(), pattern_routines(), datetime_routines(), calendar_routines(),
-        session_routines(), array_routines(), regular_expression_routines(), set_routines(),
-        text_conversion_routines(), datetime_format_routines(), number_format_routines(),
-        exponential_routines(), json_routines(), jsonb_routines(), network_routines(), identifier_routines(),
-        time_of_day_routines(), binary_string_routines()}) {
+  for (const Routines& group : {number_routines(),
+                                string_routines(),
+                                pattern_routines(),
+                                datetime_routines(),
+                                calendar_routines(),
+                                session_routines(),
+                                array_routines(),
+                                regular_expression_routines(),
+                                set_routines(),
+                                text_conversion_routines(),
+                                datetime_format_routines(),
+                                number_format_routines(),
+                                exponential_routines(),
+                                json_routines(),
+                                jsonb_routines(),
+                                network_routines(),
+                                identifier_routines(),
+                                time_of_day_routines(),
+                                binary_string_routines(),
+                                trigonometric_routines(),
+                                bucket_routines(),
+                                period_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -6,6 +6,7 @@
 #include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 #include "sql/types/descriptor.h"
+#include "sql/types/error.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql {
@@ -29,17 +30,35 @@ Value array_upper(Value array, int64_t dimension) {
   return of_dimension(array, dimension, Array(array).lower_bound() + cardinality(array) - 1);
 }
 
-// It finds a NULL as well.
+Value array_ndims(Value array) { return of_dimension(array, 1, 1); }
+Value array_dims(Call call, Value array) {
+  if (cardinality(array) == 0) return Value::null();
+  return Value::of_bytes(call.arena().copy(
+      fmt::format("[{}:{}]", array_lower(array, 1).integer(), array_upper(array, 1).integer())));
+}
+
+Value trim_array(Call call, Value array, int64_t count) {
+  if (count < 0 || count > cardinality(array))
+    fail(SqlState{"2202E"}, "number of elements to trim must be between 0 and {}", cardinality(array));
+  const std::vector<Value> elements = elements_of(Array(array));
+  return Array::pack(std::span(elements).first(elements.size() - count), call.arena());
+}
+
+// The first position, or an array of all. It finds a NULL as well.
+template <bool finds_all>
 Value array_position(const Expression& node, EvaluationContext& context) {
   const Value array = node.argument(0).evaluate(context);
   const Value wanted = node.argument(1).evaluate(context);
   if (array.is_null()) return array;
   const Array elements(array);
+  std::vector<Value> found;
   for (size_t index = 0; index < elements.size(); ++index) {
     if (compare(node.argument(0).type.element(), elements[index], wanted) != 0) continue;
-    return Value::of_integer(static_cast<int64_t>(index) + elements.lower_bound());
+    const Value position = Value::of_integer(static_cast<int64_t>(index) + elements.lower_bound());
+    if (!finds_all) return position;
+    found.push_back(position);
   }
-  return Value::null();
+  return finds_all ? Array::pack(found, *context.arena) : Value::null();
 }
 
 Value array_replace(const Expression& node, EvaluationContext& context) {
@@ -126,10 +145,18 @@ Routines array_routines() {
       {"&&", {any_array, any_array}, boolean, strict<has_elements<false>>},
       {"array_append", {any_array, any_element}, any_array, array_cat, immutable, accepts_nulls},
       {"array_cat", {any_array, any_array}, any_array, array_cat, immutable, accepts_nulls},
+      {"array_dims", {any_array}, text, strict<array_dims>},
       {"array_length", {any_array, int4}, int4, strict<array_length>},
       {"array_lower", {any_array, int4}, int4, strict<array_lower>},
-      {"array_position", {any_array, any_element}, int4, array_position, immutable, accepts_nulls},
+      {"array_ndims", {any_array}, int4, strict<array_ndims>},
+      {"array_position", {any_array, any_element}, int4, array_position<false>, immutable, accepts_nulls},
       {"array_position", {any_array, any_element, int4}, int4, nullptr},
+      {"array_positions",
+       {any_array, any_element},
+       Type(int4).array(),
+       array_position<true>,
+       immutable,
+       accepts_nulls},
       {"array_prepend", {any_element, any_array}, any_array, array_cat, immutable, accepts_nulls},
       {"array_replace",
        {any_array, any_element, any_element},
@@ -141,6 +168,7 @@ Routines array_routines() {
       {"array_to_string", {any_array, text, text}, text, array_to_string, Stability::stable, accepts_nulls},
       {"array_upper", {any_array, int4}, int4, strict<array_upper>},
       {"cardinality", {any_array}, int4, strict<cardinality>},
+      {"trim_array", {any_array, int4}, any_array, strict<trim_array>},
   };
 }
 

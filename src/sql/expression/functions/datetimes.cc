@@ -54,6 +54,39 @@ Interval age_in_zone(Call call, int64_t later, int64_t earlier) {
                              local_timestamp(earlier, call.time().zone));
 }
 
+template <TypeId type>
+Interval age_at_midnight(Call call, int64_t earlier) {
+  const TimeZone& zone = call.time().zone;
+  const int64_t today = date_of_timestamp(call.time().transaction_start, zone);
+  return type == timestamp_tz ? age_in_zone(call, start_of_date(today, zone), earlier)
+                              : calendar_difference(start_of_date(today, {}), earlier);
+}
+
+int32_t interval_part(Int128 count) {
+  if (count != static_cast<int32_t>(count)) fail(sqlstate::datetime_field_overflow, "interval out of range");
+  return static_cast<int32_t>(count);
+}
+
+// These carry 24 hours into a day and 30 days into a month, and give the parts that they touch one sign.
+Interval justify_hours(Interval interval) {
+  const Int128 micros = Interval{interval.micros, interval.days}.span_micros();
+  return {static_cast<int64_t>(micros % micros_per_day), interval_part(micros / micros_per_day),
+          interval.months};
+}
+
+Interval with_days_carried(int64_t micros, Int128 days) {
+  return {micros, interval_part(days % days_per_month), interval_part(days / days_per_month)};
+}
+
+Interval justify_days(Interval interval) {
+  return with_days_carried(interval.micros, Int128{interval.months} * days_per_month + interval.days);
+}
+
+Interval justify_interval(Interval interval) {
+  const Int128 micros = interval.span_micros();
+  return with_days_carried(static_cast<int64_t>(micros % micros_per_day), micros / micros_per_day);
+}
+
 Interval add_intervals(Interval left, Interval right) { return add(left, right); }
 Interval subtract_intervals(Interval left, Interval right) { return subtract(left, right); }
 Interval negate_interval(Interval interval) { return subtract(Interval(), interval); }
@@ -100,6 +133,36 @@ int64_t make_date(int64_t year, int64_t month, int64_t day) {
          day);
   }
   return checked_date(date_of(made));
+}
+
+int64_t make_time(int64_t hours, int64_t minutes, double seconds) {
+  const double micros = std::rint(seconds * micros_per_second);
+  if (hours >= 0 && hours <= 24 && minutes >= 0 && minutes < 60 && micros >= 0 &&
+      micros <= micros_per_minute) {
+    const int64_t clock =
+        hours * micros_per_hour + minutes * micros_per_minute + static_cast<int64_t>(micros);
+    if (clock <= micros_per_day) return clock;
+  }
+  fail(sqlstate::datetime_field_overflow, "time field value out of range: {}:{:02}:{:02}", hours, minutes,
+       seconds);
+}
+
+int64_t make_timestamp(int64_t year, int64_t month, int64_t day, int64_t hours, int64_t minutes,
+                       double seconds) {
+  return checked_timestamp(Int128{make_date(year, month, day)} * micros_per_day +
+                           make_time(hours, minutes, seconds));
+}
+
+int64_t make_instant(Call call, int64_t year, int64_t month, int64_t day, int64_t hours, int64_t minutes,
+                     double seconds) {
+  return instant_of_timestamp(make_timestamp(year, month, day, hours, minutes, seconds), call.time().zone);
+}
+
+int64_t make_instant_in_zone(int64_t year, int64_t month, int64_t day, int64_t hours, int64_t minutes,
+                             double seconds, std::string_view zone) {
+  // Here +02 would point east, and in AT TIME ZONE it points west.
+  reject(zone.find_first_of("+-0123456789") == 0, "a numeric time zone in make_timestamptz");
+  return instant_in_zone(zone, make_timestamp(year, month, day, hours, minutes, seconds));
 }
 
 Value make_interval(const Expression& call, EvaluationContext& context) {
@@ -150,14 +213,29 @@ Routines datetime_routines() {
       {"/", {TypeId::interval, float8}, TypeId::interval, strict<divide_interval>},
       {"age", {timestamp, timestamp}, TypeId::interval, strict<calendar_difference>},
       {"age", {timestamp_tz, timestamp_tz}, TypeId::interval, strict<age_in_zone>, stable},
-      {"age", {timestamp}, TypeId::interval, nullptr},
-      {"age", {timestamp_tz}, TypeId::interval, nullptr},
+      {"age", {timestamp}, TypeId::interval, strict<age_at_midnight<timestamp>>, stable},
+      {"age", {timestamp_tz}, TypeId::interval, strict<age_at_midnight<timestamp_tz>>, stable},
       {"isfinite", {TypeId::date}, boolean, strict<is_finite_date>},
       {"isfinite", {timestamp}, boolean, strict<is_finite_timestamp>},
       {"isfinite", {timestamp_tz}, boolean, strict<is_finite_timestamp>},
       {"isfinite", {TypeId::interval}, boolean, strict<is_finite_interval>},
+      {"justify_days", {TypeId::interval}, TypeId::interval, strict<justify_days>},
+      {"justify_hours", {TypeId::interval}, TypeId::interval, strict<justify_hours>},
+      {"justify_interval", {TypeId::interval}, TypeId::interval, strict<justify_interval>},
       {"make_interval", {int4, int4, int4, int4, int4, int4, float8}, TypeId::interval, make_interval},
       {"make_date", {int4, int4, int4}, TypeId::date, strict<make_date>},
+      {"make_time", {int4, int4, float8}, time_of_day, strict<make_time>},
+      {"make_timestamp", {int4, int4, int4, int4, int4, float8}, timestamp, strict<make_timestamp>},
+      {"make_timestamptz",
+       {int4, int4, int4, int4, int4, float8},
+       timestamp_tz,
+       strict<make_instant>,
+       stable},
+      {"make_timestamptz",
+       {int4, int4, int4, int4, int4, float8, text},
+       timestamp_tz,
+       strict<make_instant_in_zone>,
+       stable},
       {"timezone", {text, timestamp_tz}, timestamp, strict<clock_in_zone>},
       {"timezone", {text, timestamp}, timestamp_tz, strict<instant_in_zone>},
       {"timezone", {TypeId::interval, timestamp_tz}, timestamp, nullptr},

@@ -189,6 +189,7 @@ double float_logarithm(double number) {
   return logarithm(number);
 }
 
+double cube_root(double number) { return std::cbrt(number); }
 double pi() { return std::numbers::pi; }
 
 }  // namespace
@@ -196,6 +197,7 @@ double pi() { return std::numbers::pi; }
 Routines exponential_routines() {
   using enum TypeId;
   Routines all = {
+      {"cbrt", {float8}, float8, strict<cube_root>},
       {"exp", {float8}, float8, strict<float_exp>},
       {"exp", {numeric}, numeric, strict<numeric_exp>},
       {"ln", {float8}, float8, strict<float_logarithm<std::log>>},

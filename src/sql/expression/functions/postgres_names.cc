@@ -12,6 +12,9 @@ constexpr auto families = std::to_array<std::string_view>(
     {"array_", "enum_", "has_", "inet", "json", "justify_", "lo_", "make_", "pg_", "pgp_", "range_",
      "regexp_", "regr_", "similarity", "word_similarity", "to_", "ts_", "txid_", "xml"});
 
+constexpr auto family_endings =
+    std::to_array<std::string_view>({"_to_xml", "_to_xmlschema", "_to_xml_and_xmlschema"});
+
 // From pg_proc in PostgreSQL 15, without the functions behind operators, types and indexes.
 constexpr std::string_view names =
     " abbrev abs acos acosd acosh age area ascii asin asind asinh atan atan2 atan2d atand atanh avg bit "
@@ -37,12 +40,16 @@ constexpr std::string_view names =
     "tan tand tanh text textlen time timeofday timestamp timestamptz timetz timezone transaction_timestamp "
     "translate trim_array trim_scale trunc tsquery_phrase tsvector_to_array unistr unnest upper upper_inc "
     "upper_inf var_pop var_samp varbit varchar variance version websearch_to_tsquery width width_bucket xid"
-    " xpath xpath_exists ";
+    " xpath xpath_exists "
+    "daterange int4range int8range numrange tsrange tstzrange datemultirange int4multirange int8multirange "
+    "nummultirange tsmultirange tstzmultirange makeaclitem suppress_redundant_updates_trigger "
+    "tsvector_update_trigger tsvector_update_trigger_column ";
 
 }  // namespace
 
 bool is_postgres_function(std::string_view name) {
   return std::ranges::any_of(families, [&](std::string_view prefix) { return name.starts_with(prefix); }) ||
+         std::ranges::any_of(family_endings, [&](std::string_view end) { return name.ends_with(end); }) ||
          names.find(" " + std::string(name) + " ") != std::string_view::npos;
 }
 

@@ -193,6 +193,24 @@ Value all_groups(Call call, std::span<const Text> texts, CaseRules rules) {
   return search.next() ? groups_of_match(search, call.arena()) : Value::null();
 }
 
+Value has_match(Call call, std::span<const Text> texts, CaseRules rules) {
+  RegexMode mode = mode_with_flags(texts[2], rules, false);
+  mode.captures = false;
+  return Value::of_bool(RegexSearch(call, texts[0], texts[1], mode).next());
+}
+
+Value first_match(Call call, std::span<const Text> texts, CaseRules rules) {
+  RegexSearch search(call, texts[0], texts[1], mode_with_flags("", rules, false));
+  return search.next() ? search.group(0) : Value::null();
+}
+
+Value count_of_matches(Call call, std::span<const Text> texts, CaseRules rules) {
+  int64_t count = 0;
+  for (RegexSearch search(call, texts[0], texts[1], mode_with_flags("", rules, false)); search.next();)
+    ++count;
+  return Value::of_integer(count);
+}
+
 // An array with one such array for each match.
 Value all_matches(Call call, std::span<const Text> texts, CaseRules rules) {
   RegexSearch search(call, texts[0], texts[1], mode_with_flags(texts[2], rules, true));
@@ -302,13 +320,26 @@ Routines regular_expression_routines() {
   Routines all = {regex_function<first_group>("substring", 2, text),
                   {"similar_to_escape", {text}, text, strict<similar_with_backslashes>},
                   {"similar_to_escape", {text, text}, text, strict<similar_to_regex>},
-                  {"regexp_replace", {text, text, text, int4}, text, nullptr}};
+                  regex_function<count_of_matches>("regexp_count", 2, int4),
+                  {"regexp_count", {text, text, int4}, int4, nullptr},
+                  {"regexp_count", {text, text, int4, text}, int4, nullptr},
+                  regex_function<first_match>("regexp_substr", 2, text),
+                  {"regexp_substr", {text, text, int4}, text, nullptr},
+                  {"regexp_substr", {text, text, int4, int4}, text, nullptr},
+                  {"regexp_substr", {text, text, int4, int4, text}, text, nullptr},
+                  {"regexp_substr", {text, text, int4, int4, text, int4}, text, nullptr},
+                  {"regexp_replace", {text, text, text, int4}, text, nullptr},
+                  {"regexp_replace", {text, text, text, int4, int4}, text, nullptr},
+                  {"regexp_replace", {text, text, text, int4, int4, text}, text, nullptr}};
   for (const size_t flags : {0, 1}) {
     all.push_back(regex_function<all_groups>("regexp_match", 2 + flags, Type(text).array()));
     all.push_back(regex_function<all_matches>("regexp_matches", 2 + flags, Type(text).array()));
     all.back().generator = array_elements;
     all.push_back(regex_function<with_matches_replaced>("regexp_replace", 3 + flags, text));
     all.push_back(regex_function<split_at_matches>("regexp_split_to_array", 2 + flags, Type(text).array()));
+    all.push_back(regex_function<split_at_matches>("regexp_split_to_table", 2 + flags, text));
+    all.back().generator = array_elements;
+    all.push_back(regex_function<has_match>("regexp_like", 2 + flags, boolean));
   }
   for (const TypeId subject : {text, bpchar, name}) {
     all.push_back(regex_operator<true, false>("~", subject));

@@ -3,6 +3,7 @@
 #include "sql/expression/strict.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/error.h"
+#include "sql/types/network_address.h"
 
 namespace spillway::sql {
 namespace {
@@ -51,6 +52,17 @@ std::string version(Call call) { return "PostgreSQL " + call.host().setting("ser
 std::string current_database(Call call) { return call.host().database_name(); }
 int64_t backend_id(Call call) { return call.host().backend_id(); }
 
+Value client_host(Call call) {
+  const auto client = call.host().client_address();
+  const auto address = client ? NetworkAddress::parse(client->first, inet) : std::nullopt;
+  return address ? address->to_value(call.arena()) : Value::null();
+}
+
+Value client_port(Call call) {
+  const auto client = call.host().client_address();
+  return client ? Value::of_integer(client->second) : Value::null();
+}
+
 Value current_schema(const Expression& /*node*/, EvaluationContext& context) {
   const std::optional<Text> schema = context.host->current_schema();
   return schema ? Value::of_bytes(context.arena->copy(*schema)) : Value::null();
@@ -71,6 +83,8 @@ Routines session_routines() {
       {"current_user", {}, TypeId::name, strict<current_user>, stable},
       {"gen_random_uuid", {}, uuid, strict<random_uuid>, volatile_call},
       {"getdatabaseencoding", {}, TypeId::name, strict<server_encoding>, stable},
+      {"inet_client_addr", {}, inet, strict<client_host>, stable},
+      {"inet_client_port", {}, int4, strict<client_port>, stable},
       {"now", {}, timestamp_tz, strict<transaction_timestamp>, stable},
       {"pg_backend_pid", {}, int4, strict<backend_id>, stable},
       {"pg_client_encoding", {}, TypeId::name, strict<client_encoding>, stable},

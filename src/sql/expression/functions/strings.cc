@@ -22,6 +22,7 @@ using Text = std::string_view;
 int64_t length(Text text) { return static_cast<int64_t>(character_count(text)); }
 int64_t unpadded_length(Text text) { return length(without_padding(text)); }
 int64_t byte_length(Text bytes) { return std::ssize(bytes); }
+int64_t bit_length(Text bytes) { return 8 * byte_length(bytes); }
 
 Text first(Text text, int64_t count) { return first_characters(text, std::max<int64_t>(count, 0)); }
 Text after_first(Text text, int64_t count) { return text.substr(first(text, count).size()); }
@@ -51,6 +52,18 @@ Text bytes_between(Text bytes, int64_t start, int64_t count) {
 Text concatenate(Call call, Text head, Text tail) {
   char* joined = call.arena().allocate(head.size() + tail.size());
   return {joined, std::ranges::copy(tail, std::ranges::copy(head, joined).out).out};
+}
+
+template <auto between, auto from>
+Text overlay_over(Call call, Text text, Text placed, int64_t start, int64_t count) {
+  const Text head = between(text, 1, start - 1);
+  if (start + count > INT32_MAX) fail(sqlstate::numeric_value_out_of_range, "integer out of range");
+  return concatenate(call, concatenate(call, head, placed), from(text, start + count));
+}
+
+template <auto between, auto from, auto length_of>
+Text overlay(Call call, Text text, Text placed, int64_t start) {
+  return overlay_over<between, from>(call, text, placed, start, length_of(placed));
 }
 
 Text repeat(Call call, Text text, int64_t times) {
@@ -166,6 +179,11 @@ int64_t position(Text text, Text sought) {
   return found == Text::npos ? 0 : length(text.substr(0, found)) + 1;
 }
 
+int64_t position_in_bytes(Text bytes, Text sought) {
+  const size_t found = find_bytes(bytes, sought);
+  return found == Text::npos ? 0 : static_cast<int64_t>(found) + 1;
+}
+
 bool starts_with(Text text, Text prefix) { return text.starts_with(prefix); }
 
 // ~<~ and its kin compare bytes, as every comparison of text does here.
@@ -257,7 +275,11 @@ std::string md5(Text bytes) {
   }();
   return encode(digest(bytes, algorithm), "hex");
 }
-std::string sha256(Text bytes) { return digest(bytes, EVP_sha256()); }
+
+template <const EVP_MD* (*algorithm)()>
+std::string sha2(Text bytes) {
+  return digest(bytes, algorithm());
+}
 
 }  // namespace
 
@@ -265,6 +287,8 @@ Routines string_routines() {
   Routines all = {
       {"||", {TypeId::text, TypeId::text}, TypeId::text, strict<concatenate>},
       {"||", {bytea, bytea}, bytea, strict<concatenate>},
+      {"bit_length", {TypeId::text}, int4, strict<bit_length>},
+      {"bit_length", {bytea}, int4, strict<bit_length>},
       {"btrim", {TypeId::text}, TypeId::text, strict<trim_spaces<trim_both>>},
       {"btrim", {TypeId::text, TypeId::text}, TypeId::text, strict<trim_both>},
       {"btrim", {bytea, bytea}, bytea, nullptr},
@@ -285,8 +309,18 @@ Routines string_routines() {
       {"octet_length", {TypeId::text}, int4, strict<byte_length>},
       {"octet_length", {bpchar}, int4, strict<byte_length>},
       {"octet_length", {bytea}, int4, strict<byte_length>},
+      {"overlay",
+       {TypeId::text, TypeId::text, int4},
+       TypeId::text,
+       strict<overlay<text_between, text_from, length>>},
+      {"overlay",
+       {TypeId::text, TypeId::text, int4, int4},
+       TypeId::text,
+       strict<overlay_over<text_between, text_from>>},
+      {"overlay", {bytea, bytea, int4}, bytea, strict<overlay<bytes_between, bytes_from, byte_length>>},
+      {"overlay", {bytea, bytea, int4, int4}, bytea, strict<overlay_over<bytes_between, bytes_from>>},
       {"position", {TypeId::text, TypeId::text}, int4, strict<position>},
-      {"position", {bytea, bytea}, int4, nullptr},
+      {"position", {bytea, bytea}, int4, strict<position_in_bytes>},
       {"repeat", {TypeId::text, int4}, TypeId::text, strict<repeat>},
       {"replace", {TypeId::text, TypeId::text, TypeId::text}, TypeId::text, strict<replace>},
       {"reverse", {TypeId::text}, TypeId::text, strict<reverse>},
@@ -296,7 +330,10 @@ Routines string_routines() {
       {"rtrim", {TypeId::text}, TypeId::text, strict<trim_spaces<trim_right>>},
       {"rtrim", {TypeId::text, TypeId::text}, TypeId::text, strict<trim_right>},
       {"rtrim", {bytea, bytea}, bytea, nullptr},
-      {"sha256", {bytea}, bytea, strict<sha256>},
+      {"sha224", {bytea}, bytea, strict<sha2<EVP_sha224>>},
+      {"sha256", {bytea}, bytea, strict<sha2<EVP_sha256>>},
+      {"sha384", {bytea}, bytea, strict<sha2<EVP_sha384>>},
+      {"sha512", {bytea}, bytea, strict<sha2<EVP_sha512>>},
       {"split_part", {TypeId::text, TypeId::text, int4}, TypeId::text, strict<split_part>},
       {"starts_with", {TypeId::text, TypeId::text}, boolean, strict<starts_with>},
       {"^@", {TypeId::text, TypeId::text}, boolean, strict<starts_with>},
