@@ -101,10 +101,10 @@ class BoundsCheck final : public Derivation {
     Evaluation evaluation(execution_);
     StatementCache cache;
     evaluation.context().cache = &cache;
-    std::vector<PartitionMap::Place> places;
+    PartitionMap::Places places;
     return map_.select(search_of(planner, {&partition_, 0}, known, map_.key()), evaluation.context(),
                        places) &&
-           places == std::vector{place_};
+           places == PartitionMap::Places{place_};
   }
 
   const Index* index_on_key() const {

@@ -156,8 +156,7 @@ std::optional<TreeId> PartitionMap::tree_for(const KeyHint& hint, EvaluationCont
   return route.trees[place];
 }
 
-bool PartitionMap::select(const KeySearch& search, EvaluationContext& context,
-                          std::vector<Place>& places) const {
+bool PartitionMap::select(const KeySearch& search, EvaluationContext& context, Places& places) const {
   places.clear();
   // Whatever its first column, a row with a NULL in a later one lies in the default partition.
   const bool may_have_later_null = std::ranges::any_of(
@@ -176,7 +175,7 @@ bool PartitionMap::select(const KeySearch& search, EvaluationContext& context,
   return !leaves_bounds || default_;
 }
 
-bool PartitionMap::add_overlapping(const KeyRange& range, std::vector<Place>& places) const {
+bool PartitionMap::add_overlapping(const KeyRange& range, Places& places) const {
   Bytes reached = range.begin;
   bool has_gap = false;
   for (const Range& bounds : std::span(ranges_).subspan(first_range_ending_after(range.begin))) {

@@ -4,6 +4,8 @@
 //   PM2. It stays right for as long as its plan's tables are locked (T2 in catalog/table.h).
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <cstdint>
 #include <optional>
@@ -19,6 +21,7 @@ namespace spillway::sql {
 class PartitionMap {
  public:
   using Place = uint32_t;
+  using Places = absl::InlinedVector<Place, 8>;
 
   PartitionMap(const Schema& schema, const Table& table);
 
@@ -38,7 +41,7 @@ class PartitionMap {
 
   // Replaces `places` by those that may hold what a search of key() asks for, ascending. False if it asks
   // for keys that no partition takes.
-  bool select(const KeySearch& search, EvaluationContext& context, std::vector<Place>& places) const;
+  bool select(const KeySearch& search, EvaluationContext& context, Places& places) const;
   // The keys that do not belong there. The key must have one column.
   std::vector<BoundRange> ranges_outside(Place place) const;
 
@@ -80,7 +83,7 @@ class PartitionMap {
   std::optional<Place> find_values(ValueAt value_at) const;
   size_t first_range_ending_after(Bytes key) const;
   // False if a part of the range lies in no partition's bounds.
-  bool add_overlapping(const KeyRange& range, std::vector<Place>& places) const;
+  bool add_overlapping(const KeyRange& range, Places& places) const;
 
   const Table& table_;
   std::vector<KeyField> fields_;

@@ -212,7 +212,7 @@ Estimator::Probe Estimator::make_probe(const Table& table, const Index* index, c
       });
     };
     if (map == nullptr) return rows_in(table, index);
-    std::vector<PartitionMap::Place> places;
+    PartitionMap::Places places;
     map->select(pruning, run.evaluation, places);
     return estimate_sum(places.size(), most_partitions, [&](size_t i) {
       const Table& partition = *map->partitions()[places[i]];

@@ -23,8 +23,8 @@ const Index& copy_in(const Table& partition, const Index& index) {
 }
 
 // Those that the conditions leave which need no parameter, no clock and no other table.
-std::vector<PartitionMap::Place> prune_by_constants(const PartitionMap& map, const TableSlots& slots,
-                                                    Conditions conditions, Planner& planner) {
+PartitionMap::Places prune_by_constants(const PartitionMap& map, const TableSlots& slots,
+                                        Conditions conditions, Planner& planner) {
   std::erase_if(conditions, [&](const Expression* condition) {
     return condition->depends_on.parameters || !is_safe_to_look_ahead(*condition) ||
            reads_column(*condition, [&](Slot slot) { return slot < slots.first || slot >= slots.key(); });
@@ -33,7 +33,7 @@ std::vector<PartitionMap::Place> prune_by_constants(const PartitionMap& map, con
   const TimeContext unused_time;
   StatementCache cache;
   EvaluationContext context{.arena = &results, .time = &unused_time, .cache = &cache};
-  std::vector<PartitionMap::Place> places;
+  PartitionMap::Places places;
   map.select(search_of(planner, slots, conditions, map.key()), context, places);
   return places;
 }

@@ -8,7 +8,6 @@ namespace spillway::txn {
 namespace {
 
 constexpr int32_t steps_for_a_call = 8;
-constexpr size_t trees_kept_between_transactions = 64;
 // Taking a reference anew would write a count that all workers share.
 constexpr size_t external_locks_kept_between_transactions = 16;
 
@@ -56,9 +55,8 @@ void Context::close() {
   feeds_.clear();
   gate_.end_transaction();
   ++transaction_number_;
-  if (trees_.size() > trees_kept_between_transactions) [[unlikely]] {
-    trees_.clear();
-    recent_trees_ = {};
+  if (!further_trees_.empty()) [[unlikely]] {
+    further_trees_.clear();
   }
   is_open_ = false;
   has_locked_ = false;
@@ -75,23 +73,33 @@ void Context::cancel() {
   locker_->wakeup.wake();
 }
 
-Tree* Context::use_known_tree(KnownTree& known) {
-  Tree* const tree = known.handle.get();
-  if (std::exchange(known.last_used_in, transaction_number_) != transaction_number_) gate_.use_tree(*tree);
-  recent_trees_[raw(tree->id()) % recent_trees_.size()] = {tree->id(), tree, transaction_number_};
+const TreeHandle& Context::handle_of(const Tree& tree) const {
+  const auto* const recent = std::ranges::find(recent_trees_, tree.id(), &RecentTree::id);
+  return recent != recent_trees_.end() ? recent->handle : further_trees_.at(tree.id());
+}
+
+Tree* Context::hold_tree(TreeId id, TreeHandle handle) {
+  Tree* const tree = handle.get();
+  gate_.use_tree(*tree);
+  RecentTree& oldest = *std::ranges::min_element(recent_trees_, {}, &RecentTree::last_used_in);
+  if (oldest.last_used_in == transaction_number_) {
+    further_trees_.emplace(id, std::move(handle));
+  } else {
+    oldest = {id, transaction_number_, std::move(handle)};
+  }
   return tree;
 }
 
 Tree* Context::look_up_tree(TreeId id) {
-  if (RecentTree& recent = recent_trees_[raw(id) % recent_trees_.size()];
-      recent.id == id && recent.tree != nullptr) [[likely]] {
+  for (RecentTree& recent : recent_trees_) {
+    if (recent.id != id || recent.handle == nullptr) continue;
     recent.last_used_in = transaction_number_;
-    gate_.use_tree(*recent.tree);
-    return recent.tree;
+    gate_.use_tree(*recent.handle);
+    return recent.handle.get();
   }
-  if (const auto known = trees_.find(id); known != trees_.end()) return use_known_tree(known->second);
-  TreeHandle tree = engine_.catalog().find(id);
-  if (tree != nullptr) return use_known_tree(trees_[id] = {std::move(tree)});
+  if (const auto further = further_trees_.find(id); further != further_trees_.end())
+    return further->second.get();
+  if (TreeHandle tree = engine_.catalog().find_for_worker(id)) return hold_tree(id, std::move(tree));
   gate_.depend_on(engine_.last_drop());
   return nullptr;
 }
@@ -111,7 +119,7 @@ Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const I
 
 Result<Tree*> Context::use_new_tree() {
   const TreeHandle tree = engine_.catalog().new_tree();
-  use_known_tree(trees_[tree->id()] = {tree});
+  hold_tree(tree->id(), tree);
   RETURN_IF_ERROR(
       engine_.locks().lock_tree(*locker_, tree->lock(), TreeMode::exclusive, LockWait::wait, interrupt_));
   return tree.get();

@@ -66,10 +66,13 @@ class Context {
   Status use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait);
   // Without a lock. Null if it is unknown. It is the only way to a tree, so the Gate learns of each (G5).
   Tree* find_tree(TreeId id) {
-    const RecentTree& recent = recent_trees_[raw(id) % recent_trees_.size()];
-    return recent.id == id && recent.last_used_in == transaction_number_ ? recent.tree : look_up_tree(id);
+    for (const RecentTree& recent : recent_trees_) {
+      if (recent.id == id && recent.last_used_in == transaction_number_) return recent.handle.get();
+    }
+    return look_up_tree(id);
   }
-  const TreeHandle& handle_of(const Tree& tree) const { return trees_.at(tree.id()).handle; }
+  // Of a tree that this transaction has found.
+  const TreeHandle& handle_of(const Tree& tree) const;
 
   // ---- Change feeds. They read the log, and so would miss a change to the transaction's own writes (CF3).
 
@@ -101,18 +104,13 @@ class Context {
     TreeId tree;
   };
 
-  struct KnownTree {
-    TreeHandle handle;
-    uint64_t last_used_in = 0;  // The number of a transaction.
-  };
-  // It spares a look into `trees_`. A tree that is pushed out may be named to the Gate a second time.
   struct RecentTree {
     TreeId id{};
-    Tree* tree = nullptr;
-    uint64_t last_used_in = 0;
+    uint64_t last_used_in = 0;  // The number of a transaction.
+    TreeHandle handle;
   };
 
-  Tree* use_known_tree(KnownTree& known);
+  Tree* hold_tree(TreeId id, TreeHandle handle);
   Tree* look_up_tree(TreeId id);
 
   Engine& engine_;
@@ -122,8 +120,8 @@ class Context {
   Gate gate_;
   Interrupt interrupt_;
   uint64_t transaction_number_ = 1;
-  absl::flat_hash_map<TreeId, KnownTree> trees_;           // Spares the hot path the catalog's latch.
-  std::array<RecentTree, 8> recent_trees_{};               // Some of those, by the low bits of their ids.
+  std::array<RecentTree, 8> recent_trees_;                 // They spare the next transactions the catalog.
+  absl::flat_hash_map<TreeId, TreeHandle> further_trees_;  // Of this transaction, once it uses all of those.
   std::vector<std::shared_ptr<TreeLock>> external_locks_;  // They must outlive the holds on them.
   const LockerLoan locker_;
   WriteSet writes_;

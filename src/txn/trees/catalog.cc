@@ -20,6 +20,9 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/memory_account.h"
+#include "base/preload.h"
+#include "io/tasks/task.h"
 
 namespace spillway::txn {
 namespace {
@@ -180,6 +183,19 @@ TreeHandle Catalog::find(TreeId id) const {
   return found == trees_.end() ? nullptr : found->second;
 }
 
+TreeHandle Catalog::find_for_worker(TreeId id) {
+  WorkerCache& cache = worker_caches_[io::worker_index() % worker_caches_.size()];
+  const std::lock_guard guard(cache.latch);
+  if (const auto cached = cache.trees.find(id); cached != cache.trees.end()) {
+    preload_shared(cached->second.get());
+    return cached->second;
+  }
+  const TreeHandle tree = find(id);
+  if (tree == nullptr) return nullptr;
+  const ChargedTo nobody(nullptr);  // The cache outlives the client.
+  return cache.trees[id] = TreeHandle(std::make_shared<TreeHandle>(tree), tree.get());
+}
+
 size_t Catalog::size() const {
   const std::shared_lock guard(latch_);
   return trees_.size();
@@ -193,8 +209,14 @@ void Catalog::add(const TreeHandle& tree) {
 }
 
 void Catalog::remove(TreeId id) {
-  const std::lock_guard guard(latch_);
-  CHECK(trees_.erase(id) == 1);
+  {
+    const std::lock_guard guard(latch_);
+    CHECK(trees_.erase(id) == 1);
+  }
+  for (WorkerCache& cache : worker_caches_) {
+    const std::lock_guard guard(cache.latch);
+    cache.trees.erase(id);
+  }
 }
 
 void Catalog::expect(TreeId id) {

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -84,6 +85,9 @@ class Catalog {
 
   // Null if there is no such tree.
   TreeHandle find(TreeId id) const;
+  // The same, but neither the search nor the handle's count of references writes to memory that other workers
+  // use. Among hundreds of partitions, nearly every transaction comes here.
+  TreeHandle find_for_worker(TreeId id);
   size_t size() const;
   // Whether its base is, as Forest::guard_tree() says. The catalog itself and all overlays always are.
   bool is_guarded(TreeId id) const { return guards_first_tree_ && id == first_tree; }
@@ -99,11 +103,17 @@ class Catalog {
   Result<Layout> layout_at(const Tree& tree, Lsn position, io::Deadline deadline);
 
  private:
+  struct alignas(cache_line_bytes) WorkerCache {
+    Latch latch;  // It is taken before the catalog's.
+    absl::flat_hash_map<TreeId, TreeHandle> trees;
+  };
+
   btree::Forest& forest_;
   const bool guards_first_tree_;
   std::atomic<uint64_t> next_id_;
   mutable Latch latch_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;
+  std::array<WorkerCache, 64> worker_caches_;
 };
 
 }  // namespace spillway::txn

@@ -25,9 +25,10 @@ class PartitionRows final : public Rows {
     plan_.map.select(plan_.search, evaluation_.context(), places_);
     // A helper has a share of just one scan.
     const ScanShare* const share = execution_.scan_share();
-    std::erase_if(places_, [&](PartitionMap::Place place) {
+    const auto unwanted = std::ranges::remove_if(places_, [&](PartitionMap::Place place) {
       return !plan_.scans[place] || (share != nullptr && plan_.scans[place].get() != &share->scan);
     });
+    places_.erase(unwanted.begin(), unwanted.end());
     form_runs();
     heap_.clear();
     current_ = nullptr;
@@ -141,9 +142,9 @@ class PartitionRows final : public Rows {
   Execution& execution_;
   Evaluation evaluation_;
   const std::span<Value> row_;
-  std::vector<PartitionMap::Place> places_;  // In the order in which they are opened.
+  PartitionMap::Places places_;  // In the order in which they are opened.
   size_t prefetched_ = 0;
-  std::vector<Run> runs_;
+  absl::InlinedVector<Run, 1> runs_;
   std::vector<Run*> heap_;  // Those with a row set aside.
   Run* current_ = nullptr;  // The one whose row is in the frame.
 };
