@@ -126,6 +126,7 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   sql::LockFindings locks;
+  std::string backlog;  // As BacklogMeter describes it.
   Capacity capacity;
   uint64_t outlined_pages = 0;
   uint64_t verified_pages = 0;
@@ -138,6 +139,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 uptime_s, resident_bytes, held_bytes, epoch, counters,
                                                 commit_p99_ms, outlined_pages, verified_pages, memory_links,
                                                 log_links, store_links, removed_nodes, roster_size, orders,
-                                                locks, forgotten_nodes, free_disk_bytes, capacity, is_warm)
+                                                locks, forgotten_nodes, free_disk_bytes, capacity, is_warm,
+                                                backlog)
 
 }  // namespace spillway::cluster

@@ -260,6 +260,7 @@ std::vector<std::string> Survey::outstanding_work() const {
   std::vector<std::string> work;
   if (primary() == nullptr) return work;
   const NodeStatus& status = primary()->status;
+  if (!status.backlog.empty()) work.push_back(status.backlog);
   for (const Order& order : status.orders) {
     work.push_back(fmt::format("Order {} ({}) is {}: {}", order.id, order.command(),
                                order.state == OrderState::aborting ? "being aborted" : "running",

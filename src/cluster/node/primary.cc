@@ -1,6 +1,7 @@
 #include "cluster/node/primary.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/units.h"
 #include "log/protocol/timing.h"
@@ -131,6 +132,7 @@ NodeStatus Primary::status() const {
                     .commit_p99_ms = io::to_seconds(recent_commit_p99_) * 1000,
                     .locks = engine_->monitor().findings()};
 
+  status.backlog = backlog_.describe();
   status.memory_links = links_to(database_->memory_nodes());
   status.capacity = {readings.level("hot_set_bytes"), readings.level("remote_memory_bytes"),
                      readings.level("reads_saved_by_a_memory_node_percent"), growth_.bytes_a_day(),
@@ -160,6 +162,8 @@ NodeStatus Primary::status() const {
 void Primary::report(MetricsVisitor& visitor) const {
   database_->report(visitor);
   engine_->monitor().report(visitor);
+  visitor.gauge("commit_backlog_seconds", "How far waiting commits are behind their usual rate",
+                backlog_.backlog_s());
 }
 
 std::string Primary::trouble(Readings& readings) const {
@@ -182,6 +186,7 @@ std::string Primary::trouble(Readings& readings) const {
 
 void Primary::sample_commits() {
   Readings earlier(*database_);
+  io::Instant sampled_at = io::now();
   while (io::sleep_for(1s).ok()) {
     Readings latest(*database_);
     const auto lately = [&](const std::string& name) {
@@ -199,7 +204,14 @@ void Primary::sample_commits() {
     if (is_throttling_felt(throttled, recent)) throttling_until_ = io::after(memory_of_trouble);
     recent_saturation_ <<= 1;
     recent_saturation_[0] = is_storage_saturated(lately("miss_wait_seconds"), lately("storage_read_seconds"));
-    growth_.note(io::now(), latest.level("data_bytes"));
+    const io::Instant now = io::now();
+    backlog_.note(
+        {.seconds = io::to_seconds(now - std::exchange(sampled_at, now)),
+         .commits = static_cast<double>(latest.level("commits_total") - earlier.level("commits_total")),
+         .log_wait_s = io::to_seconds(recent.sum),
+         .page_wait_s = io::to_seconds(lately("miss_wait_seconds").sum),
+         .lock_wait_s = io::to_seconds(lately("lock_wait_seconds").sum)});
+    growth_.note(now, latest.level("data_bytes"));
     std::shift_left(recent_log_ends_.begin(), recent_log_ends_.end(), 1);
     recent_log_ends_.back() = latest.level("log_end_bytes");
     std::shift_left(recent_rounds_without_lease_.begin(), recent_rounds_without_lease_.end(), 1);

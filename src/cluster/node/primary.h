@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/readings.h"
+#include "cluster/monitor/backlog.h"
 #include "cluster/monitor/node_status.h"
 #include "cluster/monitor/outlook.h"
 #include "cluster/node/briefer.h"
@@ -75,6 +76,7 @@ class Primary {
   io::Instant damaged_until_;
   std::bitset<8> recent_saturation_;  // A bit for each second.
   GrowthMeter growth_;
+  BacklogMeter backlog_;
   io::TaskGroup tasks_;
 };
 
