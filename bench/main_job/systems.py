@@ -1,22 +1,14 @@
 """The systems that the main job is run on. Each is a context manager that leaves nothing behind."""
 import json
-import os
 import shutil
 import subprocess
 import tempfile
 import urllib.request
 from collections import Counter
-from pathlib import Path
 
 import postgres
 from harness import peak_resident_bytes, resident_bytes
-
-TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-
-
-def cpu_seconds(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / TICKS_PER_S
+from harness.processes import cpu_seconds
 
 
 class Spillway:

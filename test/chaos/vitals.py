@@ -10,7 +10,7 @@ _CPU_STATES = "user nice system idle iowait irq softirq steal".split()
 _DISK_COUNTS = {"reads": 0, "read_sectors": 2, "writes": 4, "written_sectors": 6, "discarded_sectors": 13, "flushes": 15}
 
 
-def _machine():
+def machine_counters():
     ticks = map(int, Path("/proc/stat").read_text().split()[1:1 + len(_CPU_STATES)])
     disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat") if (path.parent / "device").exists()]
     return dict(zip(_CPU_STATES, ticks)) | {name: sum(int(disk[column]) for disk in disks) for name, column in _DISK_COUNTS.items()}
@@ -22,7 +22,7 @@ def _record(nodes, path, stopping):
 
     with open(path, "w") as file, ThreadPoolExecutor(len(nodes)) as threads:
         while not stopping.wait(-time.monotonic() % 1):
-            sample = {"at": time.monotonic(), "machine": _machine()}
+            sample = {"at": time.monotonic(), "machine": machine_counters()}
             print(json.dumps(sample | dict(zip((node.name for node in nodes), threads.map(ask, nodes)))), file=file, flush=True)
 
 
