@@ -144,9 +144,7 @@ Status BatchWriter::pin_leaves(std::span<const Run* const> runs, PageGroup& grou
 }
 
 std::optional<LeafChange> BatchWriter::write_redo(const Run& run, const page::Page* page, PageGroup& group) {
-  const auto holds = [page](const Mutation& mutation) { return page->fences().contains(mutation.key); };
-  if (run.needs_leaf() || (page != nullptr && (!page->is_slice() || (holds(run.mutations.front()) &&
-                                                                     holds(run.mutations.back()))))) {
+  if (run.needs_leaf() || shows_keys_of(page, run.mutations)) {
     return write_leaf_redo(*page, run.mutations, group.redo());
   }
   const std::optional<pool::LeafState> state = workshop_.pool.state_of_latched(run.leaf, run.sighting());

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/memory_account.h"
+#include "btree/access/descents.h"
 #include "btree/access/leaf_redo.h"
 #include "io/tasks/task.h"
 #include "page/apply.h"
@@ -26,11 +27,13 @@ struct Group {
 struct Run {
   std::span<const Mutation> mutations;
   PageId leaf;
+  Lsn as_of;  // As in a Sighting. With no_lsn, only the leaf itself can say that it is the right one.
   uint16_t batch;
   uint16_t runs_after = 0;       // In its batch.
   uint16_t next_of_leaf = none;  // In the order of the batches.
   uint32_t record_offset = 0;    // In its group.
   int heat = 0;
+  bool is_put_off = false;
   LeafChange change = {};
 };
 
@@ -39,6 +42,7 @@ struct Leaf {
   pool::ExclusivePage page;
   uint16_t first_run = none;
   size_t growth_bytes = 0;
+  std::optional<size_t> blind_bytes = {};  // The leeway that a blind write uses up. It has only that run.
 };
 
 bool is_short(std::span<const Mutation> batch) {
@@ -46,7 +50,6 @@ bool is_short(std::span<const Mutation> batch) {
     return a.root == b.root && a.key >= b.key;
   };
   return batch.size() <= ShortBatch::max_mutations &&
-         std::ranges::count(batch, no_hint, &Mutation::leaf_hint) == 0 &&
          std::ranges::adjacent_find(batch, is_out_of_order) == batch.end();
 }
 
@@ -60,24 +63,37 @@ bool can_share_leaf(const Run& a, const Run& b) {
 // It keeps its memory from one use to the next.
 class Stages {
  public:
-  void plan(pool::BufferPool& pool, LeafHeat& last_leaves, std::span<ShortBatch* const> batches) {
+  void plan(Workshop& workshop, std::span<ShortBatch* const> batches) {
     groups_ = std::span(all_groups_).first(batches.size());
     runs_.clear();
+    descents_.clear();
     asked_at_ = io::now();
     for (size_t index = 0; index < batches.size(); ++index) {
       groups_[index].redo.clear();
       groups_[index].is_given_up = !is_short(batches[index]->mutations);
-      if (!groups_[index].is_given_up) add_runs(batches[index]->mutations, static_cast<uint16_t>(index));
+      if (groups_[index].is_given_up) continue;
+      for (const Mutation& mutation : batches[index]->mutations) {
+        if (mutation.leaf_hint == no_hint) descents_.push_back({mutation.root, mutation.key});
+      }
     }
-    if (batches.size() == 1) return;
+    if (!descents_.empty()) find_unhinted_leaves(workshop);
+    const Descent* next_descent = descents_.data();
+    for (size_t index = 0; index < batches.size(); ++index) {
+      if (!groups_[index].is_given_up)
+        add_runs(batches[index]->mutations, static_cast<uint16_t>(index), next_descent);
+    }
+    if (batches.size() == 1 && descents_.empty()) return;
+    LeafHeat& last_leaves = workshop.leaf_heat[io::worker_index() % workshop.leaf_heat.size()];
     for (const Run& run : runs_) {
-      pool.preload_state_of(run.leaf);
+      workshop.pool.preload_state_of(run.leaf);
       if (run.runs_after == 0) last_leaves.note_use(run.leaf);
     }
     for (Run& run : runs_) run.heat = last_leaves.heat_of(run.leaf);
+    if (!descents_.empty()) put_off_whole_leaves(workshop.pool);
     // SB3. Then by id, or two workers would often each hold a leaf that the other wants.
-    std::ranges::sort(
-        runs_, {}, [](const Run& run) { return std::tuple(-run.runs_after, run.heat, run.leaf, run.batch); });
+    std::ranges::sort(runs_, {}, [](const Run& run) {
+      return std::tuple(run.is_put_off, -run.runs_after, run.heat, run.leaf, run.batch);
+    });
   }
 
   void latch_and_write_redo(pool::BufferPool& pool) {
@@ -111,7 +127,7 @@ class Stages {
       end += groups_[index].redo.size();
       batches[index]->end = end;
     }
-    for (Leaf& leaf : leaves_ | std::views::reverse) change_and_release(leaf, merger);
+    for (Leaf& leaf : leaves_ | std::views::reverse) change_and_release(workshop.pool, leaf, merger);
     tail.fill(start, finish_groups());  // Its first line comes from another core. No leaf waits for that.
     workshop.short_batches.add(count);
     return {};
@@ -120,18 +136,50 @@ class Stages {
   void release_leaves() { leaves_.clear(); }
 
  private:
-  void add_runs(std::span<const Mutation> rest, uint16_t batch) {
+  void find_unhinted_leaves(Workshop& workshop) {
+    descended_at_ = workshop.tail.end();  // By A2, the descents see every split before it.
+    for (std::span<Descent> rest = descents_; !rest.empty();) {
+      const size_t count = std::min(rest.size(), max_descents_in_step);
+      descend_in_step(workshop.pool, workshop.navigator, rest.first(count));
+      rest = rest.subspan(count);
+    }
+    for (const Descent& descent : descents_) workshop.pool.preload_state_of(descent.found.page);
+    for (const Descent& descent : descents_) workshop.pool.preload_page(descent.found.page);
+  }
+
+  void add_runs(std::span<const Mutation> mutations, uint16_t batch, const Descent*& next_descent) {
     const size_t first_run = runs_.size();
-    while (!rest.empty()) {
-      const Mutation& first = rest.front();
-      const auto end = std::ranges::find_if(rest.subspan(1), [&](const Mutation& mutation) {
-        return mutation.leaf_hint != first.leaf_hint || mutation.root != first.root;
-      });
-      runs_.push_back({.mutations = {rest.begin(), end}, .leaf = first.leaf_hint, .batch = batch});
-      rest = {end, rest.end()};
+    for (const Mutation& mutation : mutations) {
+      Run run{.mutations = {&mutation, 1}, .leaf = mutation.leaf_hint, .as_of = no_lsn, .batch = batch};
+      if (run.leaf == no_hint) {
+        const Glimpse& found = next_descent++->found;
+        groups_[batch].is_given_up |= !found.is_leaf;
+        run.leaf = found.page;
+        run.as_of = descended_at_;
+      } else if (mutation.prior != nullptr && !mutation.prior->is_presumed()) {
+        run.as_of = mutation.prior->read_in + 1;
+      }
+      Run* const last = runs_.size() > first_run ? &runs_.back() : nullptr;
+      if (last != nullptr && last->leaf == run.leaf && last->mutations.front().root == mutation.root) {
+        last->mutations = {last->mutations.data(), last->mutations.size() + 1};
+        last->as_of = std::min(last->as_of, run.as_of);
+      } else {
+        runs_.push_back(run);
+      }
     }
     for (size_t index = first_run; index < runs_.size(); ++index)
       runs_[index].runs_after = static_cast<uint16_t>(runs_.size() - 1 - index);
+  }
+
+  // SB3. The records of one tree stay in the order of their keys.
+  void put_off_whole_leaves(pool::BufferPool& pool) {
+    const Run* last = nullptr;
+    for (Run& run : runs_) {
+      const bool continues_tree = last != nullptr && last->batch == run.batch &&
+                                  last->mutations.front().root == run.mutations.front().root;
+      run.is_put_off = (continues_tree && last->is_put_off) || pool.seems_whole(run.leaf);
+      last = &run;
+    }
   }
 
   Leaf* latch_leaf_of(pool::BufferPool& pool, const Run& run) {
@@ -143,33 +191,55 @@ class Stages {
 
   bool write_redo(pool::BufferPool& pool, Run& run, page::GroupBuilder& redo) {
     Leaf* const leaf = latch_leaf_of(pool, run);
-    if (leaf == nullptr) return false;
+    if (leaf == nullptr || leaf->blind_bytes) return false;
     uint16_t* place = &leaf->first_run;
     for (uint16_t other = leaf->first_run; other != none; other = runs_[other].next_of_leaf) {
       if (!can_share_leaf(run, runs_[other])) return false;
       if (runs_[other].batch < run.batch) place = &runs_[other].next_of_leaf;
     }
     run.record_offset = static_cast<uint32_t>(redo.size());
-    const std::optional<LeafChange> change = write_leaf_redo(*leaf->page, run.mutations, redo);
+    const page::Page* const page = leaf->page.is_resident() ? &*leaf->page : nullptr;
+    const std::optional<LeafChange> change = shows_keys_of(page, run.mutations)
+                                                 ? write_leaf_redo(*page, run.mutations, redo)
+                                                 : write_blindly(pool, *leaf, page, run, redo);
     if (!change) return false;
     const size_t growth_bytes = leaf->growth_bytes + change->growth_bytes;
-    if (growth_bytes > leaf->page->free_bytes() || !pool.make_room(leaf->page, growth_bytes)) return false;
+    if (page != nullptr && (growth_bytes > page->free_bytes() || !pool.make_room(leaf->page, growth_bytes)))
+      return false;
     leaf->growth_bytes = growth_bytes;
     run.change = *change;
     run.next_of_leaf = std::exchange(*place, static_cast<uint16_t>(&run - runs_.data()));
     return true;
   }
 
-  void change_and_release(Leaf& leaf, Merger& merger) {
+  static std::optional<LeafChange> write_blindly(pool::BufferPool& pool, Leaf& leaf, const page::Page* slice,
+                                                 const Run& run, page::GroupBuilder& redo) {
+    if (run.as_of == no_lsn || leaf.first_run != none) return std::nullopt;
+    const std::optional<pool::LeafState> state =
+        pool.state_of_latched(leaf.id, {run.mutations.front().root, run.as_of});
+    if (!state) return std::nullopt;
+    const std::optional<size_t> needed = leeway_needed_by(run.mutations, state->leeway_bytes);
+    if (!needed || *needed > state->leeway_bytes) return std::nullopt;
+    const std::optional<LeafChange> change =
+        write_blind_redo(leaf.id, state->version, slice, run.mutations, redo);
+    if (change) leaf.blind_bytes = needed;
+    return change;
+  }
+
+  void change_and_release(pool::BufferPool& pool, Leaf& leaf, Merger& merger) {
     for (uint16_t index = leaf.first_run; index != none; index = runs_[index].next_of_leaf) {
       const Run& run = runs_[index];
       Group& group = groups_[run.batch];
       if (group.is_given_up || !run.change.has_record) continue;
-      group.redo.set_previous(run.record_offset, leaf.page->lsn());  // SB4.
+      if (!leaf.blind_bytes) group.redo.set_previous(run.record_offset, leaf.page->lsn());  // SB4.
       Decoder in(group.redo.end_records().substr(run.record_offset));
       const std::optional<page::Record> record = page::read_record(in, group.start + run.record_offset);
       CHECK(record.has_value());
-      CHECK_OK(page::apply(*record, *leaf.page));
+      if (leaf.blind_bytes) {
+        pool.note_blind_write(*record, *leaf.blind_bytes);
+      } else {
+        CHECK_OK(page::apply(*record, *leaf.page));
+      }
       if (run.change.shrinks) merger.suggest_if_sparse(*leaf.page, run.mutations.front());
     }
     leaf.page.release();
@@ -188,6 +258,8 @@ class Stages {
   std::span<Group> groups_;  // One for each batch.
   std::vector<Run> runs_;    // These two in the order of latching.
   std::vector<Leaf> leaves_;
+  std::vector<Descent> descents_;  // One for each mutation without a hint.
+  Lsn descended_at_ = no_lsn;
   std::string log_bytes_;
   io::Instant asked_at_;
 };
@@ -200,7 +272,7 @@ Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatc
   const ChargedTo nobody(nullptr);  // Its memory outlives the clients.
   // One for each thread will do, also in a simulation, since its user never suspends (SB1).
   thread_local Stages stages;
-  stages.plan(workshop.pool, workshop.leaf_heat[io::worker_index() % workshop.leaf_heat.size()], batches);
+  stages.plan(workshop, batches);
   stages.latch_and_write_redo(workshop.pool);
   Status allowed = stages.log_and_apply(workshop, merger, batches, validator);
   stages.release_leaves();

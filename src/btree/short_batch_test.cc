@@ -23,13 +23,14 @@ class ShortBatches : public testing::Test {
       for (char letter = 'a'; letter <= 'z'; ++letter) {
         for (const char digit : {'0', '1', '2', '3'}) set_without_hint({letter, digit}, large_);
       }
+      short_batches_of_load_ = short_batches();
       story();
       forest_.reset();
     });
   }
 
   TestForest& forest() { return *forest_; }
-  double short_batches() { return metric_of(*forest(), "short_batches_total"); }
+  double short_batches() { return metric_of(*forest(), "short_batches_total") - short_batches_of_load_; }
 
   void set_without_hint(const std::string& key, const std::string& value) {
     ASSERT_OK(forest().apply(first_root, {{key, value}}));
@@ -71,10 +72,15 @@ class ShortBatches : public testing::Test {
     }
   }
 
+  void crash_and_recover() {
+    forest().crash_and_recover();
+    short_batches_of_load_ = 0;
+  }
+
   void expect_pages_and_log_to_agree() {
     EXPECT_TRUE(must(forest().read(first_root)) == expected_);
     ASSERT_OK(forest().tail().wait_durable(forest().tail().end(), io::no_deadline));
-    forest().crash_and_recover();
+    crash_and_recover();
     EXPECT_TRUE(must(forest().read(first_root)) == expected_);
   }
 
@@ -83,6 +89,7 @@ class ShortBatches : public testing::Test {
  private:
   std::optional<TestForest> forest_;
   Contents expected_;
+  double short_batches_of_load_ = 0;
 };
 
 TEST_F(ShortBatches, InsertsUpdatesAndErasesInSeveralLeaves) {
@@ -91,6 +98,16 @@ TEST_F(ShortBatches, InsertsUpdatesAndErasesInSeveralLeaves) {
     apply({hinted("a0", std::nullopt), hinted("a1", "shorter"), hinted("g absent", std::nullopt),
            hinted("m1+", "new"), hinted("z3", longer)});
     EXPECT_EQ(short_batches(), 1);
+    expect_pages_and_log_to_agree();
+  });
+}
+
+TEST_F(ShortBatches, FindTheLeavesThatHaveNoHint) {
+  tell([&] {
+    EXPECT_THAT(
+        try_to_apply({{{first_root, "a0+", "new"}, hinted("a1", "hinted"), {first_root, "z3+", "last"}},
+                      {{first_root, "g0", std::nullopt}, {first_root, "z3++", "later"}}}),
+        ElementsAre(true, true));
     expect_pages_and_log_to_agree();
   });
 }
@@ -112,7 +129,7 @@ TEST_F(ShortBatches, IsPlannedInsteadIfALeafIsFullOrHasLeftTheCache) {
   tell([&] {
     apply({hinted("a0", "first"), hinted("m1+", large_), hinted("m1++", large_)});
     const std::vector batch{hinted("c0", "one"), hinted("x0", "other")};
-    forest().crash_and_recover();
+    crash_and_recover();
     apply(batch);
     EXPECT_EQ(short_batches(), 0);
     expect_pages_and_log_to_agree();

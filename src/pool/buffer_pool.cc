@@ -171,7 +171,7 @@ ExclusivePage BufferPool::try_exclusive(PageId id, const Need& need) {
   Entry& entry = parts_->directory[id];
   if (!entry.latch.try_lock_briefly()) return {};
   ExclusivePage page(entry, std::adopt_lock);
-  if (!satisfies(entry, need)) return {};
+  if (!satisfies(entry, need)) return page;
   CHECK(page->id() == id);
   note_use(parts_->frames, *page, need);
   return page;
@@ -186,6 +186,11 @@ void BufferPool::preload_page(PageId id) {
   for (const char* line = page - Frame::bookkeeping_bytes; line < end; line += cache_line_bytes)
     preload_shared(line);
   if (!seen.may_be_slice()) seen.page()->prefetch_fences();
+}
+
+bool BufferPool::seems_whole(PageId id) {
+  const Residence seen = parts_->directory[id].residence.glance();
+  return seen.is_resident() && !seen.may_be_slice();
 }
 
 InnerPages BufferPool::inner_pages() { return InnerPages(parts_->directory); }

@@ -97,12 +97,14 @@ class BufferPool {
   Result<bool> await_replay_of_missing(PageId id, io::Deadline deadline);
   // The cheap way to a resident page: no pin, and no suspension. Empty if pin() would have to wait.
   SharedPage try_shared(PageId id, const Need& need = Need::whole());
-  // The same for a writer. It is also empty if the latch stays taken for some microseconds, so the caller may
-  // hold other latches, in any order.
+  // For a writer, who gets the latch also if the page does not meet the need. It is empty if the latch stays
+  // taken for some microseconds, so the caller may hold other latches, in any order.
   ExclusivePage try_exclusive(PageId id, const Need& need);
 
   // Asks the processor for the beginning of the page, if that is resident.
   void preload_page(PageId id);
+  // It takes no latch, and so gives only a hint.
+  bool seems_whole(PageId id);
 
   // For many descents at once. Whoever reads pages that way counts them.
   InnerPages inner_pages();

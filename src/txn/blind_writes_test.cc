@@ -83,6 +83,7 @@ TEST_F(AbsentLeaves, TakeDerivedEntriesUnreadAlsoIfTheyHoldSomethingElse) {
   tell(options(), [&] {
     load();
     const double blind_writes = database().metric("blind_writes_total");
+    const double short_batches = database().metric("short_batches_total");
     const uint64_t pages = pages_read_by([&] {
       Client writer = client();
       writer.start();
@@ -94,6 +95,7 @@ TEST_F(AbsentLeaves, TakeDerivedEntriesUnreadAlsoIfTheyHoldSomethingElse) {
     });
     EXPECT_EQ(pages, 0);
     EXPECT_EQ(database().metric("blind_writes_total"), blind_writes + 4);
+    EXPECT_EQ(database().metric("short_batches_total"), short_batches + 1);
     expected[key(1100) + "+"] = "new";
     expected[key(1300)] = "was a stray";
     expected.erase(key(1500));

@@ -26,6 +26,8 @@ class Steps {
       keep_if([this](Step& step) { return (step.node = pages_.find(step.descent->found.page)) != nullptr; });
       keep_if(look_at_header);
       keep_if(look_at_slots);
+      while (std::ranges::any_of(std::span(under_way_).first(count_), has_many_candidates))
+        keep_if(halve_candidates);
       keep_if([this](Step& step) { return choose_child(step); });
     }
   }
@@ -61,13 +63,33 @@ class Steps {
     return true;
   }
 
-  // Unless it meets the very key, the search ends at the entry before one of the candidates.
   static bool look_at_slots(Step& step) {
-    const page::Page& node = *step.node;
-    const auto [first, end] = step.candidates = node.candidates_for(step.descent->key);
-    if (first > 0) preload_shared(node.value(first - 1).data());
-    if (first < end) preload_shared(node.key((first + end) / 2).data());
+    step.candidates = step.node->candidates_for(step.descent->key);
+    preload_candidates(step);
     return true;
+  }
+
+  // The slots tell keys apart by two bytes. In a text of digits those leave dozens of keys to be compared.
+  static bool has_many_candidates(const Step& step) {
+    return step.candidates.end - step.candidates.first > 3;
+  }
+
+  static bool halve_candidates(Step& step) {
+    if (!has_many_candidates(step)) return true;
+    auto& [first, end] = step.candidates;
+    const size_t middle = (first + end) / 2;
+    (page::compare_keys(step.node->key(middle), step.descent->key) <= 0 ? first : end) = middle;
+    preload_candidates(step);
+    return true;
+  }
+
+  // Unless it meets the very key, the search ends at the entry before one of the candidates.
+  static void preload_candidates(const Step& step) {
+    const page::Page& node = *step.node;
+    const auto [first, end] = step.candidates;
+    if (has_many_candidates(step)) return preload_shared(node.key((first + end) / 2).data());
+    if (first > 0) preload_shared(node.value(first - 1).data());
+    for (size_t index = first; index < end; ++index) preload_shared(node.key(index).data());
   }
 
   bool choose_child(Step& step) {

@@ -15,6 +15,13 @@ struct LeafChange {
   bool shrinks = false;     // Some entry does.
 };
 
+// False if the leaf is absent, or is a slice that lacks some of these keys.
+inline bool shows_keys_of(const page::Page* leaf, std::span<const Mutation> run) {
+  return leaf != nullptr &&
+         (!leaf->is_slice() || (leaf->fences().contains(run.front().key) &&
+                                (run.size() == 1 || leaf->fences().contains(run.back().key))));
+}
+
 // The caller has latched the page. Nothing if it is not the leaf of all these keys, or lacks room for them.
 // Then `redo` is of no further use.
 std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<const Mutation> run,
