@@ -1,12 +1,14 @@
 #include "base/pinned_pages.h"
 
+#include "base/recent_blocks.h"
+
 namespace spillway {
 namespace {
 
-constexpr size_t small_page_bytes = 64 * KiB;
+constexpr size_t small_page_bytes = RecentBlocks::page_bytes;
 constexpr size_t medium_page_bytes = 512 * KiB;
 
-bool is_small(size_t block_bytes) { return block_bytes <= small_page_bytes / 4; }
+bool is_small(size_t block_bytes) { return block_bytes <= RecentBlocks::largest_block_bytes; }
 size_t page_bytes(size_t block_bytes) { return is_small(block_bytes) ? small_page_bytes : medium_page_bytes; }
 
 }  // namespace

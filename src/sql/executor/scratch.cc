@@ -43,14 +43,20 @@ std::unique_ptr<Scratch> ScratchPool::borrow(size_t slots) {
 }
 
 bool ScratchPool::give_back(std::unique_ptr<Scratch> scratch) {
-  const auto is_as_made = [](const std::string* buffer) { return buffer->capacity() == spare_buffer_bytes; };
-  if (scratch->frame.size() != spare_slots || !std::ranges::all_of(all_of(scratch->buffers), is_as_made))
-      [[unlikely]] {  // SC2.
+  if (scratch->frame.size() != spare_slots) [[unlikely]] {  // SC2.
     --made_;
     return false;
   }
+  bool was_large_enough = true;
+  for (std::string* buffer : all_of(scratch->buffers)) {
+    if (buffer->capacity() == spare_buffer_bytes) continue;
+    const ChargedTo nobody(nullptr);
+    std::string().swap(*buffer);  // SC2.
+    buffer->reserve(spare_buffer_bytes);
+    was_large_enough = false;
+  }
   spares_.push_back(std::move(scratch));
-  return true;
+  return was_large_enough;
 }
 
 }  // namespace spillway::sql

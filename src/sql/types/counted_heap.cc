@@ -9,6 +9,7 @@
 #include "base/large_blocks.h"
 #include "base/memory_account.h"
 #include "base/pinned_pages.h"
+#include "base/recent_blocks.h"
 
 // PinnedPages describes only this allocator. Unit tests and sanitizers have others.
 #pragma weak mi_heap_new
@@ -33,6 +34,8 @@ void* allocate_among_clients(size_t bytes) {
   return heap != nullptr ? mi_heap_malloc(heap, bytes) : nullptr;
 }
 
+constinit thread_local spillway::RecentBlocks recent_client_blocks;
+
 void* allocate_counted(size_t bytes) {
   if (bytes > most_block_bytes - sizeof(BlockHeader)) throw std::bad_alloc();
   bytes += sizeof(BlockHeader);
@@ -45,7 +48,8 @@ void* allocate_counted(size_t bytes) {
   }
   const bool is_watched =
       account != nullptr && bytes <= spillway::PinnedPages::largest_block_bytes && &mi_heap_new != nullptr;
-  void* start = is_watched ? allocate_among_clients(bytes) : std::malloc(bytes);
+  void* start =
+      is_watched ? recent_client_blocks.allocate(bytes, allocate_among_clients) : std::malloc(bytes);
   if (start != nullptr) [[likely]] {
     if (is_watched) account->watch_block(reinterpret_cast<uintptr_t>(start), bytes);
     return new (start) BlockHeader{account, bytes & most_block_bytes, is_watched} + 1;
@@ -69,7 +73,7 @@ void free_counted(void* block) noexcept {
   if (header.is_watched) header.account->unwatch_block(reinterpret_cast<uintptr_t>(start), header.bytes);
   if (header.is_large) [[unlikely]] {
     spillway::free_large_block(start, header.bytes);
-  } else {
+  } else if (!header.is_watched || !recent_client_blocks.keep(start, header.bytes)) {
     std::free(start);
   }
   if (header.account != nullptr) header.account->credit(spillway::with_rounding(header.bytes));

@@ -120,11 +120,11 @@ Result<bool> append_part(Bytes key, StoredPart part, ReadChunk read_chunk, std::
 }
 
 // Gives the bytes themselves, unless it can save a quarter of them.
-Bytes compress_part(Bytes bytes, std::deque<std::string>& buffers) {
+Bytes compress_part(Bytes bytes, std::forward_list<std::string>& buffers) {
   if (bytes.size() > most_compressed_part_bytes) return bytes;
   // It is too large for a task's stack. One for each thread will do, since this never suspends.
   static constinit thread_local LZ4_stream_t state{};
-  std::string& buffer = buffers.emplace_back(bytes.size() * 3 / 4, '\0');
+  std::string& buffer = buffers.emplace_front(bytes.size() * 3 / 4, '\0');
   const int size =
       LZ4_compress_fast_extState(&state, bytes.data(), buffer.data(), static_cast<int>(bytes.size()),
                                  static_cast<int>(buffer.size()), /*acceleration=*/1);
@@ -132,9 +132,9 @@ Bytes compress_part(Bytes bytes, std::deque<std::string>& buffers) {
 }
 
 Outline cut_into_parts(Bytes value, const ValueLayout* layout, const Outline& old, PartSet unchanged,
-                       std::deque<std::string>& buffers) {
+                       std::forward_list<std::string>& buffers) {
   Outline outline;
-  std::string& body = buffers.emplace_back();
+  std::string& body = buffers.emplace_front();
   const char* uncopied = value.data();
   for (const auto& [number, bytes] : layout != nullptr ? layout->parts_of(value) : std::vector<ValuePart>()) {
     CHECK(number < max_value_parts && bytes.data() >= uncopied && bytes.end() <= value.end());
@@ -179,6 +179,7 @@ void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
     if (!part.stored.empty()) part.header.is_in_row = place(part.stored, part.chunks());
   }
   if (!packed.new_pieces.empty()) ++outline.header.revision;
+  packed.stored_value.reserve(page::max_entry_bytes - room_bytes + in_row.size());
   Encoder out(packed.stored_value);
   out.put(outline.header);
   for (const StoredPart& part : outline.parts) out.put(part.header);

@@ -11,7 +11,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
+#include <forward_list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,7 +48,7 @@ struct PackedValue {
   std::string stored_value;
   std::vector<Piece>
       new_pieces;  // For chunks. They point into the arguments of pack_value(), or into `buffers`.
-  std::deque<std::string> buffers;
+  std::forward_list<std::string> buffers;
 };
 
 // Nothing if the value is best stored as it is. `old_value` is the stored value that it replaces, if that is

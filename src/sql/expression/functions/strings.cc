@@ -234,8 +234,13 @@ Text split_part(Text text, Text separator, int64_t field) {
 
 std::string digest(Text bytes, const EVP_MD* algorithm) {
   std::string result(EVP_MD_size(algorithm), '\0');
-  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(result.data()), nullptr, algorithm,
-                 nullptr) != 1) {
+  // Making a context counts a reference to the algorithm, in memory that all workers share. One for each
+  // thread will do, since this never suspends.
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                                     EVP_MD_CTX_free);
+  if (context == nullptr || EVP_DigestInit_ex2(context.get(), algorithm, nullptr) != 1 ||
+      EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()) != 1 ||
+      EVP_DigestFinal_ex(context.get(), reinterpret_cast<uint8_t*>(result.data()), nullptr) != 1) {
     fail(sqlstate::internal_error, "OpenSSL could not compute the hash");
   }
   return result;

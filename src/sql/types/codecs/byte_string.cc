@@ -1,5 +1,7 @@
 #include "sql/types/codecs/byte_string.h"
 
+#include <array>
+
 #include "base/long_strings.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
@@ -35,10 +37,15 @@ std::string_view parse_hex(std::string_view text, Arena& arena) {
 void append_hex(std::string_view bytes, std::string& out) {
   constexpr std::string_view hex_digits = "0123456789abcdef";
   reserve_if_long(out, 2 * bytes.size());
-  for (const char byte : bytes) {
+  std::array<char, 64> digits;
+  for (size_t start = 0; start < bytes.size(); start += digits.size() / 2) {
     check_for_interrupts();
-    out += hex_digits[(byte >> 4) & 0xf];
-    out += hex_digits[byte & 0xf];
+    char* end = digits.data();
+    for (const char byte : bytes.substr(start, digits.size() / 2)) {
+      *end++ = hex_digits[(byte >> 4) & 0xf];
+      *end++ = hex_digits[byte & 0xf];
+    }
+    out.append(digits.data(), end - digits.data());
   }
 }
 
