@@ -21,7 +21,7 @@ constexpr uint64_t most_blocks_at_once = 32;
 ScratchFile::ScratchFile(std::unique_ptr<File> file, uint64_t ring_bytes)
     : file_(std::move(file)),
       ring_blocks_(ring_bytes / content_bytes + 2),  // SF3: both ends may lie within blocks.
-      birth_(now().time_since_epoch().count()) {}
+      birth_(crc32c(bytes_of(now().time_since_epoch().count()))) {}
 
 uint64_t ScratchFile::size() const {
   const std::lock_guard guard(latch_);
@@ -32,8 +32,8 @@ uint64_t ScratchFile::longest_run_from(uint64_t block) const {
   return std::min(most_blocks_at_once, ring_blocks_ - block % ring_blocks_);
 }
 
-uint32_t ScratchFile::checksum_of(uint64_t block, Bytes content) const {
-  return crc32c(content, crc32c(bytes_of(block), crc32c(bytes_of(birth_))));
+uint32_t ScratchFile::checksum_of(uint64_t sector, Bytes content) const {
+  return crc32c(content, static_cast<uint32_t>(birth_ + sector));
 }
 
 Status ScratchFile::append(Bytes bytes) {
@@ -41,13 +41,16 @@ Status ScratchFile::append(Bytes bytes) {
   std::string blocks;
   while (const uint64_t count =
              std::min((last_block_.size() + bytes.size()) / content_bytes, longest_run_from(full_blocks_))) {
-    blocks.reserve(count * block_bytes);
-    blocks = last_block_;
-    for (uint64_t index = 0; index < count; ++index) {
-      const Bytes more = bytes.substr(0, index * block_bytes + content_bytes - blocks.size());
-      bytes.remove_prefix(more.size());
-      blocks.append(more);
-      Encoder(blocks).put(checksum_of(full_blocks_ + index, Bytes(blocks).substr(index * block_bytes)));
+    blocks.resize(count * block_bytes);
+    Bytes kept = last_block_;
+    for (uint64_t index = 0; index < count * sectors_in_block; ++index) {
+      const Bytes older = kept.substr(0, sector_content_bytes);
+      const Bytes newer = bytes.substr(0, sector_content_bytes - older.size());
+      kept.remove_prefix(older.size());
+      bytes.remove_prefix(newer.size());
+      char* const sector = &blocks[index * sector_bytes];
+      char* const end = copy_bytes(copy_bytes(sector, older), newer);
+      store(end, checksum_of(full_blocks_ * sectors_in_block + index, {sector, sector_content_bytes}));
     }
     RETURN_IF_ERROR(file_->write(offset_of(full_blocks_), blocks));
     const std::lock_guard guard(latch_);
@@ -62,7 +65,7 @@ Status ScratchFile::append(Bytes bytes) {
 
 Status ScratchFile::discard(uint64_t from, uint64_t to) {
   uint64_t block = (from + content_bytes - 1) / content_bytes;
-  const uint64_t end = std::min(to / content_bytes, full_blocks_);
+  const uint64_t end = std::min(to / content_bytes, full_blocks_.load());
   CHECK(block >= end || block + ring_blocks_ >= full_blocks_);
   while (block < end) {
     const uint64_t count = std::min(end - block, ring_blocks_ - block % ring_blocks_);
@@ -73,7 +76,8 @@ Status ScratchFile::discard(uint64_t from, uint64_t to) {
 }
 
 Status ScratchFile::read(uint64_t position, std::span<char> out) const {
-  {
+  if (const uint64_t on_disk = full_blocks_ * content_bytes;
+      position > on_disk || out.size() > on_disk - position) {
     const std::lock_guard guard(latch_);
     const uint64_t written = full_blocks_ * content_bytes;
     const uint64_t end = written + last_block_.size();
@@ -92,21 +96,21 @@ Status ScratchFile::read(uint64_t position, std::span<char> out) const {
 Status ScratchFile::read_from_disk(uint64_t position, std::span<char> out) const {
   const auto refusal = MemoryRefusal::forbidden();
   while (!out.empty()) {
-    const uint64_t first = position / content_bytes;
-    const uint64_t last = (position + out.size() - 1) / content_bytes;
-    const uint64_t count = std::min(last - first + 1, longest_run_from(first));
-    // An old snapshot reads one small record at a time, millions of times.
-    absl::FixedArray<char, 2 * block_bytes> buffer(count * block_bytes);
-    RETURN_IF_ERROR(file_->read(offset_of(first), {buffer.data(), buffer.size()}));
-    const Bytes blocks(buffer.data(), buffer.size());
+    const uint64_t first = position / sector_content_bytes;
+    const uint64_t last = (position + out.size() - 1) / sector_content_bytes;
+    const uint64_t block = first / sectors_in_block;
+    const uint64_t count = std::min(last + 1, (block + longest_run_from(block)) * sectors_in_block) - first;
+    absl::FixedArray<char, 2 * block_bytes> buffer(count * sector_bytes);
+    const uint64_t offset = offset_of(block) + first % sectors_in_block * sector_bytes;
+    RETURN_IF_ERROR(file_->read(offset, {buffer.data(), buffer.size()}));
+    Decoder sectors({buffer.data(), buffer.size()});
     for (uint64_t index = 0; index < count; ++index) {
-      const Bytes content = blocks.substr(index * block_bytes, content_bytes);
-      if (load<uint32_t>(&blocks[index * block_bytes + content_bytes]) !=
-          checksum_of(first + index, content)) {
+      const Bytes content = sectors.get_raw(sector_content_bytes);
+      if (sectors.get<uint32_t>() != checksum_of(first + index, content)) {
         return error(Code::corrupt,
                      "a temporary file did not read back as it was written: its disk is faulty");
       }
-      const Bytes wanted = content.substr(position % content_bytes, out.size());
+      const Bytes wanted = content.substr(position % sector_content_bytes, out.size());
       copy_bytes(out.data(), wanted);
       position += wanted.size();
       out = out.subspan(wanted.size());
