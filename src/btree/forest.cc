@@ -65,10 +65,21 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
                 .leaf_free_bytes = leaf->free_bytes()};
   if (latest) value = *latest;
   leaf.release();
+  Lsn version = lookup.leaf_version;
+  if (version < position) [[likely]] {
+    return lookup;
+  }
+  const LeafQuery query{.root = root, .key = key, .position = position, .version = version};
+  if (const auto earlier = find_earlier_leaf(parts_->workshop.navigator, parts_->history, query, deadline)) {
+    const std::optional<Bytes> earlier_value = earlier->find(key);
+    lookup.found = earlier_value.has_value();
+    if (earlier_value) value = *earlier_value;
+    version = earlier->lsn();
+  }
   bool is_undone = true;
   ASSIGN_OR_RETURN(lookup.edits_passed,
                    for_each_edit_of_key(
-                       parts_->history, position, lookup.leaf_version, key,
+                       parts_->history, position, version, key,
                        [&](const page::Edit& edit) { is_undone &= undo(edit, lookup.found, value); }, gaps));
   if (!is_undone) return contradicts_log(root);
   return lookup;

@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <span>
 
 #include "base/ids.h"
@@ -12,9 +13,19 @@
 #include "btree/access/edit_gaps.h"
 #include "log/tail_view.h"
 #include "page/key_span.h"
+#include "page/page.h"
 #include "page/redo.h"
 
 namespace spillway::btree {
+
+// A reader at `position` has come to the leaf of a key, and found it at the later `version`.
+struct LeafQuery {
+  RootId root;
+  Bytes key;
+  bool just_before_key = false;  // An empty key then means the end of the tree.
+  Lsn position;
+  Lsn version;
+};
 
 // The part of the log that snapshots may still need. Any task may call it, and it may suspend.
 class History {
@@ -22,6 +33,9 @@ class History {
   virtual ~History() = default;
   // Fails as snapshot_too_old if the bytes are gone.
   virtual Status read(Lsn from, std::span<char> out) = 0;
+  // The key's leaf as it was at some time between the two, if a copy has been kept. The way back from that is
+  // shorter. It may be of an earlier tree with the same root.
+  virtual std::unique_ptr<page::Page> earlier_leaf(const LeafQuery& /*query*/) { return nullptr; }
 };
 
 // The history that the Tail has in memory. It never suspends.

@@ -118,6 +118,27 @@ TEST_F(OldPosition, AScanIsLinearIfSeveralStreamsBeganInOneLeaf) {
   });
 }
 
+TEST_F(OldPosition, ALeafOfAnEarlierTreeWithTheSameRootIsNotUsed) {
+  struct HistoryWithALeaf final : TailHistory {
+    using TailHistory::TailHistory;
+    std::unique_ptr<page::Page> earlier_leaf(const LeafQuery&) override {
+      return std::make_unique<page::Page>(*leaf);
+    }
+    std::unique_ptr<page::Page> leaf;
+  };
+  tell([&] {
+    Navigator navigator(forest_->pool());
+    HistoryWithALeaf history(forest_->tail());
+    const RootId root = must((*forest_)->create_tree(io::no_deadline));
+    history.leaf = std::make_unique<page::Page>(*must(navigator.find({.root = root}, io::no_deadline)));
+    EXPECT_NE(find_earlier_leaf(navigator, history, {.root = root}, io::no_deadline), nullptr);
+
+    ASSERT_OK((*forest_)->destroy_tree(root, io::no_deadline));
+    ASSERT_EQ(must((*forest_)->create_tree(io::no_deadline)), root);
+    EXPECT_EQ(find_earlier_leaf(navigator, history, {.root = root}, io::no_deadline), nullptr);
+  });
+}
+
 TEST_F(OldPosition, LookupsOfKeysThatCameLaterWalkTheirHistoryOnce) {
   tell([&] {
     constexpr uint64_t inserts = 3000;

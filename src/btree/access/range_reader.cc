@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "btree/access/navigator.h"
+#include "btree/access/node.h"
 
 namespace spillway::btree {
 namespace {
@@ -26,6 +27,14 @@ size_t memory_bytes(const std::pair<const std::string, std::optional<std::string
 
 }  // namespace
 
+std::unique_ptr<page::Page> find_earlier_leaf(Navigator& navigator, History& history, const LeafQuery& query,
+                                              io::Deadline deadline) {
+  std::unique_ptr<page::Page> leaf = history.earlier_leaf(query);
+  if (!leaf) return nullptr;
+  const auto root = navigator.latch_if_written(page_of(query.root), pool::Need::whole(), deadline);
+  return root.ok() && *root && (*root)->generation() == leaf->generation() ? std::move(leaf) : nullptr;
+}
+
 void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn position) {
   root_ = root;
   order_ = order;
@@ -44,11 +53,17 @@ void RangeReader::start(RootId root, page::KeySpan keys, Order order, Lsn positi
 Result<std::span<const page::Entry>> RangeReader::next(size_t wanted, io::Deadline deadline) {
   entries_.clear();
   if (finished_) return std::span<const page::Entry>();
-  RETURN_IF_ERROR(copy_next_leaf(std::max<size_t>(wanted, 1), deadline));
+  wanted = std::max<size_t>(wanted, 1);
+  RETURN_IF_ERROR(copy_next_leaf(wanted, deadline));
 
   const bool ascending = order_ == Order::ascending;
   if (leaf_version_ > position_) {
-    RETURN_IF_ERROR(rewind(ascending ? page::KeySpan{lower_, stop_key_} : page::KeySpan{stop_key_, upper_}));
+    const std::unique_ptr<page::Page> earlier = find_earlier_leaf(
+        navigator_, history_, {root_, ascending ? lower_ : upper_, !ascending, position_, leaf_version_},
+        deadline);
+    if (earlier) copy_entries(*earlier, wanted);
+    RETURN_IF_ERROR(rewind(ascending ? page::KeySpan{lower_, stop_key_} : page::KeySpan{stop_key_, upper_},
+                           earlier ? earlier->lsn() : leaf_version_));
   }
   if (!ascending) std::ranges::reverse(entries_);
   finished_ = stop_key_ == (ascending ? upper_ : lower_);
@@ -137,11 +152,12 @@ void RangeReader::copy_entries(const page::Page& leaf, size_t wanted) {
 }
 
 std::vector<page::Entry>::iterator RangeReader::place_of(Bytes key) {
-  return std::ranges::lower_bound(entries_, key, {}, &page::Entry::key);
+  const auto is_less = [](Bytes left, Bytes right) { return page::compare_keys(left, right) < 0; };
+  return std::ranges::lower_bound(entries_, key, is_less, &page::Entry::key);
 }
 
 // Takes the copied entries, which are still in ascending order, back to the reader's position.
-Status RangeReader::rewind(page::KeySpan covered) {
+Status RangeReader::rewind(page::KeySpan covered, Lsn version) {
   rewound_.clear();
   rewound_bytes_ = 0;
   std::optional<std::string> nearer_stop;
@@ -153,7 +169,7 @@ Status RangeReader::rewind(page::KeySpan covered) {
           nearer_stop.emplace(drop_farthest_rewound());
     }
   };
-  ASSIGN_OR_RETURN(const size_t edits, for_each_edit_since(history_, position_, leaf_version_, covered,
+  ASSIGN_OR_RETURN(const size_t edits, for_each_edit_since(history_, position_, version, covered,
                                                            undo_within_bound, order_, &gaps_));
   if (!is_undone) return contradicts_log(root_);
   edits_passed_ += edits;
@@ -170,12 +186,27 @@ Status RangeReader::rewind(page::KeySpan covered) {
   return {};
 }
 
+// Most edits are inserts, or patches that keep the size. Those need no memory.
+bool RangeReader::try_to_undo_in_place(const page::Edit& edit, std::vector<page::Entry>::iterator entry) {
+  const page::EditShape shape = page::shape_of(edit.kind);
+  if (!shape.key_remains || edit.offset + edit.after.size() > entry->value.size()) return false;
+  if (!shape.key_existed) {
+    entries_.erase(entry);
+    return true;
+  }
+  if (edit.before.size() != edit.after.size()) return false;
+  copy_bytes(copied_.data() + (entry->value.data() - copied_.data()) + edit.offset, edit.before);
+  return true;
+}
+
 bool RangeReader::undo_edit(const page::Edit& edit) {
   const auto entry = place_of(edit.key);
   const bool is_in_leaf = entry != entries_.end() && entry->key == edit.key;
   auto row = rewound_.find(edit.key);
   if (row != rewound_.end()) {
     rewound_bytes_ -= memory_bytes(*row);
+  } else if (is_in_leaf && try_to_undo_in_place(edit, entry)) {
+    return true;
   } else {
     row = rewound_.emplace(edit.key, std::nullopt).first;
     if (is_in_leaf) row->second = entry->value;

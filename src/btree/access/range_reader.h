@@ -18,6 +18,10 @@ namespace spillway::btree {
 
 class Navigator;
 
+// History::earlier_leaf(), if that is of the tree which has the root now.
+std::unique_ptr<page::Page> find_earlier_leaf(Navigator& navigator, History& history, const LeafQuery& query,
+                                              io::Deadline deadline);
+
 class RangeReader {
  public:
   RangeReader(Navigator& navigator, History& history) : navigator_(navigator), history_(history) {}
@@ -51,7 +55,8 @@ class RangeReader {
   Status copy_next_leaf(size_t wanted, io::Deadline deadline);
   size_t leaves_to_read_ahead();
   void copy_entries(const page::Page& leaf, size_t wanted);
-  Status rewind(page::KeySpan covered);
+  Status rewind(page::KeySpan covered, Lsn version);
+  bool try_to_undo_in_place(const page::Edit& edit, std::vector<page::Entry>::iterator entry);
   bool undo_edit(const page::Edit& edit);
   std::string drop_farthest_rewound();
   std::vector<page::Entry>::iterator place_of(Bytes key);

@@ -17,8 +17,9 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       batch_limiter_(environment.worker_count()),
       locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random(), tail.throttle_clock()),
       snapshots_(tail),
+      cache_space_(environment.disk(), options.temporary_directory),
       history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes),
-      cache_space_(environment.disk(), options.temporary_directory) {}
+      hot_leaf_copier_(environment, tail, pool, snapshots_, cache_space_, history_.leaf_images()) {}
 
 Result<std::unique_ptr<Engine>> Engine::open(io::Environment& environment, log::Tail& tail,
                                              pool::BufferPool& pool, const EngineOptions& options,

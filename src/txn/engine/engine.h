@@ -14,6 +14,7 @@
 #include "txn/engine/batch_limiter.h"
 #include "txn/engine/large_write_sets.h"
 #include "txn/history/cache_file.h"
+#include "txn/history/hot_leaf_copier.h"
 #include "txn/history/snapshots.h"
 #include "txn/history/spilled_history.h"
 #include "txn/locks/lock_manager.h"
@@ -109,8 +110,9 @@ class Engine {
   LockManager locks_;
   Snapshots snapshots_;
   RecentErasures recent_erasures_;
-  SpilledHistory history_;
   CacheSpace cache_space_;
+  SpilledHistory history_;
+  HotLeafCopier hot_leaf_copier_;
   std::unique_ptr<btree::Forest> forest_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<TreeStore> store_;

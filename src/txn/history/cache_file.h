@@ -1,5 +1,5 @@
 // Temporary files for what readers have worked out from the history, and could work out again.
-// Any thread may call a CacheSpace; one task uses a CacheFile.
+// Any thread may call a CacheSpace; one task writes a CacheFile, and any may read what that has appended.
 //   CF1. Together the files take at most an eighth of the disk that would be free without them.
 //   CF2. An append fails rather than wait long for the disk.
 #pragma once

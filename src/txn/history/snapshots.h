@@ -73,7 +73,13 @@ class Snapshots {
 
   // Snapshots before `ignored_before` do not count.
   Lsn horizon(Lsn ignored_before = no_lsn) {
-    Lsn oldest = tail_.durable();
+    const Lsn durable = tail_.durable();  // First, for N1.
+    return std::min(durable, oldest(ignored_before));
+  }
+
+  // The same, but max_lsn if there is none.
+  Lsn oldest(Lsn ignored_before) {
+    Lsn oldest = max_lsn;
     slots_.for_each([&](const SnapshotSlot& slot) {
       const Lsn position = slot.position_.load();
       if (position >= ignored_before) oldest = std::min(oldest, position);

@@ -90,12 +90,17 @@ void SpilledHistory::restart_at(Lsn position) {
 }
 
 std::shared_ptr<io::ScratchFile> SpilledHistory::current_file() const {
-  const std::lock_guard guard(file_latch_);
-  return file_;
+  const FileHandle& handle = handles_[stripe_of_this_thread()];
+  const std::lock_guard guard(handle.latch);
+  return handle.file;
 }
 
 void SpilledHistory::replace_file(std::shared_ptr<io::ScratchFile> file) {
-  const std::lock_guard guard(file_latch_);
+  for (FileHandle& handle : handles_) {
+    std::shared_ptr<io::ScratchFile> own(std::make_shared<decltype(file)>(file), file.get());
+    const std::lock_guard guard(handle.latch);
+    handle.file.swap(own);
+  }
   file_.swap(file);
 }
 
@@ -173,6 +178,8 @@ void SpilledHistory::report(MetricsVisitor& visitor) const {
   const Lsn begin = begin_;
   visitor.gauge("history_file_bytes", "Log kept on disk for old snapshots",
                 static_cast<double>(std::max(end_.load(), begin) - begin));
+  visitor.gauge("history_image_bytes", "Copies of hot leaves kept on disk for old snapshots",
+                static_cast<double>(leaf_images_.file_bytes()));
   visitor.counter("snapshots_too_old_total", "Reads that failed because their history was gone",
                   too_old_.value());
 }

@@ -12,6 +12,7 @@
 //       waits for it until it has caught up. Bulk work may need its own snapshot, and waits.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -23,6 +24,7 @@
 #include "io/scratch_file.h"
 #include "io/tasks/sync.h"
 #include "log/tail_view.h"
+#include "txn/history/leaf_images.h"
 #include "txn/history/snapshots.h"
 
 namespace spillway::txn {
@@ -33,6 +35,10 @@ class SpilledHistory final : public btree::History {
                  std::string directory, uint64_t limit_bytes);
 
   Status read(Lsn from, std::span<char> out) override;
+  std::unique_ptr<page::Page> earlier_leaf(const btree::LeafQuery& query) override {
+    return leaf_images_.find(query);
+  }
+  LeafImages& leaf_images() { return leaf_images_; }
 
   // Call it before appending. If the background task has fallen behind, it waits for that task,
   // so that a fast writer cannot overrun a reader. Large writes stop for that well before short ones do,
@@ -50,6 +56,12 @@ class SpilledHistory final : public btree::History {
   void report(MetricsVisitor& visitor) const;
 
  private:
+  // Each has a count of references of its own. All workers of a scan take one for every record they read.
+  struct alignas(cache_line_bytes) FileHandle {
+    mutable Latch latch;
+    std::shared_ptr<io::ScratchFile> file;
+  };
+
   void wait_until_safe(Lsn position, Append append);
   void save_what_is_needed();
   void restart_at(Lsn position);
@@ -72,14 +84,15 @@ class SpilledHistory final : public btree::History {
   Lsn given_up_before_ = no_lsn;                                 // H3.
   bool can_discard_ = true;                                      // Not every file system can.
   bool failing_ = false;
-  mutable Latch file_latch_;
-  std::shared_ptr<io::ScratchFile> file_;  // Only the background task changes it.
+  std::shared_ptr<io::ScratchFile> file_;  // For the background task.
+  std::array<FileHandle, stripe_count> handles_;
   // The file holds [begin_, end_). begin_ rises before bytes are lost, and readers check it last.
   std::atomic<Lsn> origin_;
   std::atomic<Lsn> begin_;
   std::atomic<Lsn> end_;
   std::atomic<Lsn> safe_until_;  // The Tail may drop all that lies before.
 
+  LeafImages leaf_images_;
   Counter too_old_;
   io::TaskGroup tasks_;
 };
