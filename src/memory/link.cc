@@ -25,6 +25,8 @@ constexpr io::Duration ping_interval = 250ms;
 constexpr io::Duration ping_interval_when_late = 10ms;
 // So that a node which flaps is found out however little it is used.
 constexpr io::Duration watch_after_lateness = 1s;
+// O5. A busy node answers later, so a guest that holds back asks less of it.
+constexpr int round_trips_in_a_pause = 12;
 
 Status refusal_in(const io::Message& message) {
   if (message.type != io::type_of(MessageKind::refusal)) return {};
@@ -199,10 +201,11 @@ io::Deadline Link::next_beat() const {
 }
 
 void Link::take_requests(io::Instant now) {
-  outbox_.take(taken_, spent_, round_trip());
+  outbox_.take(taken_, spent_, (context_.holds_scans_back ? round_trips_in_a_pause : 0) * round_trip());
   if (taken_.empty() && unanswered_.empty()) taken_.emplace_back();  // A ping.
   for (Request& request : taken_) {
     request.made_at = now;
+    if (request.deferred_fetches > 0 && !context_.has_scanned) context_.has_scanned = true;
     unanswered_.push_back(std::move(request));
   }
   unwritten_ += taken_.size();

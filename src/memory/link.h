@@ -36,6 +36,9 @@ struct LinkContext {
   std::atomic<io::Duration> typical_round_trip{};
   // A link sends at most once in this time, because a message costs far more than its bytes.
   std::atomic<io::Duration> send_interval{};
+  // These two are for a guest (guest_throttle.h).
+  std::atomic<bool> has_scanned = false;
+  std::atomic<bool> holds_scans_back = true;
 
   Counter health_changes;
   std::atomic<uint64_t> layout_changes = 0;

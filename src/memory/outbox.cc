@@ -11,8 +11,6 @@ namespace {
 constexpr size_t bytes_kept_for_fetches = 256 * KiB;
 constexpr size_t max_spare_requests = 4;
 constexpr size_t max_deferred_fetches = 16 * 1024;
-// O5. A busy node answers later, so its guests ask less of it.
-constexpr int round_trips_in_a_pause = 12;
 
 constinit thread_local Outbox::Burst* open_burst = nullptr;
 
@@ -136,7 +134,7 @@ void Outbox::close() {
   flushers_.wake_all();
 }
 
-void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration round_trip) {
+void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration least_pause) {
   const std::lock_guard lock(latch_);
   if (end_of_pause_ != io::no_deadline && io::now() >= end_of_pause_) end_of_pause_ = io::no_deadline;
   const size_t count = releasable_fetches();
@@ -144,7 +142,7 @@ void Outbox::take(std::vector<Request>& gathered, std::vector<Request>& spent, i
     ++append(deferred_.front()).deferred_fetches;
   unanswered_deferred_ += count;
   if (const io::Duration pause = limits_.time_per_deferred_fetch * count; pause > io::Duration::zero())
-    end_of_pause_ = io::after(std::max<io::Duration>(pause, round_trips_in_a_pause * round_trip));
+    end_of_pause_ = io::after(std::max(pause, least_pause));
   gathered.swap(gathered_);
   haste_.store(Haste::empty, std::memory_order_release);
   while (!spent.empty() && spare_.size() < max_spare_requests) {

@@ -81,7 +81,7 @@ class Outbox {
   void close();
   Haste haste() const { return haste_.load(std::memory_order_acquire); }
   // Exchanges what has gathered for requests that are done with, whose memory it uses again.
-  void take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration round_trip);
+  void take(std::vector<Request>& gathered, std::vector<Request>& spent, io::Duration least_pause);
   // When take() will have deferred fetches that it held back by O5.
   io::Deadline end_of_pause() const { return end_of_pause_; }
   void count_as_answered(const Request& request);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "memory/guest_throttle.h"
 #include "memory/pace.h"
 #include "page/page.h"
 
@@ -210,6 +211,19 @@ void RemoteTier::keep_watch() {
     left_out_ = std::move(left_out);
     place_pages();
   }
+}
+
+void RemoteTier::watch_owner(std::function<Lsn()> end_of_log) {
+  tasks_.spawn([this, end_of_log = std::move(end_of_log)] {
+    GuestThrottle throttle;
+    Lsn end = end_of_log();
+    for (io::Instant time = io::now(); io::sleep_for(watch_period).ok();) {
+      const io::Instant last_time = std::exchange(time, io::now());
+      const Lsn last_end = std::exchange(end, end_of_log());
+      throttle.on_tick(time - last_time, end - last_end, context_.has_scanned.exchange(false));
+      context_.holds_scans_back = throttle.holds_back();
+    }
+  });
 }
 
 void RemoteTier::pace_links() {

@@ -9,6 +9,7 @@
 //   T4. A node that flaps is neither, until it has been steady for a while.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -34,6 +35,8 @@ class RemoteTier {
   void set_members(const std::vector<Member>& members);
   std::vector<MemberStatus> members() const;
   bool is_guest() const { return context_.tenure == Tenure::guest; }
+  // For a guest. From now on its scans hold back only while they would slow the growth of that log.
+  void watch_owner(std::function<Lsn()> end_of_log);
   bool has_members() const { return member_count_ > 0; }
   // Rises whenever a page's home may have changed.
   uint64_t changes() const { return context_.health_changes.value(); }

@@ -66,6 +66,7 @@ struct BufferPool::Parts {
                trimmer) {
     if (state->end != PageId{0}) versions.note_in_use(PageId{raw(state->end) - 1});
     forwarder.start();
+    if (primarys_nodes) primarys_nodes->watch_owner([&tail] { return tail.end(); });
   }
 
   // The loader and the remote tier call each other, so both must be still before either goes.
