@@ -100,6 +100,9 @@ void Page::preload_slots(Bytes key) const {
 
 Page::Position Page::search(Bytes sought, Indexes candidates) const {
   auto [low, high] = candidates;
+  // The last leaf of ascending keys has no close upper fence, so their heads are all alike.
+  if (high == size() && high - low > slots_in_line && compare_keys(key(high - 1), sought) < 0)
+    return {high, false};
   while (low < high) {
     const size_t middle = (low + high) / 2;
     const int order = compare_keys(key(middle), sought);
