@@ -20,7 +20,7 @@ constexpr size_t most_idle_bytes = 1 * KiB;
 
 template <typename AppendMessage>
 void CapturedChanges::add(const PublishedTable& table, AppendMessage append_message) {
-  preload_object(*this);
+  if (tail_.empty()) preload_buffer(tail_);
   apply_rollback();
   if (std::ranges::count(description_ids_, table.id()) == 0) {
     const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
@@ -30,15 +30,12 @@ void CapturedChanges::add(const PublishedTable& table, AppendMessage append_mess
       Encoder(copied_descriptions_).put_sized(table.description());
     }
   }
-  if (bytes() == 0) {
-    preload_buffer(tail_);
-    preload_buffer(piece_);
-    tail_.resize(sizeof(FeedHeader));
-  }
-  const size_t start = tail_.size();
-  Encoder(tail_).put(uint32_t{0}).put(table.id());
-  append_message();
-  spillway::store(&tail_[start], static_cast<uint32_t>(tail_.size() - start - sizeof(uint32_t)));
+  Appender out(tail_);
+  if (bytes() == 0) out.put(FeedHeader{});
+  const size_t start = out.size();
+  append_message(out.put(uint32_t{0}).put(table.id()));
+  out.replace(start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
+  out.flush();
   if (tail_.size() < most_unspilled_bytes) return;
 
   if (!file_) file_.emplace(session_.workspace.temporary_space(), session_.settings.user());
@@ -52,14 +49,15 @@ void CapturedChanges::add(const PublishedTable& table, AppendMessage append_mess
 
 void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row) {
   if (table.publishes(PublishedTable::action_of(old_row, new_row)))
-    add(table, [&] { table.append_change(old_row, new_row, tail_); });
+    add(table, [&](Appender& out) { table.append_change(old_row, new_row, out); });
 }
 
 // The sender makes one message of all that follow each other.
 void CapturedChanges::add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity) {
   if (table.publishes('T'))
-    add(table,
-        [&] { tail_.append({'T', static_cast<char>((cascades ? 1 : 0) | (restarts_identity ? 2 : 0))}); });
+    add(table, [&](Appender& out) {
+      out.put('T').put(static_cast<char>((cascades ? 1 : 0) | (restarts_identity ? 2 : 0)));
+    });
 }
 
 void CapturedChanges::keep_first(uint64_t bytes) { kept_bytes_ = bytes; }
@@ -75,7 +73,7 @@ void CapturedChanges::apply_rollback() {
 }
 
 // As it is stored.
-Bytes CapturedChanges::read_piece(size_t number) {
+std::string& CapturedChanges::read_piece(size_t number) {
   piece_.clear();
   Encoder(piece_).put(static_cast<uint32_t>(number));
   if (number >= spilled_.size())
@@ -107,10 +105,13 @@ void CapturedChanges::store() {
   for (const DescriptionId id : place.missing_descriptions())
     or_fail(transaction.put(place.tree(), description_key(id, place.begin()), description_of(id)));
   for (uint64_t number = 0; number * feed_piece_bytes < total; ++number) {
-    read_piece(number);
-    if (number == 0) spillway::store(&piece_[sizeof(uint32_t)], header);
+    // An only piece gets its number where it is, since the other buffer has gone cold.
+    std::string& piece = total <= feed_piece_bytes && spilled_.empty()
+                             ? tail_.insert(0, sizeof(uint32_t), '\0')
+                             : read_piece(number);
+    if (number == 0) spillway::store(&piece[sizeof(uint32_t)], header);
     const FeedPosition end{raw(place.begin()) + std::min(total, (number + 1) * feed_piece_bytes)};
-    or_fail(transaction.append(place.tree(), piece_key(place.stripe(), end), piece_));
+    or_fail(transaction.append(place.tree(), piece_key(place.stripe(), end), piece));
   }
 }
 

@@ -38,7 +38,7 @@ class CapturedChanges {
   template <typename AppendMessage>
   void add(const PublishedTable& table, AppendMessage append_message);
   void apply_rollback();
-  Bytes read_piece(size_t number);
+  std::string& read_piece(size_t number);
   Bytes description_of(DescriptionId id) const;
 
   SessionState& session_;

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/preload.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_view.h"
 #include "sql/executor/advisory_holds.h"
@@ -100,6 +101,9 @@ class TransactionBlock {
   Notifier* notifier() const { return sharing_ && sharing_->notifier ? &*sharing_->notifier : nullptr; }
   std::optional<Notifier>& place_of_notifier() { return sharing().notifier; }
   AuditedChanges& audited_changes() { return sharing().audited; }
+  void preload() const {
+    if (captured_) preload_object(*captured_);
+  }
   CapturedChanges& captured_changes(SessionState& session) {
     if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
     return *captured_;

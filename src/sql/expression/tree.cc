@@ -87,7 +87,10 @@ bool identical(Type type, Value left, Value right) {
   if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
   if (type.is(TypeId::numeric) && left.scale() != right.scale()) return false;
   if (left.has_bytes() != right.has_bytes()) return false;
-  return left.has_bytes() ? left.bytes() == right.bytes() : left.integer() == right.integer();
+  if (!left.has_bytes()) return left.integer() == right.integer();
+  const Bytes one = left.bytes();
+  const Bytes other = right.bytes();
+  return one.size() == other.size() && (one.data() == other.data() || one == other);
 }
 
 bool equivalent(const Expression& left, const Expression& right) {

@@ -3,8 +3,7 @@
 // their messages would, and it is the sender who spells them.
 #pragma once
 
-#include <string>
-
+#include "base/appender.h"
 #include "base/bytes.h"
 #include "sql/catalog/schema.h"
 #include "sql/types/value.h"
@@ -22,8 +21,8 @@ enum class PackedForm : char {
   timestamp_tz = 'z',
 };
 
-void append_packed_column(Type type, Value value, std::string& out);
+void append_packed_column(Type type, Value value, Appender& out);
 // Appends pgoutput's Insert, Update or Delete. False if the change is malformed.
-[[nodiscard]] bool append_unpacked_change(Bytes change, ObjectId relation, std::string& out);
+[[nodiscard]] bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out);
 
 }  // namespace spillway::sql

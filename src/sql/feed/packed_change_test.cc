@@ -19,11 +19,12 @@ TEST(PackedChange, EachColumnIsSentAsItsText) {
       columns.emplace_back(type, Value::of_integer(number));
   }
   std::string packed = "IN";
+  Appender packer(packed);
   std::string expected = "I";
   append_big_endian<uint32_t>(expected, 7);
   append_big_endian<uint16_t>(expected += 'N', columns.size());
   for (const auto& [type, value] : columns) {
-    append_packed_column(type, value, packed);
+    append_packed_column(type, value, packer);
     expected += value.is_null() ? 'n' : 't';
     if (value.is_null()) continue;
     std::string text;
@@ -31,15 +32,19 @@ TEST(PackedChange, EachColumnIsSentAsItsText) {
     append_big_endian<uint32_t>(expected, text.size());
     expected += text;
   }
+  packer.flush();
   std::string message;
-  ASSERT_TRUE(append_unpacked_change(packed, ObjectId{7}, message));
+  Appender unpacker(message);
+  ASSERT_TRUE(append_unpacked_change(packed, ObjectId{7}, unpacker));
+  unpacker.flush();
   EXPECT_EQ(message, expected);
 }
 
 TEST(PackedChange, DamageIsNoticed) {
   for (const Bytes change : {"", "IX", "IN?a", "INt\5abc", "INi\x80"}) {
     std::string message;
-    EXPECT_FALSE(append_unpacked_change(change, ObjectId{7}, message)) << change;
+    Appender unpacker(message);
+    EXPECT_FALSE(append_unpacked_change(change, ObjectId{7}, unpacker)) << change;
   }
 }
 

@@ -107,35 +107,36 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
 }
 
 PublishedTable::PublishedTable(const Table& table, const TableDescription& description)
-    : table_(table),
-      description_(description.encode()),
+    : description_(description.encode()),
       id_(DescriptionId{XXH3_64bits(description_.data(), description_.size())}),
-      is_identity_(identity_columns(table)),
       is_known_by_whole_row_(is_known_by_whole_row(table)) {
+  for (const bool is_identity : identity_columns(table))
+    columns_.push_back({table.columns[columns_.size()].type, is_identity});
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 
-void PublishedTable::append_change(const Value* old_row, const Value* new_row, std::string& out) const {
+void PublishedTable::append_change(const Value* old_row, const Value* new_row, Appender& out) const {
   const char action = action_of(old_row, new_row);
-  const std::span<const Column> columns = table_.columns;
+  const std::span<const PublishedColumn> columns = columns_;
   const auto is_kept = [&](size_t column) {
     return action == 'U' && identical(columns[column].type, old_row[column], new_row[column]);
   };
-  out += action;
+  out.put(action);
   if (old_row != nullptr) {
     bool needs_old_row = is_known_by_whole_row_;
     for (size_t column = 0; column < columns.size() && !needs_old_row; ++column)
-      needs_old_row = is_identity_[column] && !is_kept(column);
-    if (needs_old_row) out += is_known_by_whole_row_ ? 'O' : 'K';
+      needs_old_row = columns[column].is_identity && !is_kept(column);
+    if (needs_old_row) out.put(is_known_by_whole_row_ ? 'O' : 'K');
     for (size_t column = 0; column < columns.size() && needs_old_row; ++column)
-      append_packed_column(columns[column].type, is_identity_[column] ? old_row[column] : Value::null(), out);
+      append_packed_column(columns[column].type,
+                           columns[column].is_identity ? old_row[column] : Value::null(), out);
   }
   if (new_row == nullptr) return;
-  out += 'N';
+  out.put('N');
   for (size_t column = 0; column < columns.size(); ++column) {
     const bool is_long = new_row[column].has_bytes() && new_row[column].bytes().size() >= least_omitted_bytes;
-    if (is_long && !is_identity_[column] && is_kept(column)) {
-      out += static_cast<char>(PackedForm::unchanged);
+    if (is_long && !columns[column].is_identity && is_kept(column)) {
+      out.put(PackedForm::unchanged);
     } else {
       append_packed_column(columns[column].type, new_row[column], out);
     }

@@ -4,11 +4,13 @@
 //        table's description, which is stored beside them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/appender.h"
 #include "base/bytes.h"
 #include "sql/catalog/schema.h"
 #include "sql/types/value.h"
@@ -44,21 +46,25 @@ class PublishedTable {
 
   DescriptionId id() const { return id_; }
   const std::string& description() const { return description_; }
-  bool publishes(char action) const { return actions_.find(action) != std::string::npos; }
+  bool publishes(char action) const { return std::ranges::count(actions_, action) > 0; }
 
   // An insert has no old row, and a deletion no new one.
   static char action_of(const Value* old_row, const Value* new_row) {
     return old_row == nullptr ? 'I' : new_row == nullptr ? 'D' : 'U';
   }
   // As in packed_change.h.
-  void append_change(const Value* old_row, const Value* new_row, std::string& out) const;
+  void append_change(const Value* old_row, const Value* new_row, Appender& out) const;
 
  private:
-  const Table& table_;
+  struct PublishedColumn {
+    Type type;
+    bool is_identity;
+  };
+
   const std::string description_;
   const DescriptionId id_;
-  const std::vector<bool> is_identity_;  // By column.
   const bool is_known_by_whole_row_;
+  std::vector<PublishedColumn> columns_;
   std::string actions_;
 };
 

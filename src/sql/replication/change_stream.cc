@@ -39,7 +39,7 @@ class ChangeStream {
     for (bool goes_on = true; goes_on;) {
       check_for_interrupts();
       const FeedPosition settled = slots_.log().settled();
-      const FeedReader::Batch* batch = reader_.read();
+      const FeedReader::Batch* batch = reader_.read(session_.clock_timestamp());
       session_.catalog.refresh();
       session_.rights.follow(/*begins_transaction=*/false);
       require_right_to_replicate(session_);
@@ -70,15 +70,9 @@ class ChangeStream {
 
   void send(const FeedReader::Batch& batch) {
     for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
-    const int64_t now = session_.clock_timestamp();
     for (Decoder in(batch.messages); !in.at_end();) {
       check_for_interrupts();
-      const auto position = in.get<uint64_t>();
-      message_ = "w";
-      append_big_endian<uint64_t>(message_, position);
-      append_big_endian<uint64_t>(message_, position);
-      append_big_endian<int64_t>(message_, now);
-      session_.client.write_copy_data(message_.append(in.get_sized()));
+      session_.client.write_copy_data(in.get_sized());
     }
   }
 

@@ -21,10 +21,10 @@ constexpr size_t most_known_tables = 4096;
 
 template <typename Append>
 void FeedReader::write_message(FeedPosition position, Append append) {
-  Encoder(batch_.messages).put(position).put(uint32_t{0});
-  const size_t start = batch_.messages.size();
-  append(batch_.messages);
-  store(&batch_.messages[start - sizeof(uint32_t)], static_cast<uint32_t>(batch_.messages.size() - start));
+  const size_t size_at = out_.size();
+  const uint64_t sent_position = big_endian(raw(position));
+  append(out_.put(uint32_t{0}).put('w').put(sent_position).put(sent_position).put(big_endian(sent_at_)));
+  out_.replace(size_at, static_cast<uint32_t>(out_.size() - size_at - sizeof(uint32_t)));
 }
 
 FeedReader::FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
@@ -36,7 +36,7 @@ FeedReader::FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_
       scanned_(start),
       reached_(start) {}
 
-const FeedReader::Batch* FeedReader::read() {
+const FeedReader::Batch* FeedReader::read(int64_t now) {
   const FeedLog& log = slots_.log();
   const FeedPosition recorded = slots_.recorded_end();
   const FeedPosition settled = log.settled();
@@ -59,7 +59,10 @@ const FeedReader::Batch* FeedReader::read() {
   batch_.messages.clear();
   batch_.tables.clear();
   if (has_news) {
+    sent_at_ = now;
+    ++announcement_round_;
     read_segment(segment, std::min(settled, segment.end));
+    out_.flush();
     or_fail(transaction_.confirm());  // FR1.
   }
   if (recorded <= scanned_) reached_ = std::max(reached_, recorded);
@@ -115,18 +118,23 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   }
   if (!in.ok() || end > end_) fail_damaged_feed();
   scanned_ = end;
-  if (header_.database == database_)
-    unread_.append(value.substr(sizeof(uint32_t) + (number == 0 ? sizeof header_ : 0)));
+  Bytes pending = header_.database == database_ ? in.rest() : Bytes();
+  const bool continues_change = !unread_.empty();
+  if (continues_change) pending = unread_.append(pending);
 
   size_t taken = 0;
-  for (Decoder changes(unread_); !changes.at_end();) {
+  for (Decoder changes(pending); !changes.at_end();) {
     const Bytes change = changes.get_sized();
     if (!changes.ok()) break;
     take_change(change);
     taken += sizeof(uint32_t) + change.size();
     position_ = FeedPosition{raw(position_) + sizeof(uint32_t) + change.size()};
   }
-  unread_.erase(0, taken);
+  if (continues_change) {
+    unread_.erase(0, taken);
+  } else if (taken < pending.size()) {
+    unread_ = pending.substr(taken);
+  }
   if (end < end_) return true;
   if (!unread_.empty()) fail_damaged_feed();
   if (std::exchange(has_begun_, false)) add_commit();
@@ -136,30 +144,37 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
 
 void FeedReader::take_change(Bytes change) {
   if (change.size() < sizeof(DescriptionId) + 2) fail_damaged_feed();
-  const KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
+  KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
   const Bytes message = change.substr(sizeof(DescriptionId));
   const char action = message.front();
-  if (table.actions.find(action) == std::string::npos) return;
+  if (std::ranges::count(table.actions, action) == 0) return;
 
   if (!std::exchange(has_begun_, true)) add_begin();
   if (action != 'T' || message[1] != truncation_flags_) add_truncation();
-  const auto& [id, announcements] = table.relation;
-  batch_.tables.insert({id, table.whole});
-  if (std::string& announced = announced_[id]; announced != announcements.back()) {
-    for (const std::string& announcement : announcements) add_message({}, announcement);
-    announced = announcements.back();
-  }
+  if (table.announced_in_round != announcement_round_) announce(table);
+  const ObjectId id = table.relation.id;
   if (action == 'T') {
     truncation_flags_ = message[1];
     if (std::ranges::count(truncated_, id) == 0) truncated_.push_back(id);
     return;
   }
-  write_message(position_, [&](std::string& out) {
+  write_message(position_, [&](Appender& out) {
     if (!append_unpacked_change(message, id, out)) fail_damaged_feed();
   });
 }
 
-const FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
+void FeedReader::announce(KnownTable& table) {
+  const auto& [id, announcements] = table.relation;
+  batch_.tables.insert({id, table.whole});
+  if (std::string& announced = announced_[id]; announced != announcements.back()) {
+    for (const std::string& announcement : announcements) add_message({}, announcement);
+    announced = announcements.back();
+    ++announcement_round_;  // Another description of this relation may come again.
+  }
+  table.announced_in_round = announcement_round_;
+}
+
+FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
   if (const auto known = tables_.find(id); known != tables_.end()) return known->second;
   const std::string begin = description_key(id, {});
   const std::string end = description_key(id, FeedPosition::endless);
@@ -183,7 +198,7 @@ const FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
 }
 
 void FeedReader::add_message(FeedPosition position, Bytes message) {
-  Encoder(batch_.messages).put(position).put_sized(message);
+  write_message(position, [message](Appender& out) { out.put_raw(message); });
 }
 
 void FeedReader::add_truncation() {
@@ -199,23 +214,19 @@ void FeedReader::add_truncation() {
 
 // The last byte of a transaction stands for its commit record.
 void FeedReader::add_begin() {
-  write_message(position_, [this](std::string& message) {
-    message += 'B';
-    append_big_endian<uint64_t>(message, raw(end_) - 1);
-    append_big_endian<int64_t>(message, header_.commit_time);
-    constexpr uint32_t first_ordinary_id = 3;
-    append_big_endian<uint32_t>(
-        message, std::max(static_cast<uint32_t>(raw(end_) / sizeof header_), first_ordinary_id));
+  constexpr uint32_t first_ordinary_id = 3;
+  const uint32_t id = std::max(static_cast<uint32_t>(raw(end_) / sizeof header_), first_ordinary_id);
+  write_message(position_, [&](Appender& out) {
+    out.put('B').put(big_endian(raw(end_) - 1));
+    out.put(big_endian<uint64_t>(header_.commit_time)).put(big_endian(id));
   });
 }
 
 void FeedReader::add_commit() {
   add_truncation();
-  write_message(end_, [this](std::string& message) {
-    message.append({'C', '\0'});
-    append_big_endian<uint64_t>(message, raw(end_) - 1);
-    append_big_endian<uint64_t>(message, raw(end_));
-    append_big_endian<int64_t>(message, header_.commit_time);
+  write_message(end_, [this](Appender& out) {
+    out.put('C').put('\0').put(big_endian(raw(end_) - 1)).put(big_endian(raw(end_)));
+    out.put(big_endian<uint64_t>(header_.commit_time));
   });
 }
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/appender.h"
 #include "spillway/transaction.h"
 #include "sql/feed/replication_slots.h"
 
@@ -18,7 +19,7 @@ namespace spillway::sql {
 class FeedReader {
  public:
   struct Batch {
-    std::string messages;  // For each, its FeedPosition, its size and its bytes.
+    std::string messages;  // For each, its size and then its XLogData.
     // The relations that they are about, each with its partitioned table or zero.
     std::set<std::pair<ObjectId, ObjectId>> tables;
   };
@@ -28,8 +29,8 @@ class FeedReader {
              std::vector<std::string> publications, FeedPosition start);
 
   // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the log has gone on
-  // without it.
-  const Batch* read();
+  // without it, and is of no use after any failure. The messages say that they were sent `now`.
+  const Batch* read(int64_t now);
   // All transactions that end here or before have been given (RP3).
   FeedPosition reached() const { return reached_; }
 
@@ -38,13 +39,15 @@ class FeedReader {
     TableDescription::Relation relation;
     ObjectId whole{};
     std::string actions;
+    uint64_t announced_in_round = 0;
   };
 
   void read_segment(const FeedLog::Segment& segment, FeedPosition until);
   // False if it is no first piece, and the reader has to go back to that.
   bool take_piece(FeedPosition end, Bytes value);
   void take_change(Bytes change);
-  const KnownTable& table_described_by(DescriptionId id);
+  void announce(KnownTable& table);
+  KnownTable& table_described_by(DescriptionId id);
   template <typename Append>
   void write_message(FeedPosition position, Append append);
   void add_message(FeedPosition position, Bytes message);
@@ -62,7 +65,10 @@ class FeedReader {
   FeedPosition reached_;
   std::map<DescriptionId, KnownTable> tables_;
   std::map<ObjectId, std::string> announced_;  // The last message that described each relation.
+  uint64_t announcement_round_ = 0;            // Within one, a table need not be looked up there again.
   Batch batch_;
+  Appender out_{batch_.messages};
+  uint64_t sent_at_ = 0;
 
   // Of the transaction in hand.
   FeedHeader header_{};

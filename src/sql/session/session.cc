@@ -327,6 +327,7 @@ void Session::disown_unconfirmed() {
 void Session::preload() const {
   spillway::preload(state_.get(), sizeof(SessionState) - Activity::seldom_used_bytes);
   state_->transaction.preload();
+  state_->block.preload();
 }
 
 void Session::preload_for_fetch() const {

@@ -88,7 +88,7 @@ class ListInterpreter {
 
   Outcome operator()(const operation::Patch& patch) {
     patch.change->make_new_row(execution_, evaluation_, patch.writer->table());
-    patch.writer->patch(execution_, key(), buffers_.locked_value, patch.patch,
+    patch.writer->patch(execution_, key(), buffers_.locked_value, patch.patch, frame_ + patch.change->old_row,
                         frame_ + patch.change->new_row);
     return Outcome::goes_on;
   }

@@ -12,18 +12,19 @@ std::optional<RowPatch> TableWriter::patch_for(std::span<const uint16_t> columns
   const auto is_touched = [&](const std::vector<uint16_t>& others) {
     return std::ranges::find_first_of(others, columns) != others.end();
   };
-  if (partition_map_ != nullptr || triggers_ || has_generated_ || published_ ||
-      !references_.to_parents.empty() || std::ranges::any_of(columns_of_indexes_, is_touched))
+  if (partition_map_ != nullptr || triggers_ || has_generated_ || !references_.to_parents.empty() ||
+      std::ranges::any_of(columns_of_indexes_, is_touched))
     return std::nullopt;
   return RowPatch::of(table_, columns);
 }
 
 void TableWriter::patch(Execution& execution, Bytes key, std::string& value, const RowPatch& patch,
-                        const Value* new_row) const {
+                        const Value* old_row, const Value* new_row) const {
   check_updated_row(execution, key, new_row);
   patch.apply(new_row, value);
   or_fail(execution.transaction().put(table_.tree, key, value, &format_,
                                       parts_left_out(execution, unchanged_parts_)));
+  if (published_) capture(execution, old_row, new_row);
 }
 
 }  // namespace spillway::sql

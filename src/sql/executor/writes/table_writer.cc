@@ -228,12 +228,14 @@ void TableWriter::require_unchanged(Execution& execution, Bytes key, const Value
   }
 }
 
+void TableWriter::capture(Execution& execution, const Value* old_row, const Value* new_row) const {
+  SessionState& session = execution.session();
+  session.block.captured_changes(session).add_row(*published_, old_row, new_row);
+}
+
 void TableWriter::finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row,
                              const Value* new_row) const {
-  if (published_) [[unlikely]] {
-    SessionState& session = entries.execution().session();
-    session.block.captured_changes(session).add_row(*published_, old_row, new_row);
-  }
+  if (published_) capture(entries.execution(), old_row, new_row);
   if (!entries.execution().plan().calls_functions) [[likely]] {
     return;
   }

@@ -99,7 +99,7 @@ class TableWriter {
   // Nothing unless a change of those columns concerns only the row's own bytes and its constraints.
   std::optional<RowPatch> patch_for(std::span<const uint16_t> columns) const;
   // In place of update(), for a statement that calls no function. `value` is that of the locked row.
-  void patch(Execution& execution, Bytes key, std::string& value, const RowPatch& patch,
+  void patch(Execution& execution, Bytes key, std::string& value, const RowPatch& patch, const Value* old_row,
              const Value* new_row) const;
 
   // ---- Partitions (partition_writes.cc)
@@ -139,6 +139,7 @@ class TableWriter {
   void add_row_without_key(Execution& execution) const;
   void require_unchanged(Execution& execution, Bytes key, const Value* old_row) const;
   void finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row, const Value* new_row) const;
+  void capture(Execution& execution, const Value* old_row, const Value* new_row) const;  // W6.
 
   const Table& table_;
   bool is_partitioned_ = table_.is_partitioned();
