@@ -23,6 +23,10 @@ void Execution::take_view(const Plan& plan) {
   }
 }
 
+bool Execution::only_fixes_snapshot() const {
+  return shared_view_ == nullptr && !plan_->needs_view && !plan_->calls_functions;
+}
+
 void Execution::borrow_scratch(const Plan& plan) {
   if (!needs_own_scratch_) borrowed_ = workspace().scratch_pool().borrow(plan.slots);
 }

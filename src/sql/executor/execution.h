@@ -61,6 +61,9 @@ class Execution {
   const Plan& plan() const { return *plan_; }
   std::span<const Value> parameters() const { return parameters_; }
   bool has_view() const { return view_.has_value() || shared_view_ != nullptr; }
+  // Whether it must not touch a row that its view does not show. A view that only fixes the transaction's
+  // snapshot asks for no care, since a locked read then heeds that snapshot by itself.
+  bool is_bound_to_view() const { return has_view() && !only_fixes_snapshot(); }
   const View& view() const { return view_ ? *view_ : *shared_view_; }
   // Whether a function that it has called may have changed rows.
   bool has_nested_writes() const { return has_nested_writes_; }
@@ -86,6 +89,8 @@ class Execution {
   static Execution& of(EvaluationContext& context) { return *static_cast<Execution*>(context.execution); }
 
  private:
+  bool only_fixes_snapshot() const;
+
   SessionState& session_;
   Transaction& transaction_;
   FunctionHost* host_;

@@ -42,8 +42,9 @@ std::vector<Value> ForeignKeyChecks::Item::new_values() const {
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
   Item item{&reference, Item::Kind::child, {}, std::string(key)};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
-  // The first is about to be read, or was known to the plan.
-  if (!waiting_.empty()) transaction_.prefetch(reference.parent_index.tree, item.parent_key);
+  // Those of the first row are about to be read, or were known to the plan.
+  if (!waiting_.empty() && waiting_.front().row != key)
+    transaction_.prefetch(reference.parent_index.tree, item.parent_key);
   waiting_.push_back(std::move(item));
 }
 

@@ -28,6 +28,9 @@ class LeafHints {
     }
   }
 
+  // A row that has been read by itself is often locked next, then written, and then checked as a parent.
+  void note_read(RowName row, PageId leaf) { last_read_ = {row, leaf}; }
+
   // Rows are mostly used in the order in which they were prefetched, and some twice: a scan reads a row, and
   // then locks it. So the search begins where the last one ended.
   PageId take(RowName row) {
@@ -35,7 +38,7 @@ class LeafHints {
     Hint* const last = hints_.begin() + last_taken_;
     const Hint* found = std::find_if(last, hints_.end(), is_wanted);
     if (found == hints_.end() && (found = std::find_if(hints_.begin(), last, is_wanted)) == last) {
-      return btree::no_hint;
+      return last_read_.row == row ? last_read_.leaf : btree::no_hint;
     }
     last_taken_ = static_cast<uint32_t>(found - hints_.begin());
     return found->leaf;
@@ -49,12 +52,14 @@ class LeafHints {
   void clear() {
     hints_.resize(0);  // Unlike clear(), it keeps the memory.
     last_taken_ = oldest_ = 0;
+    last_read_.leaf = btree::no_hint;
   }
 
  private:
   static constexpr size_t capacity = 256;  // A statement looks ahead in its table, and in its indexes.
 
   absl::InlinedVector<Hint, 4> hints_;
+  Hint last_read_{.leaf = btree::no_hint};
   uint32_t last_taken_ = 0;
   uint32_t oldest_ = 0;
 };

@@ -217,8 +217,10 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   if (key.size() > max_key_bytes) return false;
   ASSIGN_OR_RETURN(const Stack stack, stack_of(view, *tree));
   const Bytes stored_key = make_row_key(key, stored_key_);
-  const PageId leaf = context_.take_leaf_hint(context_.locks().name_of(tree_id, key));
+  const RowName name = context_.locks().name_of(tree_id, key);
+  const PageId leaf = context_.take_leaf_hint(name);
   ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, &past_rows()));
+  context_.leaf_hints().note_read(name, found.leaf);
   depend_on_row(*tree, stored_key, found, value, used);
   if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
@@ -334,9 +336,15 @@ btree::Prefetcher::Outcome Reader::prefetch_in_each_part(TreeId tree_id, Fetch f
 
 bool Reader::prefetch(TreeId tree, Bytes key) {
   if (key.size() > max_key_bytes) return false;
+  make_row_key(key, stored_key_);
+  // A new row's parents have often just been written, and are then read without their leaves.
+  const Tree* const known = context_.find_tree(tree);
+  const Draft* const draft = known == nullptr ? nullptr : context_.writes().draft_of(*known);
+  const DraftRow* const own = draft == nullptr ? nullptr : draft->rows.find(stored_key_);
+  if (own != nullptr && own->newest != nullptr) return false;
+
   const RowName name = context_.locks().name_of(tree, key);
   context_.locks().preload(name);
-  make_row_key(key, stored_key_);
   const auto [leaf, is_missing] = prefetch_in_each_part(
       tree, [&](RootId root) { return context_.prefetcher().fetch_key(root, stored_key_); });
   if (leaf != btree::no_hint) context_.leaf_hints().add(name, leaf);

@@ -39,8 +39,7 @@ class ListInterpreter {
   }
 
   Outcome operator()(const operation::Lock& lock) {
-    // With a view, the statement must not touch a row that the view does not show.
-    if (execution_.has_view()) return Outcome::dropped;
+    if (execution_.is_bound_to_view()) return Outcome::dropped;
     try {
       return goes_on_if(lock.lock->acquire_same(execution_, key(), buffers_.locked_value));
     } catch (const SqlError& failure) {

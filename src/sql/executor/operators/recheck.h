@@ -12,6 +12,8 @@
 //        ctid that was read before, and any other use of its ctid is a 40001.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <utility>
 #include <vector>
 
@@ -36,8 +38,8 @@ class ScannedVersions {
   bool reads_changed_ctid(const Expression& expression) const;
 
  private:
-  std::vector<std::pair<Slot, Value>> columns_;  // Their bytes are the input's.
-  std::vector<Slot> changed_keys_;
+  absl::InlinedVector<std::pair<Slot, Value>, 24> columns_;  // Their bytes are the input's.
+  absl::InlinedVector<Slot, 2> changed_keys_;
 };
 
 class Recheck {

@@ -44,8 +44,7 @@ bool RowChange::apply(EntryQueue& entries, Evaluation& evaluation, const TableWr
 
 Completion Modification::run(Execution& execution, RowSink& sink) const {
   parts_.writer.begin_statement(execution, parts_.change ? TriggerEvent::update : TriggerEvent::erase);
-  // With a view, the statement must not touch a row that the view does not show.
-  const bool by_key = !parts_.primary_key.empty() && !execution.has_view();
+  const bool by_key = !parts_.primary_key.empty() && !execution.is_bound_to_view();
   EntryQueue entries(execution, parts_.writer.table(), EntryQueue::Expected::several);
   const uint64_t count = by_key ? modify_by_key(entries, sink) : modify_by_scan(entries, sink);
   entries.flush();
@@ -97,6 +96,7 @@ uint64_t Modification::modify_at_key(const TableWriter& writer, const RowLock& l
 void Modification::excuse(const TableWriter& writer, const RowLock& lock, Execution& execution) const {
   const TransactionBlock& block = execution.session().block;
   if (!execution.client().awaits_answer() || !block.is_explicit() || block.is_in_function()) return;
+  if (execution.has_view()) return;  // The statements of one snapshot must not each go by another position.
   const auto succeeds = [&](Bytes value) { return would_succeed(writer, lock, execution, value); };
   execution.transaction().excuse_statement(writer.table().tree, execution.buffers().locked_key,
                                            std::cref(succeeds), &execution.buffers().value);
