@@ -5,8 +5,6 @@ from random import Random
 
 import pytest
 
-from harness.marks import known_bug
-
 from .twins import Statement, difference
 
 SCRIPT = (Path(__file__).parent / "scripts" / "plpgsql.sql").read_text()
@@ -55,19 +53,23 @@ def test_a_body_that_both_servers_run_gives_the_same_result(twins, seed):
     assert not differences, "\n".join(differences)
 
 
-@known_bug("cursor of a loop")
-def test_a_loop_over_a_cursor_can_fetch_from_it_too(twins):
-    twins.check("DO $$ DECLARE c CURSOR FOR VALUES (1), (2); n int; BEGIN FOR r IN c LOOP FETCH c INTO n; END LOOP; END $$")
+@pytest.mark.parametrize("query", ["SELECT generate_series(1, 5) AS a", "SELECT 1 AS a", "SELECT 1 AS a WHERE false"])
+def test_a_loop_over_a_cursor_can_fetch_from_it_too(twins, query):
+    for step in ("FETCH c INTO n", "MOVE c", "CLOSE c", "OPEN c", "EXIT", "RETURN r.a",
+                 "BEGIN MOVE c; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END"):
+        loop = f"FOR r IN c LOOP {step}; seen := concat(seen, r.a, n); END LOOP; seen := seen || FOUND;"
+        twins.check(f"""CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$
+            DECLARE c CURSOR FOR {query}; n int; seen text = ''; BEGIN {loop} {loop} RETURN seen; END $$""")
+        twins.check("SELECT f(), f()")
 
 
-@known_bug("function in an index")
 def test_a_function_in_an_index_needs_the_right_to_execute_it(twins):
-    twins.check("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'; CREATE TABLE t (a int);"
-                "CREATE INDEX ON t (twice(a)); REVOKE EXECUTE ON FUNCTION twice FROM PUBLIC")
-    twins.check("SET LOCAL ROLE pg_write_all_data; INSERT INTO t VALUES (1)")
+    twins.check("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'; CREATE TABLE t (a int, b int);"
+                "CREATE INDEX ON t (twice(a)); INSERT INTO t VALUES (1); REVOKE EXECUTE ON FUNCTION twice FROM PUBLIC")
+    for write in "INSERT INTO t VALUES (1)", "UPDATE t SET a = 2", "UPDATE t SET b = 2", "DELETE FROM t":
+        twins.check(f"SET LOCAL ROLE pg_write_all_data; {write}")
 
 
-@known_bug("lenient bodies")
 @pytest.mark.parametrize("statement", [
     "DO $$ DECLARE r record; BEGIN FOR r IN INSERT INTO t VALUES (1) RETURNING a LOOP COMMIT; END LOOP; END $$",
     "REFRESH MATERIALIZED VIEW m"], ids=["commit", "refresh"])
@@ -75,3 +77,11 @@ def test_a_body_cannot_disturb_the_write_that_runs_it(twins, statement):
     twins.check("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO m VALUES (2); RETURN 1; END';"
                 "CREATE MATERIALIZED VIEW m AS SELECT f() WITH NO DATA; CREATE TABLE t (a int)")
     twins.check(statement)
+
+
+def test_the_name_of_a_type_converts_as_a_function_does(twins):
+    twins.check("""CREATE TYPE "Mood" AS ENUM ('sad', 'ok'); CREATE DOMAIN cents AS int CHECK (VALUE > 0);
+        CREATE TYPE pair AS (a int, b int); CREATE VIEW v AS SELECT "Mood"('ok')""")
+    for call in ("\"Mood\"('sad')", "\"Mood\"('glad')", "\"Mood\"('ok'::text)", '"Mood"(1)', "cents(1)", "cents('0')", "cents(1.5)",
+                 "pair('(1,2)')", "nothing('x')", "(TABLE v)"):
+        twins.check(f"SELECT {call}::text AS converted")

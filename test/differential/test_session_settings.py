@@ -4,8 +4,6 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.marks import known_bug
-
 from .twins import Statement
 
 
@@ -44,7 +42,6 @@ def indexes_after_a_failed_pipeline(dsn):
         return count
 
 
-@known_bug("head of a pipeline")
 def test_what_cannot_run_in_a_transaction_outlasts_a_later_error_of_its_pipeline(spillway_dsn, postgres_dsn):
     assert indexes_after_a_failed_pipeline(spillway_dsn) == indexes_after_a_failed_pipeline(postgres_dsn)
 

@@ -132,7 +132,8 @@ class SessionState final : public FunctionHost {
   Transaction transaction;
   CatalogView catalog;
   Cursors cursors;
-  ObjectId refreshed_view{};  // The materialized one that its statements may write for now.
+  bool is_in_loop_over_write = false;  // Of PL/pgSQL.
+  ObjectId refreshed_view{};           // The materialized one that its statements may write for now.
   TransactionBlock block;
   mutable SessionRights rights;             // Asking it fills its caches.
   std::unique_ptr<StandbySession> standby;  // Null on the primary.

@@ -46,6 +46,7 @@ void TransactionBlock::begin(int64_t now) {
   // READ ONLY is enforced here rather than in the engine, since a savepoint can take it back.
   or_fail(transaction_.begin({.isolation = options_.isolation}));
   state_ = State::implicit;
+  has_ended_a_step_ = wants_no_block_ = false;
   start_time_ = now;
 }
 
@@ -271,10 +272,11 @@ void TransactionBlock::require_block(std::string_view statement) const {
   if (!is_block()) require_explicit(statement);
 }
 
-void TransactionBlock::forbid_block(std::string_view statement) const {
+void TransactionBlock::forbid_block(std::string_view statement) {
   if (is_block()) {
     sql::fail(sqlstate::active_sql_transaction, "{} cannot run inside a transaction block", statement);
   }
+  wants_no_block_ = true;
 }
 
 void TransactionBlock::require_explicit(std::string_view statement) const {

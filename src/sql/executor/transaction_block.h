@@ -163,7 +163,14 @@ class TransactionBlock {
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
-  void forbid_block(std::string_view statement) const;
+  void forbid_block(std::string_view statement);
+  // After each Execute. A statement that forbids a block commits at once, if it is the first of its
+  // transaction.
+  void end_step_of_pipeline() {
+    if (!std::exchange(has_ended_a_step_, true) && wants_no_block_) [[unlikely]] {
+      commit_if_implicit();
+    }
+  }
 
  private:
   enum class State : uint8_t { none, implicit, implicit_block, explicit_block, failed };
@@ -234,6 +241,8 @@ class TransactionBlock {
 
   State state_ = State::none;
   bool has_queried_ = false;
+  bool has_ended_a_step_ = false;
+  bool wants_no_block_ = false;
   bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.
   bool has_lost_savepoints_ = false;
   bool awaits_witnesses_ = false;

@@ -5,6 +5,7 @@
 
 #include "sql/executor/writes/child_change.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/table_rules.h"
 #include "sql/planner/triggers.h"
@@ -134,6 +135,7 @@ class ForeignKeyPlanner {
 }  // namespace
 
 void plan_foreign_keys(TableWriter& writer, const RowWrites& writes, Planner& planner) {
+  require_index_functions(writer.table(), writes, planner);
   ForeignKeyPlanner(planner).plan(writer, writes);
 }
 

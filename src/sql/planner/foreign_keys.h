@@ -15,6 +15,7 @@ struct RowWrites {
 };
 
 // It has every table that is involved locked whenever the plan runs, and gives each writer its triggers.
+// It also asks for the rights that the indexes of the first table need.
 void plan_foreign_keys(TableWriter& writer, const RowWrites& writes, Planner& planner);
 
 // The lock that UPDATE, or DELETE, takes on a row.

@@ -7,6 +7,7 @@
 #include "sql/expression/casts.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/foreign_keys.h"
 #include "sql/planner/inlined_calls.h"
 #include "sql/planner/table_rules.h"
 #include "sql/types/compare.h"
@@ -146,6 +147,20 @@ IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan
   if (index.predicate.empty()) return {table, index, plan.arena.copy(Expressions(keys)), nullptr};
   return {table, index, plan.arena.copy(Expressions(keys)),
           plan_index_expression(index.predicate, table, plan)};
+}
+
+void require_index_functions(const Table& table, const RowWrites& writes, Planner& planner) {
+  const auto is_updated = [&](uint16_t column) {
+    return std::ranges::count(writes.updated_columns, column) > 0;
+  };
+  for (const ObjectDependency& each : table.dependencies) {
+    const auto* const function = planner.schema().find<StoredFunction>(each.on.id);
+    const auto index = std::ranges::find(table.indexes, each.from.id, &Index::id);
+    if (function == nullptr || index == table.indexes.end()) continue;
+    if (writes.inserts ||
+        std::ranges::any_of(use_index_format(table, *index, planner.plan()).columns(), is_updated))
+      planner.require(*function, Privileges::execute);
+  }
 }
 
 IndexFormat use_index_format(const Table& table, const Index& index, Plan& plan) {

@@ -6,12 +6,17 @@
 
 namespace spillway::sql {
 
+struct RowWrites;
+
 // Folded, over a frame that is just the table's row. Fails with 42P17 unless it is immutable (I4).
 const Expression* plan_index_expression(const std::string& text, const Table& table, Plan& plan);
 
 IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan);
 // The same for an index of the plan's schema. The plan keeps it.
 IndexFormat use_index_format(const Table& table, const Index& index, Plan& plan);
+
+// A write that may make an entry needs the right to execute the functions that compute it.
+void require_index_functions(const Table& table, const RowWrites& writes, Planner& planner);
 
 // pg_dump writes lower(email::text) where the application writes lower(email).
 const Expression& without_relabelling(const Expression& value);

@@ -57,7 +57,7 @@ class FragmentPlanner final : public Variables {
     if (const auto* fetch = statement.as<ast::FetchStmt>();
         fetch != nullptr && session_.cursors.columns_of(fetch->cursor) == nullptr)
       fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", fetch->cursor);
-    if (dynamic == nullptr && fragment_.use != Fragment::Use::cursor &&
+    if (dynamic == nullptr && fragment_.use != Fragment::Use::cursor && !fragment_.is_for_cursor &&
         sole_expression(statement) != nullptr && try_expression(statement, parameters))
       return;
 

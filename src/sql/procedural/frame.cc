@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/executor/key_batch.h"
+#include "sql/executor/operation_list.h"
 #include "sql/executor/operators/tuple_store.h"
 #include "sql/expression/arrays.h"
 
@@ -197,6 +198,20 @@ void Frame::open_cursor(std::string_view name, const Prepared& prepared) {
   session_.cursors.add(name, std::move(run));
 }
 
+std::optional<std::span<const Value>> Frame::fetch_outputs(std::string_view cursor,
+                                                           const FragmentPlan& planned) {
+  Run& run = session_.cursors.get(cursor);
+  reject(!same_columns(run.columns(), planned.plan->command->columns()), "replacing the cursor of a loop");
+  std::optional<std::span<const Value>> outputs;
+  const auto keep = [&](std::span<const Value> row) {
+    outputs = keep_outputs(planned, row);
+    return true;
+  };
+  ConsumerSink sink(keep);
+  run.fetch(1, sink);
+  return outputs;
+}
+
 uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction) {
   const FragmentPlan& planned = prepared.planned;
   const Retained retained = retain_plans();
@@ -244,7 +259,10 @@ std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prep
   execution.borrow_scratch(plan);
   execution.start(chosen, parameters, std::nullopt);
   std::optional<uint64_t> count = 0;
-  if (planned.query != nullptr) {
+  ConsumerSink sink(consume);
+  if (const auto listed = chosen.operations ? chosen.operations->run(execution, sink) : std::nullopt) {
+    count = listed->rows;
+  } else if (planned.query != nullptr) {
     const auto& query = static_cast<const Query&>(*chosen.command);
     const std::span<const Value> row = query.row_in(execution);
     const std::unique_ptr<Rows> rows = query.root().open(execution);
@@ -253,7 +271,6 @@ std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prep
       if (!consume(row)) break;
     }
   } else {
-    ConsumerSink sink(consume);
     count = chosen.command->run(execution, sink).rows;
   }
   session_.block.finish_statement(execution);

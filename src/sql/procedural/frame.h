@@ -77,6 +77,8 @@ class Frame {
   // For a consumer that runs further statements.
   uint64_t run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction);
   void open_cursor(std::string_view name, const Prepared& prepared);
+  // As keep_outputs(), for the next row of a cursor that was opened with that plan.
+  std::optional<std::span<const Value>> fetch_outputs(std::string_view cursor, const FragmentPlan& planned);
 
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);

@@ -1,5 +1,7 @@
 #include "sql/procedural/interpreter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <vector>
 
 #include "sql/executor/operator.h"
@@ -128,8 +130,34 @@ void Interpreter::repeat(const Loop& loop, const Source& source, Flow& flow) {
     frame_.store(planned, frame_.keep_outputs(planned, row));
     return run_round(loop, flow);
   };
+  bool& is_over_write = frame_.session().is_in_loop_over_write;
+  const absl::Cleanup leave = [&, outer = is_over_write] { is_over_write = outer; };
+  is_over_write |= planned.query == nullptr && !planned.plan->writes_as.empty();
   const bool has_rows = frame_.run_loop(prepared, run_for, may_end_transaction_) > 0;
   if (!has_rows) frame_.store_nulls(planned);
+  set_found(has_rows);
+}
+
+void Interpreter::repeat(const Loop& loop, const Loop::OverCursor& control, Flow& flow) {
+  if (may_end_transaction_) return repeat(loop, control.query, flow);  // A cursor would not outlast a COMMIT.
+  const Frame::Prepared prepared = prepare(control.query);
+  const FragmentPlan& planned = prepared.planned;
+  if (planned.query == nullptr) return repeat(loop, control.query, flow);
+  const Frame::Retained retained = frame_.retain_plans();
+  const bool had_name = !frame_[control.cursor].is_null();
+  const std::string name = open_cursor(control.cursor, prepared);
+  Cursors& cursors = frame_.session().cursors;
+  bool has_rows = false;
+  cursors.while_fetching(name, [&] {
+    while (const std::optional<std::span<const Value>> outputs = frame_.fetch_outputs(name, planned)) {
+      has_rows = true;
+      frame_.store(planned, *outputs);
+      if (!run_round(loop, flow)) break;
+    }
+    return Completion();
+  });
+  cursors.close(name);
+  if (!had_name) frame_.lend(control.cursor, Value::null());
   set_found(has_rows);
 }
 
@@ -232,21 +260,28 @@ Interpreter::Flow Interpreter::run(const RunSql& statement) {
 
 Interpreter::Flow Interpreter::run(const OpenCursor& statement) {
   for (const FragmentId argument : statement.arguments) frame_.assign(argument);
-  const Frame::Prepared prepared = prepare(statement.source);
-  const Value given = frame_[statement.cursor];
-  const std::string name =
-      given.is_null()
-          ? fmt::format("<unnamed portal {}>", static_cast<uint64_t>(frame_.session().cursors.mark()) + 1)
-          : std::string(given.bytes());
-  frame_.open_cursor(name, prepared);
-  frame_.set(statement.cursor, Value::of_bytes(name));
+  open_cursor(statement.cursor, prepare(statement.source));
   return {};
+}
+
+std::string Interpreter::open_cursor(VariableId cursor, const Frame::Prepared& prepared) {
+  const Value given = frame_[cursor];
+  std::string name = given.is_null() ? fmt::format("<unnamed portal {}>",
+                                                   static_cast<uint64_t>(frame_.session().cursors.mark()) + 1)
+                                     : std::string(given.bytes());
+  frame_.open_cursor(name, prepared);
+  frame_.set(cursor, Value::of_bytes(name));
+  return name;
 }
 
 Interpreter::Flow Interpreter::run(const EndTransaction& statement) {
   SessionState& session = frame_.session();
   if (!may_end_transaction_ || !session.block.belongs_to_statement())
     fail(SqlState{"2D000"}, "invalid transaction termination");
+  if (session.is_in_loop_over_write) {
+    fail(sqlstate::object_not_in_prerequisite_state,
+         "a transaction cannot end inside a loop over a statement that writes");
+  }
   reject(session.standby != nullptr, "ending the transaction of a procedure on a standby");
   constexpr std::array modes = {"transaction_isolation", "transaction_read_only"};
   const std::array before = {session.settings.show(modes[0]), session.settings.show(modes[1])};

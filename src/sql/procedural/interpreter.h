@@ -46,8 +46,11 @@ class Interpreter {
   void repeat(const Loop& loop, const Loop::Range& range, Flow& flow);
   void repeat(const Loop& loop, const Source& source, Flow& flow);
   void repeat(const Loop& loop, const Loop::Elements& elements, Flow& flow);
+  void repeat(const Loop& loop, const Loop::OverCursor& control, Flow& flow);
   // False if the loop is over.
   bool run_round(const Loop& loop, Flow& flow);
+  // Gives its name.
+  std::string open_cursor(VariableId cursor, const Frame::Prepared& prepared);
   Frame::Prepared prepare(const Source& source);
   std::optional<uint64_t> run_into(const Frame::Prepared& prepared, RunSql::Kind kind);
   void describe_firing(const TriggerFiring& firing);

@@ -74,7 +74,7 @@ Source Parser::query_of(const BoundCursor& cursor, Fragment fragment) {
   return {added};
 }
 
-// After FOR. The loop reads the cursor's query itself, and opens no cursor.
+// After FOR.
 bool Parser::try_cursor_loop(Loop& loop) {
   if (!tokens_.is_at("in", 1) || !tokens_.is_at_name(2) ||
       !(tokens_.is_at("(", 3) || tokens_.is_at("loop", 3)))
@@ -89,8 +89,10 @@ bool Parser::try_cursor_loop(Loop& loop) {
     return false;
   }
   loop.arguments = cursor_arguments(bound->second);
-  loop.control = query_of(
-      bound->second, {.use = Fragment::Use::into, .targets = {{declare(std::move(row), {TypeId::record})}}});
+  const VariableId record = declare(std::move(row), {TypeId::record});
+  loop.control = Loop::OverCursor{
+      bound->first,
+      query_of(bound->second, {.use = Fragment::Use::into, .targets = {{record}}, .is_for_cursor = true})};
   return true;
 }
 

@@ -66,6 +66,7 @@ struct Fragment {
   std::vector<Target> targets = {};
   int32_t names = Name::none;
   bool is_unconditional = false;  // No condition or loop encloses it.
+  bool is_for_cursor = false;     // So it must be planned as a query, even if it is one expression.
 };
 
 // A statement as it is written, or EXECUTE.
@@ -125,9 +126,13 @@ struct Loop {
   struct Elements {
     FragmentId array;
   };
+  struct OverCursor {
+    VariableId cursor;
+    Source query;
+  };
 
   LabelId label{};
-  std::variant<While, Range, Source, Elements> control = {};
+  std::variant<While, Range, Source, Elements, OverCursor> control = {};
   std::vector<FragmentId> arguments = {};  // For a loop over a cursor. They assign to its parameters.
   Steps steps;
 };

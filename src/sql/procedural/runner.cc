@@ -66,6 +66,11 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
     fail(sqlstate::feature_not_supported, "trigger functions can only be called as triggers");
   const absl::Cleanup leave = [this, outer = trigger_depth_] { trigger_depth_ = outer; };
   if (function.returns_trigger) ++trigger_depth_;
+  // Only the block that fills a materialized view may write it, and no function that its query calls.
+  const absl::Cleanup go_on_filling = [this, view = session_.refreshed_view] {
+    session_.refreshed_view = view;
+  };
+  if (function.id != ObjectId{}) session_.refreshed_view = {};
   Execution* const caller = invocation.caller;
   const TransactionBlock::Nesting nesting(session_.block, caller == nullptr ? nullptr : &caller->plan());
   if (function.id != ObjectId{} && !function.returns_trigger)

@@ -219,7 +219,8 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
       charge_fetch_to(plan);
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(plan, state_->client);
-        return activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));
+        activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));
+        return state_->block.end_step_of_pipeline();
       }
       if (run.bound_plan() == nullptr && !plan.writes_as.empty())
         state_->block.portals().add(*portal.member_);
@@ -230,6 +231,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
     const uint64_t rows = run.fetched() - before;
     if (max_rows > 0 && rows == max_rows) completion.reset();
     activity.end_statement(statement.plan().fingerprint, rows, is_first_part);
+    state_->block.end_step_of_pipeline();
   });
 }
 
@@ -260,6 +262,7 @@ Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void
     }
     completion = run.run_fetched(plan, parameters, state_->client);
     state_->activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
+    state_->block.end_step_of_pipeline();
   });
 }
 

@@ -106,9 +106,32 @@ const Expression* NodeBinder::call_any_function(const ast::FunctionCall& call, E
   }
   reject(!call.is_positional() && has_builtins && is_postgres_function(name),
          "a named or VARIADIC argument of a built-in function");
+  if (call.is_positional() && arguments.size() == 1 && of_system.empty() &&
+      !(has_builtins && (is_postgres_function(name) || !routines_named(name).empty()))) {
+    if (const Expression* converted = call_type(call, arguments.front())) return converted;
+  }
   if (!call.is_positional() || (!has_builtins && of_system.empty()))
     no_such_routine(ExpressionKind::function, name, arguments);
   return of_system.empty() ? call_function(name, arguments) : call_routine(name, of_system, arguments);
+}
+
+// As in mood('sad'). Null unless the name is a type's, and the cast needs no function of its own.
+const Expression* NodeBinder::call_type(const ast::FunctionCall& call, const Expression* argument) {
+  NamedType named;
+  try {
+    named = scope_.type({.name = call.name});
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::undefined_object && error.state != sqlstate::feature_not_supported) throw;
+    return nullptr;
+  }
+  const auto [type, domain] = named;
+  const bool is_plain = argument->type.is(unknown) || argument->type.unmodified() == type.unmodified() ||
+                        category_of(argument->type) == TypeCategory::string ||
+                        category_of(type) == TypeCategory::string;
+  if (!is_plain || type.is(record)) return nullptr;
+  reject(call.is_in_stored_text, "a type's name as a function in a stored expression");
+  const Expression* value = cast_explicitly(argument, type);
+  return with_domain(domain == 0 ? value : scope_.constrain(value, domain), domain, arena_);
 }
 
 // A whole row that becomes JSON at once need not be packed first.

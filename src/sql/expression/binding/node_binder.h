@@ -62,6 +62,7 @@ class NodeBinder {
   Operands bind_arguments(std::string_view function, ast::Exprs list);
   const Expression* call_any_function(const ast::FunctionCall& call, Expressions arguments);
   const Expression* call_function(std::string_view name, Expressions arguments);
+  const Expression* call_type(const ast::FunctionCall& call, const Expression* argument);
   const Expression* call_unlisted_function(std::string_view name, Expressions arguments);
   const Expression* call_routine(std::string_view name, std::span<const Routine> candidates,
                                  Expressions arguments);
