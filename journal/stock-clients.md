@@ -35,6 +35,7 @@ it and against PostgreSQL 15, and the lists of failures compared. None of their 
 |---|---|---|---|
 | GORM 1.31 on pgx 5.14, without the tests of other databases | 389 of 390 | The same 389 | Nothing |
 | pgx 5.14: queries, transactions, batches, COPY and all its codecs | 478 | 422 | Nearly all were types that we refuse by name: ranges, geometry, bits, xml and tsvector |
+| Django 5.2: 41 suites on queries, schemas, migrations and locks | All 41 | 30 suites whole | No query gave other rows. Three suites could not make their tables. Most refusals were for collations, DEFERRABLE unique constraints, `date_trunc` of a time, and options of EXPLAIN. Six tests could not read an index's operator class back from the catalog |
 
 Hibernate 6 or later could not be had as a package. So 59 statements were written after the SQL in the source of its PostgreSQL dialect, and compared
 in the same way. Those of its default mappings, locks, schema updates and bulk changes agreed. It needs what we lack for `@Lob` (large objects), `OffsetTime`,
@@ -42,4 +43,4 @@ named enums (CREATE CAST), jsonpath and row security.
 
 Both searches showed gaps that no client's start-up does. A whole row from the nullable side of an outer join was refused, which is how `json_agg(entry)` nests
 children. `tstzrange` gave 42883, which blames the user. And asking for every function in PostgreSQL's `pg_proc` listed everyday ones that were missing, such as `date_bin`,
-`width_bucket`, OVERLAPS, `make_timestamp` and `inet_client_addr`.
+`width_bucket`, OVERLAPS, `make_timestamp` and `inet_client_addr`. Reading the code for collations then showed a wrong answer: `upper(x COLLATE "C")` still went by Unicode.

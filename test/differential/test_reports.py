@@ -116,6 +116,8 @@ def test_buckets_periods_and_their_kin(twins, seed):
         "({timestamptz}, {interval}) OVERLAPS ({timestamp}::date, {timestamptz})",
         "age({timestamp}) = age(current_date, timestamp '2026-03-30')", "age({timestamptz}) = age(current_date, timestamptz '2026-03-30')",
         "justify_hours({interval})::text", "justify_days({interval})::text", "justify_interval({interval})::text",
+        *(f"date_trunc('{unit}', {{interval}} * 7.3)::text, date_trunc('{unit}', {{time}})"
+          for unit in "second hour day quarter year".split()),
         "make_time({int}, {int}, {float8})", "make_timestamp(2026, {small}, {small}, {int}, {small}, {float8})",
         "make_timestamptz(2026, 3, 29, {small}, 30, 0)", "make_timestamptz(2026, {small}, 8, {small}, 30, 0, 'America/New_York')",
         "overlay({text} PLACING {text} FROM {int})", "overlay({text} PLACING {text} FROM {int} FOR {int})",

@@ -35,6 +35,8 @@ ExplainOptions options_of(const ast::ExplainStmt& statement) {
       options.shows_pages = is_on(option);
     } else if (option.name == "summary") {
       options.shows_summary = is_on(option);
+    } else if (option.name == "verbose" || option.name == "costs") {
+      is_on(option);  // Tools ask for these by default. There is nothing more to show.
     } else if (option.name == "format" ? option.value != "text" : is_on(option)) {
       unsupported(fmt::format("the EXPLAIN option {}", option.name));
     }

@@ -82,3 +82,8 @@ CREATE TABLE g (a int UNIQUE DEFERRABLE) -- 0A000
 CREATE UNLOGGED TABLE unlogged (a int)
 CREATE INDEX ON t (a) WHERE a > 0
 CREATE INDEX ON t ((a + 1))
+CREATE TABLE spelled_out (a text COLLATE pg_catalog."default" NOT NULL, PRIMARY KEY (a) USING INDEX TABLESPACE pg_default) USING heap TABLESPACE pg_default
+CREATE INDEX ON spelled_out USING btree (a COLLATE pg_catalog."default" ASC NULLS LAST) TABLESPACE pg_default
+ALTER TABLE spelled_out ALTER a TYPE varchar(9) COLLATE "default"
+SELECT indexdef FROM pg_indexes WHERE tablename = 'spelled_out'
+CREATE TABLE collated (a text COLLATE "POSIX") -- 0A000

@@ -80,6 +80,7 @@ SELECT translate('école', 'éle', 'EL'), ascii('é'), chr(8364), to_hex(-1), in
 SELECT convert_to('€é', 'WIN1252'), convert_from('\xe9', 'LATIN1')
 SELECT convert_to('€', 'LATIN1')
 SELECT 'ÉCOLE' ILIKE 'école', upper('müller ß ǆ'), lower('İΣ'), 'É' ~* 'é', 'é' ~ '^\w$', 'é' ~ '[[:upper:]]'
+SELECT upper('é' COLLATE "C"), upper('é'), lower('É' || 'È' COLLATE "POSIX"), 'É' ILIKE 'é' COLLATE "C", 'É' COLLATE "C" ILIKE upper('é'), 'é' COLLATE "C" ~ '\w', upper(left('éé', length('a' COLLATE "C"))), upper('é' COLLATE "C" COLLATE "default")
 SELECT regexp_replace('a1b22', '\d+', '<\&>', 'g'), regexp_replace('abc', 'x*', '-', 'g'), regexp_replace('Ab', '(a)(x)?', '\2\1\\', 'i'), substring('foobar' from 'o+(b.)'), substring('ab' from 'a|ab')
 SELECT regexp_match('a=1', '(\w)=(\d)(x)?'), regexp_match('a', 'b'), regexp_split_to_array(' a  b', '\s+'), regexp_split_to_array('abc', ''), substring('<a><b>' from '<.*?>')
 SELECT 'abc' SIMILAR TO '%(b|d)%', 'abc' NOT SIMILAR TO 'a', 'a.c' SIMILAR TO 'a.[a-c]', 'a%' SIMILAR TO 'a!%' ESCAPE '!'

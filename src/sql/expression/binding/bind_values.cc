@@ -25,6 +25,10 @@ Value byte_of_name(std::string_view whole, int64_t position) {
   return Value::of_bytes(byte.empty() || (byte[0] & 0x80) == 0 ? byte : "?");
 }
 
+bool is_collatable(Type type) {
+  return type.is(unknown) || category_of(type.element()) == TypeCategory::string;
+}
+
 }  // namespace
 
 using enum ExpressionKind;
@@ -45,7 +49,13 @@ const Expression* Binder::bind(const ast::Expr& node, Scope& scope) {
 }
 
 const Expression* NodeBinder::bind(const ast::Expr& node) {
-  return node.visit([this](const auto& content) { return bind(content); });
+  const bool had_c_collation = binder_.has_c_collation();
+  binder_.set_has_c_collation(false);
+  const Expression* bound = node.visit([this](const auto& content) { return bind(content); });
+  // A text passes the collation of its operands on, as in upper(a COLLATE "C" || b).
+  binder_.set_has_c_collation(had_c_collation || (binder_.has_c_collation() && bound->subquery == nullptr &&
+                                                  is_collatable(bound->type)));
+  return bound;
 }
 
 NodeBinder::Operands NodeBinder::bind_all(ast::Exprs list) {
@@ -195,11 +205,12 @@ const Expression* NodeBinder::bind(const ast::ArrayExpr& array, std::optional<Ty
 
 const Expression* NodeBinder::bind(const ast::Collate& clause) {
   const Expression* operand = bind(*clause.operand);
-  if (!operand->type.is(unknown) && category_of(operand->type.element()) != TypeCategory::string) {
+  if (!is_collatable(operand->type)) {
     fail(sqlstate::datatype_mismatch, "collations are not supported by type {}", to_string(operand->type));
   }
   const std::string_view name = builtin_name(clause.collation);
   if (name != "C" && name != "POSIX" && name != "default") unsupported(fmt::format("collation \"{}\"", name));
+  binder_.set_has_c_collation(name != "default");
   return operand;
 }
 

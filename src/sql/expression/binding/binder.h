@@ -112,6 +112,9 @@ class Binder {
   // Those of the database whose rows the expressions are for. An index depends on them.
   void set_case_rules(CaseRules rules) { case_rules_ = rules; }
   CaseRules case_rules() const { return case_rules_; }
+  // Whether an operand of the node that is being bound says COLLATE "C", whose only letters are ASCII's.
+  bool has_c_collation() const { return has_c_collation_; }
+  void set_has_c_collation(bool has) { has_c_collation_ = has; }
   // See TimeContext::is_stored_text.
   void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
 
@@ -133,6 +136,7 @@ class Binder {
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
   bool reads_stored_text_ = false;
+  bool has_c_collation_ = false;
   CaseRules case_rules_ = CaseRules::ascii;
 };
 

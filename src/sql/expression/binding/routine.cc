@@ -215,10 +215,10 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
   for (const Expression* argument : arguments) {
     passed.push_back(pass_as(argument, routine.parameters[passed.size()], binder));
   }
-  const Evaluator evaluator =
-      binder.case_rules() == CaseRules::unicode && routine.unicode_evaluator != nullptr
-          ? routine.unicode_evaluator
-          : routine.evaluator;
+  const Evaluator evaluator = binder.case_rules() == CaseRules::unicode && !binder.has_c_collation() &&
+                                      routine.unicode_evaluator != nullptr
+                                  ? routine.unicode_evaluator
+                                  : routine.evaluator;
   if (routine.evaluator != nullptr && routine.generator != nullptr) {
     const Expression* whole = make_node({.kind = kind,
                                          .stability = routine.stability,

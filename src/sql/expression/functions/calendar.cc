@@ -63,6 +63,15 @@ int64_t truncate_in_zone(std::string_view unit_name, int64_t moment, std::string
   return truncate_in(TimeZone::named_in_query(zone), unit_name, moment);
 }
 
+Interval truncate_interval(std::string_view unit_name, Interval interval) {
+  const TimeUnit unit = unit_named(unit_name);
+  reject(unit == week, "unit \"week\" for type interval");
+  if (unit < TimeUnit::day)
+    return {interval.micros - interval.micros % micros_in(unit), interval.days, interval.months};
+  if (unit == TimeUnit::day) return {0, interval.days, interval.months};
+  return {.months = static_cast<int32_t>(interval.months - interval.months % months_in(unit))};
+}
+
 Numeric clock_field(TimeUnit unit, int64_t micros) {
   if (unit == hour) return {micros / micros_per_hour};
   if (unit == minute) return {micros % micros_per_hour / micros_per_minute};
@@ -164,7 +173,7 @@ Routines calendar_routines() {
       {"date_trunc", {text, timestamp}, timestamp, strict<truncate<timestamp>>},
       {"date_trunc", {text, timestamp_tz}, timestamp_tz, strict<truncate<timestamp_tz>>, stable},
       {"date_trunc", {text, timestamp_tz, text}, timestamp_tz, strict<truncate_in_zone>, stable},
-      {"date_trunc", {text, TypeId::interval}, TypeId::interval, nullptr},
+      {"date_trunc", {text, TypeId::interval}, TypeId::interval, strict<truncate_interval>},
       {"extract", {text, TypeId::date}, numeric, strict<date_field>},
       {"extract", {text, timestamp}, numeric, strict<timestamp_field>},
       {"extract", {text, timestamp_tz}, numeric, strict<timestamp_field>, stable},

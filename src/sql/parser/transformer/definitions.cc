@@ -8,6 +8,18 @@
 namespace spillway::sql {
 namespace {
 
+bool is_default_collation(RawNodes name) {
+  const auto part = [&](size_t position) { return std::string_view(name[position]->string->sval); };
+  return name.empty() ||
+         (part(name.size() - 1) == "default" && (name.size() == 1 || part(0) == "pg_catalog"));
+}
+
+void require_default_collation(const PgQuery__ColumnDef& column) {
+  const PgQuery__CollateClause* clause = column.coll_clause;
+  reject(clause != nullptr && !is_default_collation(nodes(clause->collname, clause->n_collname)),
+         "COLLATE on a column");
+}
+
 ast::ConstraintDef::Kind kind_of(PgQuery__ConstrType type) {
   switch (type) {
     case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
@@ -44,7 +56,8 @@ ast::CreateTableStmt Transformer::create_table(const PgQuery__CreateStmt& raw) {
   reject(raw.n_inh_relations > 0 && raw.partbound == nullptr, "inheritance");
   reject(raw.partspec != nullptr && raw.partbound != nullptr, "a partition that is itself partitioned");
   reject(raw.of_typename != nullptr, "a typed table");
-  reject(is_given(raw.tablespacename) || is_given(raw.access_method), "TABLESPACE or USING");
+  reject(is_other_than(raw.tablespacename, "pg_default") || is_other_than(raw.access_method, "heap"),
+         "TABLESPACE or USING");
   const auto element = [&](const RawNode& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
       return make<ast::TableElement>(constraint(*node.constraint));
@@ -75,7 +88,8 @@ ast::PartitionKeyDef Transformer::partition_key(const PgQuery__PartitionSpec& ra
     fail(sqlstate::invalid_parameter_value, R"(unrecognized partitioning strategy "{}")", strategy);
   const auto column = [&](const RawNode& node) {
     const PgQuery__PartitionElem& element = *node.partition_elem;
-    reject(element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0,
+    reject(element.expr != nullptr || !is_default_collation(nodes(element.collation, element.n_collation)) ||
+               element.n_opclass > 0,
            "an expression, a collation or an operator class in a partition key");
     return text(element.name);
   };
@@ -93,7 +107,7 @@ ast::PartitionClause Transformer::partition_clause(const PgQuery__RangeVar& rela
 }
 
 ast::ColumnDef Transformer::column_definition(const PgQuery__ColumnDef& raw) {
-  reject(raw.coll_clause != nullptr, "COLLATE on a column");
+  require_default_collation(raw);
   reject(is_given(raw.compression) || raw.n_fdwoptions > 0, "COMPRESSION or OPTIONS on a column");
   return with_clauses(
       {text(raw.colname), raw.type_name == nullptr ? ast::TypeName() : type_name(*raw.type_name)},
@@ -146,7 +160,7 @@ ast::ConstraintDef Transformer::constraint(const PgQuery__Constraint& raw, std::
   const bool refers = kind == ast::ConstraintDef::Kind::foreign_key;
   reject(raw.deferrable && !refers, "DEFERRABLE on anything but a foreign key");
   reject(raw.is_no_inherit, "NO INHERIT");
-  reject(is_given(raw.indexspace), "TABLESPACE");
+  reject(is_other_than(raw.indexspace, "pg_default"), "TABLESPACE");
   return {
       .kind = kind,
       .name = text(raw.conname),
@@ -174,10 +188,10 @@ ast::Expr Transformer::index_key(const PgQuery__IndexElem& element) {
 }
 
 ast::CreateIndexStmt Transformer::create_index(const PgQuery__IndexStmt& raw) {
-  reject(is_given(raw.table_space), "TABLESPACE");
+  reject(is_other_than(raw.table_space, "pg_default"), "TABLESPACE");
   const auto item = [&](const RawNode& node) {
     const PgQuery__IndexElem& element = *node.index_elem;
-    reject(element.n_collation > 0 || element.n_opclassopts > 0,
+    reject(!is_default_collation(nodes(element.collation, element.n_collation)) || element.n_opclassopts > 0,
            "a collation, or options of an operator class, in an index");
     return ast::IndexItem{
         index_key(element),
@@ -249,7 +263,7 @@ ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command
       return make<AlterAction>(ast::ValidateConstraint{name});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType: {
       const PgQuery__ColumnDef& wanted = *command.def->column_def;
-      reject(wanted.coll_clause != nullptr, "COLLATE on a column");
+      require_default_collation(wanted);
       return make<AlterAction>(
           ast::SetColumnType{name, type_name(*wanted.type_name), child(wanted.raw_default)});
     }

@@ -243,7 +243,8 @@ ast::CreateViewStmt Transformer::create_view(const PgQuery__ViewStmt& raw) {
 ast::CreateTableAsStmt Transformer::create_table_as(const PgQuery__IntoClause& into, const RawNode& query,
                                                     bool if_not_exists) {
   reject(query.node_case != PG_QUERY__NODE__NODE_SELECT_STMT, "CREATE TABLE AS EXECUTE");
-  reject(is_given(into.table_space_name) || is_given(into.access_method), "TABLESPACE or USING");
+  reject(is_other_than(into.table_space_name, "pg_default") || is_other_than(into.access_method, "heap"),
+         "TABLESPACE or USING");
   return {new_relation_name(*into.rel),
           identifiers(nodes(into.col_names, into.n_col_names)),
           options(nodes(into.options, into.n_options)),

@@ -25,6 +25,10 @@ RawNodes items_of(const RawNode& list);
 std::string_view string_of(const RawNode& node);
 // protobuf-c gives absent text as an empty string.
 inline bool is_given(const char* text) { return text != nullptr && *text != '\0'; }
+// Tools spell out defaults, such as TABLESPACE pg_default.
+inline bool is_other_than(const char* text, std::string_view usual) {
+  return is_given(text) && text != usual;
+}
 // The name of the node's message, such as "CreateTrigStmt".
 std::string_view kind_name(const RawNode& node);
 
