@@ -110,6 +110,7 @@ class Queries:
             return self.pick(f"{row} IN {pairs}", f"{row} IN {pairs}", f"{row} NOT IN {pairs}", f"({row} IN {pairs}) IS NULL",
                              f"{row} {self.comparison()} ({pair} ORDER BY 1, 2 LIMIT 1)")
         return self.pick(exists, exists, f"NOT {exists}", f"({exists} OR {self.simple_test(aliases)})",
+                         f"({self.known_test()} OR {self.pick('', 'NOT')} {self.pick(exists, f'{self.column(aliases)} {member}')})",
                          *[f"{self.column(aliases)} {member}"] * 2, f"{self.column(aliases)} NOT {member}")
 
     def relation(self, depth):

@@ -53,6 +53,7 @@ void Execution::start_helping(const Execution& owner, ScanShare& share) {
   own_->frame = owner.scratch_->frame;
   scratch_ = own_.get();
   time_ = owner.time_;
+  cache_.borrow_results_of(owner.cache_);
   scan_share_ = &share;
 }
 

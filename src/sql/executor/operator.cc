@@ -15,12 +15,13 @@ size_t deepest_of(std::span<const OperatorPointer> operators) {
 }
 
 // A stable function may ask the session, except for those on times, which only read the TimeContext.
-bool is_parallel_safe(const Expression* expression) {
+bool is_parallel_safe(const Expression* expression, Execution& owner) {
   const auto is_time = [](const Expression* node) {
     return category_of(node->type.element()) == TypeCategory::date_time;
   };
   const auto is_safe = [&](const Expression& node) {
-    if (node.subquery != nullptr || node.external != nullptr || !is_parallel_safe(node.element)) return false;
+    if (node.subquery != nullptr) return node.arguments.empty() && owner.cache().has_result(node.subquery);
+    if (node.external != nullptr || !is_parallel_safe(node.element, owner)) return false;
     if (node.stability != Stability::stable) return node.stability == Stability::immutable;
     return is_time(&node) || std::ranges::any_of(node.arguments, is_time);
   };
@@ -30,9 +31,9 @@ bool is_parallel_safe(const Expression* expression) {
   return are_all_safe;
 }
 
-bool is_parallel_safe(std::span<const Assignment> assignments) {
+bool is_parallel_safe(std::span<const Assignment> assignments, Execution& owner) {
   return std::ranges::all_of(assignments,
-                             [](const Assignment& each) { return is_parallel_safe(each.value); });
+                             [&](const Assignment& each) { return is_parallel_safe(each.value, owner); });
 }
 
 void check_depth(const Operator& root) {

@@ -52,8 +52,11 @@ class Operator {
   // The most operators on a path down from this one.
   virtual size_t depth() const = 0;
   // Whether helpers may each run a copy of it, over their shares of one scan (operators/scan_helpers.h). Then
-  // each of its rows comes from one row of one Scan, by expressions that are parallel safe.
-  virtual bool is_parallel_safe() const { return false; }
+  // each of its rows comes from one row of one Scan, by expressions that are parallel safe and by hash
+  // tables that the owner has built by now.
+  virtual bool is_parallel_safe(Execution& /*owner*/) const { return false; }
+  // Whether they may start it any number of times, since it only reads such a table.
+  virtual bool is_shared_lookup(Execution& /*owner*/) const { return false; }
   // As Command::flatten(), for an operator that gives one row at most.
   virtual bool flatten(OperationList& /*list*/) const { return false; }
 
@@ -70,9 +73,10 @@ struct Assignment {
   const Expression* value;
 };
 
-// Whether any task may evaluate it, any number of times, while the session waits. Null is safe.
-bool is_parallel_safe(const Expression* expression);
-bool is_parallel_safe(std::span<const Assignment> assignments);
+// Whether any task may evaluate it, any number of times, while the session waits. Null is safe, and so is
+// a subquery whose result the owner already has.
+bool is_parallel_safe(const Expression* expression, Execution& owner);
+bool is_parallel_safe(std::span<const Assignment> assignments, Execution& owner);
 
 // Evaluates expressions for one operator. Results hold until reset().
 class Evaluation {

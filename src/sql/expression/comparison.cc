@@ -101,9 +101,13 @@ Value search_sorted(const Expression& node, Value left, Array array) {
   const bool deciding = node.kind == any;
   if (array.size() == 0) return Value::of_bool(!deciding);
   if (left.is_null()) return left;
+  const Type type = node.argument(0).type;
+  const bool are_integers = is_ordered_as_integer(type);
   for (size_t begin = 0, end = array.size(); begin < end;) {
     const size_t middle = (begin + end) / 2;
-    const int order = compare(node.argument(0).type, left, array[middle]);
+    const Value right = array[middle];
+    const std::strong_ordering order = are_integers && !right.is_null() ? left.integer() <=> right.integer()
+                                                                        : compare(type, left, right) <=> 0;
     if (order == 0) return Value::of_bool(deciding);
     if (order < 0) {
       end = middle;

@@ -78,6 +78,10 @@ class StatementCache {
     arena_.reset();
   }
 
+  bool has_result(const void* owner) const { return results_.contains(owner); }
+  // The other must outlast all use of them.
+  void borrow_results_of(const StatementCache& other) { results_ = other.results_; }
+
   // Calls `compute` only if there is no result for `owner` yet.
   Value once(const void* owner, absl::FunctionRef<Value()> compute) {
     if (const auto found = results_.find(owner); found != results_.end()) return found->second;

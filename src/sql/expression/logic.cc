@@ -95,4 +95,10 @@ const Expression* make_coalesce(Type type, Expressions choices, Arena& arena) {
                    choices, arena);
 }
 
+const Expression* make_only_if(const Expression* condition, const Expression* value, Arena& arena) {
+  if (condition == nullptr) return value;
+  return make_case(value->type,
+                   std::array{condition, value, make_constant(value->type, Value::null(), arena)}, arena);
+}
+
 }  // namespace spillway::sql

@@ -16,6 +16,8 @@ const Expression* make_null_test(ExpressionKind kind, const Expression* operand,
 const Expression* make_truth_test(bool truth, const Expression* condition, Arena& arena);
 
 const Expression* make_case(Type type, Expressions branches, Arena& arena);
+// NULL unless the condition holds, which a null one always does.
+const Expression* make_only_if(const Expression* condition, const Expression* value, Arena& arena);
 const Expression* make_coalesce(Type type, Expressions choices, Arena& arena);
 
 }  // namespace spillway::sql

@@ -27,12 +27,21 @@ std::vector<std::string> list_keywords() {
   return words;
 }
 
+// It takes far less time than starting the scanner, and most names fail it.
+bool has_token(const std::string& word) {
+  const std::string name = absl::AsciiStrToUpper(word);
+  return std::ranges::any_of(std::array{name, name + "_P"}, [](const std::string& token) {
+    return protobuf_c_enum_descriptor_get_value_by_name(&pg_query__token__descriptor, token.c_str()) !=
+           nullptr;
+  });
+}
+
 }  // namespace
 
 KeywordCategory keyword_category(const std::string& word) {
   static_assert(static_cast<int>(KeywordCategory::reserved) == PG_QUERY__KEYWORD_KIND__RESERVED_KEYWORD);
   constexpr size_t longest_keyword = 20;
-  if (word.size() > longest_keyword) return KeywordCategory::none;
+  if (word.size() > longest_keyword || !has_token(word)) return KeywordCategory::none;
   const PgQueryScanResult result = pg_query_scan(word.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
   Arena arena;

@@ -13,6 +13,7 @@
 #include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/simplified_conditions.h"
+#include "sql/types/compare.h"
 
 namespace spillway::sql {
 namespace {
@@ -26,13 +27,34 @@ std::vector<bool> used_columns(const TableSlots& slots, const Planner& planner) 
   return used;
 }
 
+// Those that have one value in all rows of a partial index.
+std::vector<EntryReader::FixedColumn> columns_fixed_by(const Expression* predicate) {
+  using enum ExpressionKind;
+  std::vector<EntryReader::FixedColumn> fixed;
+  const auto fix = [&](const Expression& tested, Value value) {
+    if (tested.kind == column && !tested.type.is(TypeId::record)) fixed.push_back({tested.index, value});
+  };
+  for (const Expression* test : predicate == nullptr ? Conditions() : conjuncts_of(*predicate)) {
+    fix(*test, Value::of_bool(true));
+    if (test->kind == logical_not) fix(test->argument(0), Value::of_bool(false));
+    if (test->kind == is_null) fix(test->argument(0), Value::null());
+    if (test->kind != comparison || test->comparison != Comparison::equal) continue;
+    const Expression& value = test->argument(1);
+    // Equal values of other types may still differ, as 1.0 and 1.00 do.
+    if (value.kind == constant && (is_ordered_as_integer(value.type) || value.type.is(TypeId::text)))
+      fix(test->argument(0), value.constant);
+  }
+  return fixed;
+}
+
 // A lookup by a unique key, which a write is likely to follow, still checks the entry against its row.
 std::optional<EntryReader> reader_of_entries(const TableSlots& slots, const AccessPath& path,
                                              const Planner& planner) {
   if (path.index == nullptr || path.index->is_primary() || path.has_unique_keys() ||
       planner.is_used(slots.key()))
     return std::nullopt;
-  return EntryReader::of(*slots.table, *path.index, used_columns(slots, planner));
+  return EntryReader::of(*slots.table, *path.index, used_columns(slots, planner),
+                         columns_fixed_by(planner.plan().format_of(*slots.table, *path.index).predicate()));
 }
 
 class PathChooser {
@@ -122,7 +144,8 @@ class PathChooser {
 
   void simplify_conditions() {
     for (const Expression* condition : request_.conditions) {
-      const Expression* simple = simplified_condition(*condition, planner_, &slots_);
+      const Expression* simple =
+          with_literals_of_indexes(*simplified_condition(*condition, planner_, &slots_), table_, planner_);
       // The ranges of a list can be merged.
       if (request_.is_limited() && !request_.order.empty()) simple = as_list_test(*simple, planner_.arena());
       if (simple->kind == ExpressionKind::constant) {
@@ -132,7 +155,8 @@ class PathChooser {
       }
     }
     for (const OrderKey& key : request_.order)
-      simplified_order_.emplace_back(key).value = simplified_key(*key.value, planner_);
+      simplified_order_.emplace_back(key).value =
+          with_literals_of_indexes(*simplified_key(*key.value, planner_), table_, planner_);
     if (std::ranges::equal(simplified_, request_.conditions) && same_order(simplified_order_, request_.order))
       return;
     const Expressions as_written = std::exchange(request_.conditions, simplified_);
@@ -158,7 +182,9 @@ class PathChooser {
     double total = 0;
     for (const AccessPath& one : path.alternatives) total += cost::subquery_start + cost_of_all_rows(one);
     if (!path.alternatives.empty()) return total;
-    double per_row = fetches_rows(path) ? cost::fetched_row : cost::scanned_row;
+    double per_row = !fetches_rows(path)        ? cost::scanned_row
+                     : fetches_neighbours(path) ? cost::neighbouring_row
+                                                : cost::fetched_row;
     for (const Expression* condition : path.remaining) {
       sql::visit(*condition, [&](const Expression& node) {
         if (node.kind == ExpressionKind::subquery && node.depends_on.columns)
@@ -169,6 +195,13 @@ class PathChooser {
     const bool is_whole = path.searched.empty() && (path.index == nullptr || path.index->predicate.empty());
     return (is_whole ? cost::whole_table : 0) + std::max(1.0, count_ranges(path.search)) * cost::descent +
            entries_read(path) * per_row;
+  }
+
+  bool fetches_neighbours(const AccessPath& path) {
+    constexpr double least_rows = 1000;  // The first batches of a scan are fetched by key.
+    const IndexColumn& leading = path.index->columns.front();
+    return !leading.is_computed() && path.search.equal.empty() && path.search.ranged &&
+           entries_read(path) > least_rows && estimator_.rises_with_key(table_, leading.column);
   }
 
   double count_ranges(const KeySearch& search) {

@@ -6,6 +6,7 @@
 #include "io/tasks/task.h"
 #include "sql/executor/explanation.h"
 #include "sql/expression/casts.h"
+#include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 
@@ -35,10 +36,13 @@ class OpaqueQuery final : public BoundQuery {
       : BoundQuery(planner),
         root_(std::move(query.root)),
         estimate_(std::move(query.estimate)),
-        entries_(std::move(query.entries)) {
+        entries_(std::move(query.entries)),
+        is_single_row_(query.is_single_row) {
     first = query.first;
     columns = std::move(query.columns);
   }
+
+  bool is_unique_by(absl::FunctionRef<bool(Slot)> /*is_fixed*/) const override { return is_single_row_; }
 
  private:
   Estimate estimate_accepted(const RowRequest& /*request*/) override {
@@ -51,6 +55,7 @@ class OpaqueQuery final : public BoundQuery {
   const std::shared_ptr<const Operator> root_;
   const std::function<Estimate()> estimate_;
   const LookaheadTargets entries_;
+  const bool is_single_row_;
 };
 
 class ProjectedQuery final : public BoundQuery {
@@ -64,6 +69,14 @@ class ProjectedQuery final : public BoundQuery {
 
   std::optional<double> distinct_values(size_t position) override {
     return input_->distinct_values(position);
+  }
+
+  void drop_unused_outputs() override {
+    for (auto& [slot, value] : outputs_) {
+      if (!planner_.is_used(slot)) value = make_constant(value->type, Value::null(), planner_.arena());
+      planner_.mark_used(*value);
+    }
+    input_->drop_unused_outputs();
   }
 
  private:
@@ -96,7 +109,7 @@ class ProjectedQuery final : public BoundQuery {
   }
 
   const BoundPointer input_;
-  const std::vector<Assignment> outputs_;
+  std::vector<Assignment> outputs_;
 };
 
 bool is_infallible_step(const Expression& node) {
@@ -141,12 +154,27 @@ const Expression* BoundQuery::in_terms_of(const Expression& value,
   return is_whole ? result : nullptr;
 }
 
+const Expression* BoundQuery::bound_on_rank(const Expression& condition) const {
+  using enum Comparison;
+  if (condition.kind != ExpressionKind::comparison) return nullptr;
+  const size_t side = condition.argument(0).kind == ExpressionKind::column ? 0 : 1;
+  const Comparison comparison = side == 0 ? condition.comparison : mirrored(condition.comparison);
+  const Expression* rank = condition.arguments[side];
+  const Expression* last = condition.arguments[1 - side];
+  if ((comparison != less && comparison != less_or_equal && comparison != equal) ||
+      rank->kind != ExpressionKind::column || !holds(rank->index) || !is_integer(last->type) ||
+      !last->depends_on.same_for_all_rows() || !ranks_rows(rank->index - first))
+    return nullptr;
+  return make_comparison(less_or_equal, rank, last, planner_.arena());
+}
+
 BoundQuery::Division BoundQuery::divide(const RowRequest& request) {
   Division division;
   for (const Expression* condition : request.conditions) {
     (accepts(*condition) ? division.accepted : division.others).push_back(condition);
-    if (division.limit.count == nullptr) division.limit.count = last_row_passing(*condition);
+    if (division.rank_bound == nullptr) division.rank_bound = bound_on_rank(*condition);
   }
+  if (division.rank_bound != nullptr) division.limit.count = division.rank_bound->arguments[1];
   return division;
 }
 
@@ -178,14 +206,16 @@ Joined BoundQuery::plan(const RowRequest& request) {
   const Division division = divide(request);
   const RowRequest inner = division.inner(request);
   Joined rows = plan_accepted(inner);
-  rows.root = with_filter(with_limit(std::move(rows.root), division.limit), planner_.all_of(division.others));
+  rows.root = with_filter(with_end_unless(std::move(rows.root), division.rank_bound),
+                          planner_.all_of(division.others));
   return rows;
 }
 
 PlannedQuery plan_whole(const BoundPointer& query) {
   Joined rows = query->plan({});
-  return {std::move(rows.root), query->first, query->columns, [query] { return query->estimate({}); },
-          std::move(rows.entries)};
+  return {std::move(rows.root),    query->first,
+          query->columns,          [query] { return query->estimate({}); },
+          std::move(rows.entries), query->is_unique_by([](Slot) { return false; })};
 }
 
 BoundPointer as_bound_query(PlannedQuery query, Planner& planner) {

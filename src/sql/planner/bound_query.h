@@ -33,6 +33,7 @@ struct PlannedQuery {
   std::vector<ResultColumn> columns;
   std::function<Estimate()> estimate = {};  // Empty if nothing is known.
   LookaheadTargets entries = {};            // As in Joined.
+  bool is_single_row = false;               // As BoundQuery::is_unique_by() no slot.
 };
 
 class BoundQuery {
@@ -75,14 +76,17 @@ class BoundQuery {
     Estimate estimate;
   };
 
-  // How many of its first rows are the only ones that can pass. Null unless the condition says so.
-  virtual const Expression* last_row_passing(const Expression& /*condition*/) const { return nullptr; }
+  // Whether that output numbers or ranks its rows, in the order in which it gives them.
+  virtual bool ranks_rows(size_t /*column*/) const { return false; }
+  // What the condition implies as `rank <= n`, so that no row can pass after one that fails this. Or null.
+  const Expression* bound_on_rank(const Expression& condition) const;
 
   // What becomes of a request.
   struct Division {
     Conditions accepted;
     Conditions others;
-    RowWindow limit;
+    const Expression* rank_bound = nullptr;
+    RowWindow limit;  // About as many rows as that lets through.
     RowRequest inner(const RowRequest& whole) const {
       return {accepted, whole.order, limit.count != nullptr ? limit : whole.window, whole.counts_groups};
     }

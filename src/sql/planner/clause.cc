@@ -121,13 +121,24 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
   if (names == nullptr && node.is<ast::Star>() && variables() != nullptr)
     return variables()->expand(table, planner_.arena());
   if (names == nullptr || names->shape_of(table) == Names::Shape::scalar) return std::nullopt;
-  reject(names->shape_of(table) == Names::Shape::nullable_row,
-         "a whole row from the nullable side of an outer join");
   std::vector<RowMember> members;
   for (const NamedValue& each : names->columns(table)) {
     if (!each.is_hidden) members.push_back({each.name, table_column(table, each.name)});
   }
   return members;
+}
+
+const Expression* Clause::row_witness(const ast::Expr& node) {
+  const std::string_view table =
+      node.is<ast::Star>() ? node.as<ast::Star>()->table : node.as<ast::ColumnRef>()->column;
+  const Names* names = names_with_table(table);
+  const Expression* witness = names == nullptr ? nullptr : names->witness_of(table);
+  if (witness == nullptr) return nullptr;
+  // At no level, for a table of this query.
+  const auto& enclosing = planner_.enclosing_queries();
+  return planner_.pass_inward(
+      witness, witness->name,
+      std::ranges::find(enclosing, names, &EnclosingQuery::names) - enclosing.begin());
 }
 
 const Expression* Clause::constrain(const Expression* value, uint32_t domain) {
@@ -188,7 +199,8 @@ const Expression* Clause::table_column(std::string_view table, std::string_view 
     if (const Names* names = names_with_table(name)) {
       const ast::Star star{name};
       if (const auto members = whole_row(ast::Expr{{&star}}))
-        return row_of_relation(*members, names->columns(name), planner_);
+        return make_only_if(row_witness(ast::Expr{{&star}}),
+                            row_of_relation(*members, names->columns(name), planner_), planner_.arena());
       return table_column(name, names->columns(name).front().name);
     }
     fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);

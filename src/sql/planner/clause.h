@@ -48,6 +48,7 @@ class Clause : public Scope {
   NamedType type(const ast::TypeName& written) override { return planner_.find_type(written); }
   const Expression* constrain(const Expression* value, uint32_t domain) override;
   std::optional<std::vector<RowMember>> whole_row(const ast::Expr& node) override;
+  const Expression* row_witness(const ast::Expr& node) override;
   const Expression* set_call(const SetCall& call) override;
   const Expression* window_call(const WindowCall& call) override;
   std::span<const Routine> system_routines(const ast::ObjectName& name) override;

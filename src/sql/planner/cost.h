@@ -18,14 +18,16 @@ using Conditions = std::vector<const Expression*>;
 namespace cost {
 inline constexpr double descent = 700;  // To one key, or to the start of a range.
 inline constexpr double scanned_row = 60;
-inline constexpr double fetched_row = 550;  // By an entry of a secondary index.
+inline constexpr double fetched_row = 550;       // By an entry of a secondary index.
+inline constexpr double neighbouring_row = 200;  // The same, if the index has the order of the table.
 // Reading all of a table conflicts with every writer under SERIALIZABLE, and the table may hold any number of
 // the transaction's own rows, which no estimate counts. So an index wins even on a small table.
 inline constexpr double whole_table = 100'000;
 inline constexpr double passed_row = 20;
 inline constexpr double hashed_row = 200;
 inline constexpr double hash_probe = 80;
-inline constexpr double sorted_row = 800;  // With the risk that the sort spills.
+inline constexpr double spilled_row = 120;  // Written to a partition of a hash join, and read again.
+inline constexpr double sorted_row = 800;   // With the risk that the sort spills.
 inline constexpr double row_of_top_sort = 60;
 inline constexpr double subquery_start = 600;
 inline constexpr double merged_range = 3000;  // A scan of its own, and its first rows.

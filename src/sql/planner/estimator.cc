@@ -321,6 +321,11 @@ double Estimator::share_before_first(Expressions conditions, const TableSlots& t
   return observe_sample(is_forward ? "before" : "after", ranges, table, rejected_at_first) / statistics->rows;
 }
 
+bool Estimator::rises_with_key(const Table& table, size_t column) {
+  const auto& statistics = statistics_of(table);
+  return statistics && statistics->sampled_rows() > 0 && statistics->rises_with_key(column);
+}
+
 double Estimator::usual_selectivity(const Expression& condition) {
   return combine_shares(condition, [&](const Expression& test) {
     // A bound that a subquery or another table gives most often marks off the newest rows. And an index costs

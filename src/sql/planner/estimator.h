@@ -46,6 +46,7 @@ class Estimator {
   // The share of the table that a scan in key order must pass before a row can meet the conditions. It goes
   // by those on columns that rise with the key, as a time of creation does.
   double share_before_first(Expressions conditions, const TableSlots& table, Direction direction);
+  bool rises_with_key(const Table& table, size_t column);
   // Nothing unless it is a column of a table.
   std::optional<double> distinct_values(const Expression& value);
   double groups_among(double rows, Expressions keys);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/logic.h"
@@ -80,17 +81,12 @@ void FromClause::add_semi_join(SemiJoin join) {
   group_.items.back().on = std::move(join.on);
 }
 
-void FromClause::add_join(JoinKind kind, BoundPointer outer, BoundPointer inner, const Conditions& on) {
+void FromClause::add_left_join(BoundPointer outer, BoundPointer inner, const Conditions& on) {
   JoinGroup left = add_query(std::move(outer), {}, {}).group;
-  if (kind == JoinKind::anti) {
-    group_.merge(std::move(left));
-    add_semi_join({kind, std::move(inner), on});
-  } else {
-    JoinGroup right = add_query(std::move(inner), {}, {}).group;
-    right.conditions = on;
-    group_.items.push_back(
-        {.members = left.members() | right.members(), .sides = {std::move(left), std::move(right)}});
-  }
+  JoinGroup right = add_query(std::move(inner), {}, {}).group;
+  right.conditions = on;
+  group_.items.push_back(
+      {.members = left.members() | right.members(), .sides = {std::move(left), std::move(right)}});
   // The two were bound earlier, so the queries that enclose us now say nothing about them.
   for (Relation& relation : relations_) relation.is_uncorrelated = false;
 }
@@ -132,7 +128,7 @@ std::optional<SlotOrigin> FromClause::origin_of(const Expression& value) const {
 
 std::optional<double> FromClause::distinct_values(const Expression& value) const {
   const Relation* relation = value.kind == ExpressionKind::column ? relation_holding(value.index) : nullptr;
-  return relation != nullptr && relation->query
+  return relation != nullptr && relation->query && relation->has_column(value.index)
              ? relation->query->distinct_values(value.index - relation->first)
              : planner_.estimator().distinct_values(value);
 }
@@ -166,9 +162,11 @@ std::vector<Slot> FromClause::used_slots(RelationSet members) const {
   std::vector<Slot> slots;
   for (size_t i = 0; i < relations_.size(); ++i) {
     if ((members >> i & 1) == 0) continue;
-    for (Slot slot = relations_[i].first; relations_[i].holds(slot); ++slot) {
+    for (Slot slot = relations_[i].first; relations_[i].has_column(slot); ++slot) {
       if (planner_.is_used(slot)) slots.push_back(slot);
     }
+    if (const std::optional<Slot> witness = relations_[i].witness; witness && planner_.is_used(*witness))
+      slots.push_back(*witness);
   }
   return slots;
 }
@@ -297,8 +295,8 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
   left_sides_.push_back(&left.names);
   const bool was_right = std::exchange(is_right_of_outer_join_,
                                        is_right_of_outer_join_ || join.kind != ast::JoinRef::Kind::inner);
-  if (join.kind == ast::JoinRef::Kind::left && join.right.is<ast::SubqueryRef>())
-    left_of_subquery_ = left.group.members();
+  const bool is_subquery = join.kind == ast::JoinRef::Kind::left && join.right.is<ast::SubqueryRef>();
+  if (is_subquery) left_of_subquery_ = left.group.members();
   Part right = read(join.right);
   left_of_subquery_ = 0;
   is_right_of_outer_join_ = was_right;
@@ -310,18 +308,24 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
          "a LATERAL item cannot refer to the left side of its RIGHT JOIN");
   }
 
-  if (join.kind == ast::JoinRef::Kind::left) right.names.set_shape(Names::Shape::nullable_row);
-  if (join.kind == ast::JoinRef::Kind::right) left.names.set_shape(Names::Shape::nullable_row);
   Relation* const nullable =
       join.kind == ast::JoinRef::Kind::inner
           ? nullptr
           : (join.kind == ast::JoinRef::Kind::right ? left : right).group.items.front().relation;
   const auto count_uses = [&] { return planner_.count_uses(nullable->first, nullable->width); };
   // A view that is being defined must know every column that it reads.
-  const bool was_unread = nullable != nullptr && count_uses() == 0 && planner_.view_context().uses == nullptr;
-  Part joined{.names = left.names};
-  joined.names.add(right.names);
-  Conditions on{Clause(planner_, joined.names, "JOIN/ON").bind_condition(join.on)};
+  const bool was_unread =
+      nullable != nullptr && (count_uses() == 0 || is_subquery) && planner_.view_context().uses == nullptr;
+  const auto names_of_both = [&] {
+    Names both = left.names;
+    both.add(right.names);
+    return both;
+  };
+  Conditions on{Clause(planner_, names_of_both(), "JOIN/ON").bind_condition(join.on)};
+  // Only now, since ON may be tested within a scan, before that has set its witness.
+  if (join.kind == ast::JoinRef::Kind::left) make_nullable(right);
+  if (join.kind == ast::JoinRef::Kind::right) make_nullable(left);
+  Part joined{.names = names_of_both()};
   joined.names.replace_unqualified(merge_columns(join, left.names, right.names, on));
 
   if (join.kind == ast::JoinRef::Kind::right) std::swap(left, right);
@@ -331,12 +335,19 @@ FromClause::Part FromClause::read(const ast::JoinRef& join) {
     joined.group.merge(std::move(right.group));
     return joined;
   }
-  nullable_ |= right.group.members();
   note_lateral_inputs(right.group.conditions);
   if (was_unread) nullable->uses_by_own_join = count_uses();
   joined.group.items.push_back({.members = left.group.members() | right.group.members(),
                                 .sides = {std::move(left.group), std::move(right.group)}});
   return joined;
+}
+
+// One of its relations that has a row whenever the side has one stands witness for it.
+void FromClause::make_nullable(Part& side) {
+  Relation& relation = relations_.at(std::countr_zero(side.group.members() & ~nullable_));
+  relation.witness = planner_.add_slots(1);
+  side.names.set_witness(make_column(*relation.witness, TypeId::boolean, "found", planner_.arena()));
+  nullable_ |= side.group.members();
 }
 
 // The columns of a join: one for each name in USING, and then all the others.

@@ -27,10 +27,12 @@ struct SlotOrigin {
 
 // A table, a subquery or a function in FROM.
 struct Relation {
-  bool holds(Slot slot) const { return slot >= first && slot < first + width; }
+  bool holds(Slot slot) const { return has_column(slot) || slot == witness; }
+  bool has_column(Slot slot) const { return slot >= first && slot < first + width; }
   TableSlots table_slots() const { return {table, first}; }
   SlotOrigin origin_of(Slot slot) const {
-    return origins.empty() ? SlotOrigin{alias, table, first, slot - first} : origins[slot - first];
+    return origins.empty() || slot == witness ? SlotOrigin{alias, table, first, slot - first}
+                                              : origins[slot - first];
   }
 
   std::string alias;
@@ -43,7 +45,8 @@ struct Relation {
   std::vector<SlotOrigin> origins = {};  // For each slot, if it is a FULL JOIN.
   // For the right side of a left join that nothing had read before its ON: how often that reads it.
   std::optional<size_t> uses_by_own_join = {};
-  bool is_uncorrelated = false;  // It has the same rows in each run of a correlated subquery.
+  bool is_uncorrelated = false;      // It has the same rows in each run of a correlated subquery.
+  std::optional<Slot> witness = {};  // True in each of its rows (names.h).
 };
 
 class BoundSelect;
@@ -88,8 +91,7 @@ class FromClause {
   // For VALUES and UNION, which are ordered and limited like a SELECT * from their rows.
   void add_unnamed(BoundPointer query);
   void add_semi_join(SemiJoin join);
-  // A left or an anti join.
-  void add_join(JoinKind kind, BoundPointer outer, BoundPointer inner, const Conditions& on);
+  void add_left_join(BoundPointer outer, BoundPointer inner, const Conditions& on);
   void add_folded_conditions(Expressions folded) {
     group_.conditions.insert(group_.conditions.end(), folded.begin(), folded.end());
   }
@@ -136,6 +138,7 @@ class FromClause {
   Part read_lateral(const ast::SubqueryRef& subselect);
   std::optional<Part> as_computed_columns(const BoundSelect& query, const ast::Alias& alias);
   bool may_join_on(Expressions arguments) const;
+  void make_nullable(Part& side);
   Part beside_left_items(absl::FunctionRef<Part()> read_item);
   Part add_lateral(PlannedQuery query, std::string name, const ast::Alias& alias);
   void note_lateral_inputs(Expressions values);

@@ -26,6 +26,8 @@ FromClause::Part FromClause::read_full_join(const ast::JoinRef& join) {
   std::vector<SlotOrigin> origins;
   for (const size_t side : {0, 1}) {
     std::map<const Expression*, const Expression*> columns;
+    sides[side].from->names_.set_witness(
+        make_constant(TypeId::boolean, Value::of_bool(true), planner_.arena()));
     sides[side].from->names_.replace_values([&](const NamedValue& column) {
       const Expression*& output = columns[column.value];
       if (output != nullptr) return output;
@@ -50,7 +52,6 @@ FromClause::Part FromClause::read_full_join(const ast::JoinRef& join) {
 
   Part part = add_relation(
       {.first = first, .width = width, .query = std::move(query), .origins = std::move(origins)}, {});
-  names.set_shape(Names::Shape::nullable_row);
   part.names = std::move(names);
   return part;
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/operators/full_join.h"
+#include "sql/executor/operators/hash_join.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/join_graph.h"
@@ -119,9 +119,9 @@ class FullJoinQuery final : public BoundQuery {
     return own;
   }
 
-  std::unique_ptr<FromClause> joined_as(JoinKind kind, size_t outer) const {
+  std::unique_ptr<FromClause> as_left_join(size_t outer) const {
     auto from = std::make_unique<FromClause>(planner_);
-    from->add_join(kind, sides_[outer], sides_[1 - outer], on_);
+    from->add_left_join(sides_[outer], sides_[1 - outer], on_);
     return from;
   }
 
@@ -131,7 +131,7 @@ class FullJoinQuery final : public BoundQuery {
 
   Estimate estimate_accepted(const RowRequest& request) override {
     if (const std::optional<size_t> outer = required_side(request.conditions))
-      return estimate_joins(*joined_as(JoinKind::left, *outer), request, planner_);
+      return estimate_joins(*as_left_join(*outer), request, planner_);
     const Estimate left = estimate_side(0, request);
     const Estimate right = estimate_side(1, request);
     const Estimate& hashed = left.rows < right.rows ? left : right;
@@ -142,28 +142,19 @@ class FullJoinQuery final : public BoundQuery {
 
   Joined plan_accepted(const RowRequest& request) override {
     if (const std::optional<size_t> outer = required_side(request.conditions))
-      return plan_joins(*joined_as(JoinKind::left, *outer), request, planner_);
+      return plan_joins(*as_left_join(*outer), request, planner_);
     if (has_side_effects_ || !planner_.has_effort_left()) return {plan_hashed(1, request)};
 
-    constexpr double most_kept_rows = 300'000;
-    const std::array rows{estimate_side(0, request).rows, estimate_side(1, request).rows};
-    const size_t smaller = 2 * rows[0] < rows[1] ? 0 : 1;
-    return {rows[smaller] > most_kept_rows ? plan_in_two_passes(request) : plan_hashed(smaller, request)};
-  }
-
-  OperatorPointer plan_in_two_passes(const RowRequest& request) const {
-    std::vector<OperatorPointer> passes;
-    passes.push_back(
-        plan_joins(*joined_as(JoinKind::left, 0), {conditions_on(0, request.conditions)}, planner_).root);
-    passes.push_back(
-        plan_joins(*joined_as(JoinKind::anti, 1), {conditions_on(1, request.conditions)}, planner_).root);
-    return one_at_a_time(std::move(passes));
+    return {
+        plan_hashed(2 * estimate_side(0, request).rows < estimate_side(1, request).rows ? 0 : 1, request)};
   }
 
   OperatorPointer plan_hashed(size_t hashed, const RowRequest& request) const {
-    auto full = std::make_unique<FullJoin>();
+    auto full = std::make_unique<HashJoin>();
+    full->kind = JoinKind::left;
+    full->is_full = true;
     for (const size_t side : {0, 1}) {
-      FullJoin::Side& planned = side == hashed ? full->right : full->left;
+      HashJoin::Side& planned = side == hashed ? full->right : full->left;
       planned.rows = sides_[side]->plan({conditions_on(side, request.conditions)}).root;
       for (Slot slot = sides_[side]->first; sides_[side]->holds(slot); ++slot) {
         if (planner_.is_used(slot)) planned.slots.push_back(slot);

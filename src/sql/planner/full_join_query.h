@@ -1,9 +1,7 @@
 // A FULL JOIN as a BoundQuery, which is planned for what its reader asks.
 //   FJ1. Under a condition that rejects the rows that lack one side, it is a left join of that side.
 //   FJ2. A condition on a column of USING restricts both sides.
-//   FJ3. Otherwise the smaller side is hashed. If neither fits into memory, it is a left join followed by an
-//   anti
-//        join, which can use indexes.
+//   FJ3. Otherwise the smaller side is hashed.
 #pragma once
 
 #include <array>

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
@@ -93,7 +94,37 @@ Estimate Grouping::estimate(const RowRequest& of_rows) const {
   return estimate;
 }
 
-OperatorPointer Grouping::plan(OperatorPointer rows) {
+std::optional<OrderKey> Grouping::key_to_batch_by(Expressions pushed) const {
+  constexpr double most_hashed_groups = 200'000;
+  if (!has_plain_keys() || has_side_effects_ || !reads_one_table()) return std::nullopt;
+  const Relation& relation = from_.relations().front();
+  for (const Index& index : relation.table->indexes) {
+    const IndexColumn& leading = index.columns.front();
+    const auto key = std::ranges::find_if(keys_, [&](const Assignment& each) {
+      return each.value->kind == ExpressionKind::column &&
+             each.value->index == relation.first + leading.column;
+    });
+    if (leading.is_computed() || key == keys_.end()) continue;
+    const Estimate unordered = estimate_joins(from_, {pushed}, planner_);
+    if (unordered.rows < most_hashed_groups ||
+        planner_.estimator().groups_among(unordered.rows, {&key->value, 1}) < most_hashed_groups)
+      continue;
+    const OrderKey order{key->value};
+    const Estimate ordered = estimate_joins(from_, {pushed, {&order, 1}}, planner_);
+    if (ordered.ordered_keys > 0 && ordered.total < unordered.total + unordered.rows * cost::hashed_row)
+      return order;
+  }
+  return std::nullopt;
+}
+
+OperatorPointer Grouping::plan(OperatorPointer rows, std::optional<OrderKey> presorted_key) {
+  if (presorted_key) {
+    auto batches =
+        std::make_unique<PresortedBatches>(std::move(rows), std::span(&*presorted_key, 1),
+                                           from_.used_slots(from_.group().members()), planner_.add_slots(1));
+    batches->body = plan(batches->make_reader(), std::nullopt);
+    return batches;
+  }
   auto aggregation = std::make_unique<Aggregation>();
   aggregation->input = std::move(rows);
   aggregation->is_grouped = has_keys();

@@ -46,7 +46,10 @@ class Grouping {
   OperatorPointer read_only_extremes(Expressions pushed) const;
   // Then the joins must run once, and to their end.
   void note_side_effects() { has_side_effects_ = true; }
-  OperatorPointer plan(OperatorPointer rows);
+  // The order in which to read the rows, if the groups are too many for memory and an index gives one
+  // cheaply.
+  std::optional<OrderKey> key_to_batch_by(Expressions pushed) const;
+  OperatorPointer plan(OperatorPointer rows, std::optional<OrderKey> presorted_key);
   Estimate estimate(const RowRequest& of_rows) const;
 
  private:

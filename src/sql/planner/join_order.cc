@@ -53,6 +53,7 @@ class JoinSearch {
   }
 
   JoinOrder best(Starts starts) {
+    starts_once_ = starts.is_once;
     may_end_early_ = request_.is_limited() || starts.is_limited;
     const size_t most_kept = !planner_.has_effort_left() ? 1 : graph_.parts.size() <= 10 ? 48 : 4;
     std::vector<Prefix> prefixes{
@@ -83,6 +84,7 @@ class JoinSearch {
     bool has_join_tests = false;
     bool may_look_up = false;
     bool may_hash = false;
+    bool has_equalities = false;
     bool finds_one_row = false;
     double hashed_rows = 0;
     double rows_per_probe = 0;
@@ -132,6 +134,7 @@ class JoinSearch {
     const double starts = prefix.estimate.rows;
     const bool may_take_request = prefix.has_one_row && kind_after(part, prefix.joined) <= JoinKind::left &&
                                   (request_.is_limited() || !request_.order.empty());
+    if (std::optional<Prefix> longer = join_by_spilling(prefix, part)) offer(*std::move(longer));
     if (part.right) {
       const JoinStep step{&part, starts, may_take_request};
       return offer(join(prefix, step, estimate_right_side(step, prefix.has_one_row),
@@ -173,6 +176,33 @@ class JoinSearch {
       offer(join(prefix, may_turn_to_hash ? hashed : step, *lookup, approach.finds_one_row));
     }
     offer(join(prefix, hashed, each, approach.finds_one_row));
+  }
+
+  // Nothing unless the part is too large for a hash table, and can be joined so.
+  std::optional<Prefix> join_by_spilling(const Prefix& prefix, const JoinPart& part) {
+    const double starts = prefix.estimate.rows;
+    if (!starts_once_ || prefix.has_one_row || planner_.side_effects() > 0 || planner_.may_vary())
+      return std::nullopt;
+    const auto [sole, tests] = sole_relation_of(graph_, part, prefix.joined);
+    if (sole == nullptr || sole->relation->needs != 0) return std::nullopt;
+    const Approach& approach =
+        part.right ? right_search_of(part).approach_to(*sole, 0) : approach_to(part, prefix.joined);
+    if (approach.hashed_rows <= most_hashed_rows || !approach.has_equalities ||
+        !estimator_.may_prefer_whole_table())
+      return std::nullopt;
+    const double build = approach.alone.total + approach.alone.rows * (cost::hashed_row + cost::spilled_row);
+    const double probe = cost::hash_probe + cost::spilled_row + approach.rows_per_probe * cost::passed_row;
+    Prefix longer = join(prefix, {.part = &part, .starts = starts, .may_spill = true},
+                         {approach.matches, build, build / starts + probe}, approach.finds_one_row);
+    longer.estimate.startup = longer.estimate.total;
+    longer.estimate.ordered_keys = 0;
+    return longer;
+  }
+
+  JoinSearch& right_search_of(const JoinPart& part) {
+    std::unique_ptr<JoinSearch>& search = right_searches_[&part];
+    if (!search) search = std::make_unique<JoinSearch>(*part.right, request_, from_, planner_);
+    return *search;
   }
 
   // `each` is for one outer row, but its startup for the first.
@@ -249,7 +279,8 @@ class JoinSearch {
     const HashedTests hashed(part, approach.tests, from_, relation.is_fixed);
     approach.alone = estimate_reading(relation, {hashed.on_input});
     approach.has_join_tests = hashed.on_input.size() < approach.tests.size();
-    approach.may_hash = !hashed.equalities.empty() || relation.table == nullptr;
+    approach.has_equalities = !hashed.equalities.empty();
+    approach.may_hash = approach.has_equalities || relation.table == nullptr;
     approach.may_look_up =
         relation.table != nullptr ||
         (planner_.has_effort_left() && std::ranges::any_of(approach.tests, [&](const Expression* test) {
@@ -345,6 +376,8 @@ class JoinSearch {
   Planner& planner_;
   Estimator& estimator_;
   bool may_end_early_ = false;
+  bool starts_once_ = false;
+  std::map<const JoinPart*, std::unique_ptr<JoinSearch>> right_searches_;
   std::map<const JoinPart*, RelationSet> neighbours_;
   std::map<std::tuple<const JoinPart*, RelationSet, bool>, Approach> approaches_;
   std::map<std::pair<const JoinPart*, double>, Estimate> right_sides_;
@@ -364,6 +397,14 @@ HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClau
       on_matches.push_back(test);
     }
   }
+}
+
+std::pair<const JoinPart*, Conditions> sole_relation_of(const JoinGraph& graph, const JoinPart& part,
+                                                        RelationSet joined) {
+  if (!part.right) return {&part, graph.tests_of(part, joined)};
+  const JoinGraph& right = *part.right;
+  if (right.parts.size() != 1 || !right.gate.empty() || !right.last.empty()) return {};
+  return {&right.parts.front(), right.tests_of(right.parts.front(), 0)};
 }
 
 RowRequest request_for(const JoinStep& step, RelationSet joined, Expressions tests,

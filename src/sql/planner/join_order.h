@@ -22,6 +22,7 @@ struct JoinStep {
   double starts = 1;
   bool takes_request = false;  // It is chosen for the order and the limit of the whole.
   bool is_hashed = false;
+  bool may_spill = false;  // In place of that, for one that is too large. The rows lose their order.
   std::optional<double> lookups_before_hashing = {};  // If the rows can be looked up as well.
 };
 
@@ -46,6 +47,10 @@ struct HashedTests {
   std::vector<std::pair<const Expression*, size_t>> equalities;  // With the position of the relation's side.
   Conditions on_matches;
 };
+
+// The relation that a step which may spill hashes, and all its tests. Null unless the part is one relation.
+std::pair<const JoinPart*, Conditions> sole_relation_of(const JoinGraph& graph, const JoinPart& part,
+                                                        RelationSet joined);
 
 // For a semi join that leads under a LIMIT: the order in which it can drop duplicates as they come.
 std::optional<OrderKey> key_to_stream_by(const JoinStep& step, const RowRequest& of_whole,

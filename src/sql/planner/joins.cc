@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "sql/executor/operators/aggregation.h"
+#include "sql/executor/operators/hash_join.h"
 #include "sql/executor/operators/join.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/join_hashing.h"
 #include "sql/planner/join_order.h"
@@ -33,6 +35,10 @@ class JoinBuilder {
     RelationSet members = 0;
     for (const JoinStep& step : *steps) {
       const JoinPart& part = *step.part;
+      if (step.may_spill) {
+        join_by_spilling(joined, std::exchange(members, members | part.members), graph, part);
+        continue;
+      }
       const Conditions tests = graph.tests_of(part, members);
       const Starts inner_starts{step.starts, starts.is_once && joined.has_one_row,
                                 starts.is_limited || request.is_limited()};
@@ -90,6 +96,25 @@ class JoinBuilder {
     }
   }
 
+  [[gnu::noinline]] void join_by_spilling(Joined& outer, RelationSet outer_members, const JoinGraph& graph,
+                                          const JoinPart& part) {
+    const auto [sole, all_tests] = sole_relation_of(graph, part, outer_members);
+    const HashedTests tests(*sole, all_tests, from_, /*lasts=*/false);
+    auto join = std::make_unique<HashJoin>();
+    join->kind = part.kind;
+    join->left = {std::move(outer.root), from_.used_slots(outer_members)};
+    join->right = {look_up(*sole->relation, {tests.on_input}, /*starts_once=*/true).root,
+                   from_.used_slots(part.members)};
+    for (const auto& [test, side] : tests.equalities) {
+      const KeyField field{.type = test->argument(side).type, .nullable = false};
+      join->right.key.push_back({field, test->arguments[side]});
+      join->left.key.push_back({field, test->arguments[1 - side]});
+    }
+    join->condition = planner_.all_of(tests.on_matches);
+    outer = {with_filter(std::move(join),
+                         part.right ? planner_.all_of(graph.tests_of(part, outer_members)) : nullptr)};
+  }
+
   Demand demand_for(const KeyHint& entry) const {
     if (!target_ || std::ranges::count(target_->table->indexes, entry.tree, &Index::tree) == 0)
       return Demand::some_rows;
@@ -133,7 +158,16 @@ class JoinBuilder {
   }
 
   Joined look_up(const Relation& relation, const RowRequest& request, bool starts_once) {
-    if (relation.table != nullptr) return scan(relation, request);
+    Joined rows =
+        relation.table != nullptr ? scan(relation, request) : read_query(relation, request, starts_once);
+    if (relation.witness && planner_.is_used(*relation.witness)) {
+      const Expression* truth = make_constant(TypeId::boolean, Value::of_bool(true), planner_.arena());
+      rows.root = with_projection(std::move(rows.root), {{*relation.witness, truth}});
+    }
+    return rows;
+  }
+
+  static Joined read_query(const Relation& relation, const RowRequest& request, bool starts_once) {
     relation.query->drop_unused_outputs();
     Joined rows = relation.query->plan(request);
     std::erase_if(rows.entries, [](const LookaheadTarget& entry) { return entry.hint.is_empty(); });
@@ -221,8 +255,12 @@ Joined plan_joins(const FromClause& from, const RowRequest& request, Planner& pl
 }
 
 Estimate estimate_joins(const FromClause& from, const RowRequest& request, Planner& planner) {
-  return choose_join_order(JoinGraph(from, from.group(), request, planner), request, {}, from, planner)
-      .estimate;
+  const JoinGraph graph(from, from.group(), request, planner);
+  const auto is_shut = [&](const Expression* test) {
+    return planner.estimator().answer(Estimator::Question::is_true, *test) == false;
+  };
+  if (std::ranges::any_of(graph.gate, is_shut)) return {.rows = 0, .total = cost::passed_row};
+  return choose_join_order(graph, request, {}, from, planner).estimate;
 }
 
 }  // namespace spillway::sql

@@ -59,9 +59,16 @@ void Names::add(const Names& other) {
   unqualified_.insert(unqualified_.end(), other.unqualified_.begin(), other.unqualified_.end());
 }
 
+void Names::set_witness(const Expression* witness) {
+  for (Aliased& table : tables_) {
+    if (table.witness == nullptr) table.witness = witness;
+  }
+}
+
 void Names::replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement) {
   for (Aliased& table : tables_) {
     for (NamedValue& column : table.columns) column.value = replacement(column);
+    if (table.witness != nullptr) table.witness = replacement({"found", table.witness});
     table.system_columns.clear();  // Their slots would not follow the row.
   }
   for (NamedValue& column : unqualified_) column.value = replacement(column);

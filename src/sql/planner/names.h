@@ -42,7 +42,7 @@ const NamedValue* find_named(std::span<const NamedValue> columns, std::string_vi
 class Names {
  public:
   // What the name of a table stands for as a value.
-  enum class Shape : uint8_t { row, nullable_row, scalar };
+  enum class Shape : uint8_t { row, scalar };
 
   Names() = default;
   // `schema` is that of a relation that goes by its own name.
@@ -58,6 +58,10 @@ class Names {
   }
   Shape shape_of(std::string_view alias) const { return find_table(alias)->shape; }
 
+  // A value that is true where the table has a row, and NULL where an outer join has found none. The first
+  // gives it to each table that has none yet.
+  void set_witness(const Expression* witness);
+  const Expression* witness_of(std::string_view alias) const { return find_table(alias)->witness; }
   void replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement);
 
   // For one stored table, whose key lies in that slot. No star includes it.
@@ -81,6 +85,7 @@ class Names {
     std::string schema;
     Shape shape = Shape::row;
     NamedValues system_columns = {};
+    const Expression* witness = nullptr;
   };
 
   const Aliased* find_table(std::string_view alias) const;

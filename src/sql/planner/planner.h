@@ -63,7 +63,7 @@ class Planner final : public EnumCatalog {
   Planner(Plan& plan, ParameterTypes& parameters, RunContext* run = nullptr);
   ~Planner() override;
 
-  Plan& plan() { return plan_; }
+  Plan& plan() const { return plan_; }
   const Schema& schema() const { return *plan_.schema; }
   Arena& arena() { return plan_.arena; }
   Binder& binder() { return binder_; }

@@ -4,6 +4,7 @@
 
 #include "sql/executor/function_runner.h"
 #include "sql/executor/operators/presorted.h"
+#include "sql/executor/operators/sort.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/arrays.h"
@@ -144,16 +145,37 @@ class UnionAll final : public BoundQuery {
     return std::max(sides_[0]->distinct_values(position), sides_[1]->distinct_values(position));
   }
 
+  void drop_unused_outputs() override {
+    for (const BoundPointer& side : sides_) side->drop_unused_outputs();
+  }
+
  private:
   // Only a LIMIT makes it worth reading each side in order.
   static RowRequest of_each_side(const RowRequest& request) {
     return request.is_limited() ? request : RowRequest{request.conditions};
   }
 
+  // A side that has no order is sorted if that takes less than reading all of the other, which has one.
+  std::optional<size_t> side_to_sort(const RowRequest& each) const {
+    for (size_t side = 0; side < 2 && !each.order.empty() && !has_side_effects_; ++side) {
+      const Estimate own = sides_[side]->estimate(each);
+      const Estimate other = sides_[1 - side]->estimate(each);
+      if (own.ordered_keys == 0 && other.ordered_keys > 0 &&
+          own.rows * cost::sorted_row < other.rows * cost::scanned_row)
+        return side;
+    }
+    return std::nullopt;
+  }
+
   Estimate estimate_accepted(const RowRequest& request) override {
     const RowRequest each = of_each_side(request);
-    const Estimate left = sides_[0]->estimate(each);
-    const Estimate right = sides_[1]->estimate(each);
+    Estimate left = sides_[0]->estimate(each);
+    Estimate right = sides_[1]->estimate(each);
+    if (const std::optional<size_t> side = side_to_sort(each)) {
+      Estimate& sorted = *side == 0 ? left : right;
+      sorted.startup = sorted.total += sorted.rows * cost::sorted_row;
+      sorted.ordered_keys = all_keys;
+    }
     return {left.rows + right.rows, left.startup + right.startup, left.total + right.total,
             std::min({left.ordered_keys, right.ordered_keys, each.order.size()})};
   }
@@ -161,18 +183,43 @@ class UnionAll final : public BoundQuery {
   Joined plan_accepted(const RowRequest& request) override {
     RowRequest each = of_each_side(request);
     if (!each.order.empty() && estimate_accepted(each).ordered_keys == 0) each = {each.conditions};
-    Joined left = sides_[0]->plan(each);
-    Joined right = sides_[1]->plan(each);
-    const size_t ordered_keys = std::min({left.ordered_keys, right.ordered_keys, each.order.size()});
+    std::array rows{sides_[0]->plan(each), sides_[1]->plan(each)};
+    if (const std::optional<size_t> side = side_to_sort(each)) add_sort(rows[*side], each.order);
+    const size_t ordered_keys = std::min({rows[0].ordered_keys, rows[1].ordered_keys, each.order.size()});
     if (ordered_keys == 0)
-      return {UnionSides{std::move(left.root), std::move(right.root)}.concatenated().root};
+      return {UnionSides{std::move(rows[0].root), std::move(rows[1].root)}.concatenated().root};
 
     auto merge = std::make_unique<MergeAppend>();
-    merge->inputs = {std::move(left.root), std::move(right.root)};
-    for (Slot slot = first; holds(slot); ++slot) merge->slots.push_back(slot);
-    for (const auto& [value, descending, nulls_first] : each.order.first(ordered_keys))
-      merge->key.push_back({{value->type, true, descending, nulls_first}, value});
+    merge->inputs = {std::move(rows[0].root), std::move(rows[1].root)};
+    merge->slots = slots();
+    merge->key = key_of(each.order.first(ordered_keys));
     return {.root = std::move(merge), .ordered_keys = ordered_keys};
+  }
+
+  // By as many keys as are its own columns. The others may belong to relations that are joined later.
+  [[gnu::noinline]] void add_sort(Joined& rows, std::span<const OrderKey> order) const {
+    const auto is_own = [&](const OrderKey& key) {
+      return key.value->kind == ExpressionKind::column && holds(key.value->index);
+    };
+    const size_t keys = std::ranges::find_if_not(order, is_own) - order.begin();
+    auto sort = std::make_unique<Sort>();
+    sort->input = std::move(rows.root);
+    sort->slots = slots();
+    sort->key = key_of(order.first(keys));
+    rows = {.root = std::move(sort), .ordered_keys = keys};
+  }
+
+  std::vector<Slot> slots() const {
+    std::vector<Slot> all;
+    for (Slot slot = first; holds(slot); ++slot) all.push_back(slot);
+    return all;
+  }
+
+  static std::vector<KeyPart> key_of(std::span<const OrderKey> order) {
+    std::vector<KeyPart> key;
+    for (const auto& [value, descending, nulls_first] : order)
+      key.push_back({{value->type, true, descending, nulls_first}, value});
+    return key;
   }
 
   const std::array<BoundPointer, 2> sides_;

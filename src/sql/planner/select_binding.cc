@@ -35,6 +35,7 @@ SelectPlanner::SelectPlanner(const ast::SelectStmt& select, Planner& planner)
       grouping_(from_, planner),
       windows_(planner),
       sets_(planner),
+      is_union_(is_union(select)),
       is_distinct_((select.distinct && select.distinct_on.empty()) ||
                    (is_union(select) && !select.set_operation->all)) {
   limit_lists(select);

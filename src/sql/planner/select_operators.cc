@@ -35,7 +35,9 @@ bool runs_subquery_for_each_row(const Expression& node) {
 Joined SelectPlanner::plan_accepted(const RowRequest& request) {
   Demand demand = demand_for(request);
   OperatorPointer extremes = grouping_.read_only_extremes(demand.conditions);
+  if (demand.order.empty()) demand.group_order = grouping_.key_to_batch_by(demand.conditions);
   Joined rows = extremes ? Joined{std::move(extremes)} : plan_joins(from_, demand.request(), planner_);
+  if (rows.ordered_keys == 0) demand.group_order.reset();
   add_later_steps(rows, demand);
   // A row that has changed while it was waited for keeps the place of its old version.
   rows.ordered_keys = locks_.empty() ? common_keys(demand.sorted, request) : 0;
@@ -65,7 +67,7 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
     rows.root = batches->make_reader();
   }
   rows.has_one_row = (rows.has_one_row || has_one_group) && sets_.empty();
-  OperatorPointer root = with_groups_and_windows(std::move(rows.root),
+  OperatorPointer root = with_groups_and_windows(std::move(rows.root), demand,
                                                  presorted_keys > 0 && presorted_keys == demand.order.size());
 
   const absl::Cleanup restore = [this, outputs = outputs_]() mutable {
@@ -138,8 +140,9 @@ const Expression* SelectPlanner::volatile_key_like(const Expression& node) {
   return earliest ? output(*earliest) : nullptr;
 }
 
-OperatorPointer SelectPlanner::with_groups_and_windows(OperatorPointer rows, bool is_presorted) {
-  if (is_grouped()) rows = with_filter(grouping_.plan(std::move(rows)), having_);
+OperatorPointer SelectPlanner::with_groups_and_windows(OperatorPointer rows, const Demand& demand,
+                                                       bool is_presorted) {
+  if (is_grouped()) rows = with_filter(grouping_.plan(std::move(rows), demand.group_order), having_);
   if (windows_.empty() && sets_.empty()) return rows;
   rows = windows_.plan(std::move(rows),
                        is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members()),

@@ -40,13 +40,16 @@ class SelectPlanner final : public BoundSelect {
 
   // What is asked of the joins, for some request of the query's reader.
   struct Demand {
-    RowRequest request() const { return {conditions, order, window, counts_groups}; }
+    RowRequest request() const {
+      return {conditions, group_order ? std::span(&*group_order, 1) : order, window, counts_groups};
+    }
 
     Conditions conditions;
     std::vector<SortedTarget> sorted;  // The query's own order, or else its reader's.
     std::vector<OrderKey> order = {};  // Over the rows of the joins.
     RowWindow window = {};
     bool counts_groups = false;
+    std::optional<OrderKey> group_order = {};  // In place of `order`, and only for the sake of the grouping.
   };
 
   bool is_grouped() const { return grouping_.is_needed() || having_ != nullptr; }
@@ -67,7 +70,7 @@ class SelectPlanner final : public BoundSelect {
 
   // select_pushdown.cc
   void test_keys_before_grouping();
-  const Expression* last_row_passing(const Expression& condition) const override;
+  bool ranks_rows(size_t position) const override;
   bool windows_leave_sorted(std::span<const SortedTarget> sorted) const;
   void add_demand_of_windows(const RowRequest& request, Demand& demand) const;
   RowWindow window_for(const RowRequest& request, const Demand& demand) const;
@@ -88,7 +91,7 @@ class SelectPlanner final : public BoundSelect {
   bool counts_as_sorted(bool is_sorted, bool has_one_row) const;
   std::vector<Assignment> postpone_outputs();
   const Expression* volatile_key_like(const Expression& node);
-  OperatorPointer with_groups_and_windows(OperatorPointer rows, bool is_presorted);
+  OperatorPointer with_groups_and_windows(OperatorPointer rows, const Demand& demand, bool is_presorted);
   OperatorPointer with_outputs_computed(OperatorPointer rows, std::vector<Assignment> outputs,
                                         std::optional<std::vector<Slot>> input_slots) const;
   const Expression* output(size_t target);
@@ -105,6 +108,7 @@ class SelectPlanner final : public BoundSelect {
   Grouping grouping_;
   Windows windows_;
   SetCalls sets_;
+  const bool is_union_;
   bool is_distinct_;
   NamedValues targets_;  // The visible ones, and then those that only ORDER BY needs.
   size_t visible_ = 0;

@@ -3,6 +3,7 @@
 
 #include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/access_path.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/joins.h"
 #include "sql/planner/select_planner.h"
@@ -12,6 +13,13 @@ namespace {
 
 // Two jsonb values may be equal although ->> tells them apart, as 1.0 and 1.00.
 bool has_unequal_twins(const Expression* value) { return value->type.is(TypeId::jsonb); }
+
+// The `cents` of -cents::numeric.
+const Expression& sole_operand_of(const Expression& value) {
+  const bool has_one =
+      value.arguments.size() == 1 && (value.kind == ExpressionKind::cast || value.name == "-");
+  return has_one ? sole_operand_of(value.argument(0)) : value;
+}
 
 }  // namespace
 
@@ -28,7 +36,18 @@ std::optional<double> SelectPlanner::distinct_values(size_t position) {
 }
 
 bool SelectPlanner::is_unique_by(absl::FunctionRef<bool(Slot)> is_fixed) const {
-  if (has_side_effects_ || !sets_.empty() || !grouping_.has_plain_keys()) return false;
+  if (has_side_effects_ || !sets_.empty() || grouping_.has_sets()) return false;
+  if (!is_grouped()) {
+    if (from_.relations().size() != 1 || from_.relations().front().table == nullptr) return false;
+    Conditions equalities;
+    for (size_t i = 0; i < visible_; ++i) {
+      if (is_fixed(outputs_[i].slot))
+        equalities.push_back(
+            make_comparison(Comparison::equal, outputs_[i].value, column(i), planner_.arena()));
+    }
+    return !equalities.empty() &&
+           fixes_unique_key(planner_, from_.relations().front().table_slots(), equalities);
+  }
   return std::ranges::all_of(grouping_.keys(), [&](const Expression* key) {
     return std::ranges::any_of(std::span(outputs_).first(visible_), [&](const Assignment& output) {
       const Expression* source = is_fixed(output.slot) ? grouping_.over_rows(*output.value) : nullptr;
@@ -42,9 +61,10 @@ void SelectPlanner::drop_unused_outputs() {
     auto& [slot, value] = outputs_[i];
     if (planner_.is_used(slot) || std::ranges::count(order_, i, &SortedTarget::target) > 0) continue;
     // So that count(*) over a SELECT * can do with an index alone, and without its left joins.
-    const Relation* relation =
-        value->kind == ExpressionKind::column ? from_.relation_holding(value->index) : nullptr;
-    if (relation != nullptr && relation->table != nullptr) planner_.drop_use(value->index);
+    if (const Expression& source = sole_operand_of(*value); source.kind == ExpressionKind::column) {
+      const Relation* relation = from_.relation_holding(source.index);
+      if (relation != nullptr && (relation->table != nullptr || is_union_)) planner_.drop_use(source.index);
+    }
     value = make_constant(value->type, Value::null(), planner_.arena());
   }
 }
@@ -58,23 +78,9 @@ void SelectPlanner::test_keys_before_grouping() {
   }
 }
 
-const Expression* SelectPlanner::last_row_passing(const Expression& condition) const {
-  using enum Comparison;
-  if (condition.kind != ExpressionKind::comparison || !is_transparent() || is_distinct_ || !order_.empty() ||
-      (condition.comparison != less && condition.comparison != less_or_equal &&
-       condition.comparison != equal)) {
-    return nullptr;
-  }
-  const Expression& number = condition.argument(0);
-  const Expression* last = condition.arguments[1];
-  if (number.kind != ExpressionKind::column || !holds(number.index) || !is_integer(last->type) ||
-      !last->depends_on.same_for_all_rows() ||
-      !windows_.numbers_all_rows(*outputs_[number.index - first].value)) {
-    return nullptr;
-  }
-  Arena& arena = planner_.arena();
-  return make_extreme(Extreme::greatest, TypeId::int8,
-                      std::array{last, make_constant(TypeId::int8, Value::of_integer(0), arena)}, arena);
+bool SelectPlanner::ranks_rows(size_t position) const {
+  return is_transparent() && !is_distinct_ && order_.empty() &&
+         windows_.ranks_all_rows(*outputs_[position].value);
 }
 
 bool SelectPlanner::windows_leave_sorted(std::span<const SortedTarget> sorted) const {

@@ -1,12 +1,14 @@
 #include "sql/planner/simplified_conditions.h"
 
 #include <algorithm>
+#include <map>
 
 #include "sql/expression/arrays.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/indexes.h"
 
 namespace spillway::sql {
 namespace {
@@ -130,6 +132,23 @@ class ConditionSimplifier {
   size_t questions_ = 0;
 };
 
+void add_calls_in(const Expression& value, Conditions& calls) {
+  sql::visit(value, [&](const Expression& node) {
+    const bool is_call = node.kind == ExpressionKind::operation || node.kind == ExpressionKind::function;
+    if (is_call && node.depends_on.columns) calls.push_back(&node);
+    return node.depends_on.columns;
+  });
+}
+
+// Only for types whose equal values are identical.
+bool has_value_of(const Expression& argument, const Expression& literal, Planner& planner) {
+  if (literal.kind != ExpressionKind::constant || !argument.depends_on.parameters ||
+      argument.type != literal.type || !(literal.type.is(TypeId::text) || is_integer(literal.type)))
+    return false;
+  const Expression* test = make_comparison(Comparison::equal, &argument, &literal, planner.arena());
+  return planner.estimator().answer(Estimator::Question::is_true, *test) == true;  // SC2.
+}
+
 }  // namespace
 
 const Expression* simplified_condition(const Expression& condition, Planner& planner,
@@ -142,6 +161,31 @@ const Expression* simplified_key(const Expression& key, Planner& planner) {
   const bool chooses = key.kind == ExpressionKind::case_when && !key.depends_on.is_volatile;
   const Expression* branch = chooses ? ConditionSimplifier(planner, nullptr).taken_branch(key) : nullptr;
   return branch == nullptr ? &key : branch;
+}
+
+const Expression* with_literals_of_indexes(const Expression& value, const Table& table, Planner& planner) {
+  if (!value.depends_on.parameters || planner.parameters().stand_for_literals) return &value;
+  Conditions calls;
+  for (const Index& index : table.indexes) {
+    if (index.is_simple() || !index.is_built() || planner.schema().hides(index)) continue;
+    for (const Expression* key : use_index_format(table, index, planner.plan()).keys())
+      add_calls_in(*key, calls);
+  }
+  Conditions own_calls;
+  if (!calls.empty()) add_calls_in(value, own_calls);
+  constexpr size_t most_tried_calls = 16;
+  std::map<const Expression*, const Expression*> literals;
+  for (const Expression* own : std::span(own_calls).first(std::min(own_calls.size(), most_tried_calls))) {
+    for (const Expression* call : calls) {
+      if (call->name != own->name || call->arguments.size() != own->arguments.size()) continue;
+      for (size_t i = 0; i < own->arguments.size(); ++i) {
+        if (has_value_of(own->argument(i), call->argument(i), planner))
+          literals[own->arguments[i]] = call->arguments[i];
+      }
+    }
+  }
+  if (literals.empty()) return &value;
+  return rewrite(value, planner.arena(), [&](const Expression& node) { return literals[&node]; });
 }
 
 const Expression* as_list_test(const Expression& condition, Arena& arena) {

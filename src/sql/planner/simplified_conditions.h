@@ -14,6 +14,9 @@ const Expression* simplified_condition(const Expression& condition, Planner& pla
                                        const TableSlots* table = nullptr);
 // Likewise for ORDER BY CASE WHEN $1 = 'date' THEN booked END.
 const Expression* simplified_key(const Expression& key, Planner& planner);
+// `data ->> $1` as `data ->> 'key'`, if that is the parameter's value and an index of the table has that
+// literal.
+const Expression* with_literals_of_indexes(const Expression& value, const Table& table, Planner& planner);
 // `a = 1 OR a = 2` as `a IN (1, 2)`. Any other condition stays as it is.
 const Expression* as_list_test(const Expression& condition, Arena& arena);
 

@@ -7,6 +7,7 @@
 #include "sql/expression/comparison.h"
 #include "sql/expression/row_subquery.h"
 #include "sql/expression/tree.h"
+#include "sql/planner/simplified_conditions.h"
 #include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
@@ -39,7 +40,7 @@ void WhereClause::find_candidates(const ast::Expr& node) {
   using enum ast::Connective::Kind;
   using Kind = ast::SubqueryExpr::Kind;
   const auto* connective = node.as<ast::Connective>();
-  if (connective != nullptr && connective->kind == conjunction) {
+  if (connective != nullptr && connective->kind != negation) {  // WC3.
     for (const ast::Expr& operand : connective->operands) find_candidates(operand);
     return;
   }
@@ -61,7 +62,12 @@ PlannedSubquery WhereClause::subquery(const ast::SubqueryExpr& link) {
 
 WhereClause::Parts WhereClause::split(Joins joins, const FromClause& from) {
   if (condition_ == nullptr) return {};
-  Parts parts{conjuncts_of(*planner_.fold(condition_))};
+  Parts parts;
+  for (const Expression* condition : conjuncts_of(*planner_.fold(condition_))) {
+    if (joins == Joins::plain && !candidates_.empty() && condition->kind == ExpressionKind::logical_or)
+      condition = simplified_condition(*condition, planner_);  // WC3.
+    std::ranges::copy(conjuncts_of(*condition), std::back_inserter(parts.conditions));
+  }
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     const auto condition = std::ranges::find_if(parts.conditions, [&](const Expression* each) {
       const bool wraps = each->kind == ExpressionKind::logical_not || tests_membership(*each);

@@ -3,6 +3,7 @@
 // overlapping.
 //   WC1. A subquery that is volatile, locks rows or has a LIMIT of its own keeps running as it was written.
 //   WC2. NOT IN is no anti join, since one NULL in the subquery makes it fail for every row.
+//   WC3. In `$1 IS NULL OR EXISTS (...)` it becomes a join for the parameters that leave nothing else.
 #pragma once
 
 #include <memory>

@@ -106,10 +106,10 @@ std::vector<OrderKey> Windows::Window::keys() const {
   return all;
 }
 
-bool Windows::numbers_all_rows(const Expression& value) const {
+bool Windows::ranks_all_rows(const Expression& value) const {
   return has_one_order() && windows_.front().partition.empty() && value.kind == ExpressionKind::column &&
          std::ranges::any_of(windows_.front().outputs, [&](const WindowAggregation::Output& output) {
-           return output.slot == value.index && output.call.function == WindowFunction::row_number;
+           return output.slot == value.index && output.call.function <= WindowFunction::dense_rank;
          });
 }
 

@@ -29,8 +29,8 @@ class Windows {
   std::vector<OrderKey> first_order() const { return windows_.front().keys(); }
   std::vector<OrderKey> last_order() const { return windows_.back().keys(); }
   bool has_one_order() const { return windows_.size() == 1; }
-  // Whether the value is the position of a row in that order.
-  bool numbers_all_rows(const Expression& value) const;
+  // Whether the value is the position or the rank of a row in that order.
+  bool ranks_all_rows(const Expression& value) const;
 
   // `slots` are those of the input that must come through the sorts.
   OperatorPointer plan(OperatorPointer input, std::vector<Slot> slots, bool has_first_order);

@@ -101,6 +101,10 @@ class CommonTableReader final : public BoundQuery {
     return as_subquery_ ? as_subquery_->distinct_values(position) : std::nullopt;
   }
 
+  void drop_unused_outputs() override {
+    if (is_inlined()) as_subquery_->drop_unused_outputs();
+  }
+
  private:
   bool is_inlined() const { return common_ && common_->is_inlined(); }
 

@@ -7,7 +7,8 @@
 
 namespace spillway::sql {
 
-std::optional<EntryReader> EntryReader::of(const Table& table, const Index& index, std::vector<bool> wanted) {
+std::optional<EntryReader> EntryReader::of(const Table& table, const Index& index, std::vector<bool> wanted,
+                                           std::vector<FixedColumn> fixed) {
   const auto step_for = [&](const IndexColumn& part) {
     Step step{part.column, key_field(table, part), order_of(type_of(table, part)).recovery.value};
     // Inverted bytes cannot be pointed at.
@@ -18,6 +19,8 @@ std::optional<EntryReader> EntryReader::of(const Table& table, const Index& inde
   };
   const auto lacks_some = [&] { return std::ranges::count(wanted, true) > 0; };
   EntryReader reader;
+  for (const FixedColumn& each : fixed) wanted[each.column] = false;
+  reader.fixed_ = std::move(fixed);
   reader.is_unique_ = index.is_unique();
   for (const IndexColumn& part : index.columns) {
     if (reader.of_index_.emplace_back(step_for(part)).recovery == KeyRecovery::impossible)
@@ -30,6 +33,7 @@ std::optional<EntryReader> EntryReader::of(const Table& table, const Index& inde
 }
 
 Bytes EntryReader::read(Bytes key, Bytes value, Value* row) const {
+  for (const FixedColumn& each : fixed_) row[each.column] = each.value;
   for (const Step& step : of_index_) take(step, key, row);
   const Bytes row_key = is_unique_ ? value : key;  // I1, I2.
   Bytes rest = row_key;

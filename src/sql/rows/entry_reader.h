@@ -13,8 +13,15 @@ namespace spillway::sql {
 
 class EntryReader {
  public:
-  // Nothing unless the entries give all the `wanted` columns, and all of the index's own.
-  static std::optional<EntryReader> of(const Table& table, const Index& index, std::vector<bool> wanted);
+  struct FixedColumn {
+    size_t column;
+    Value value;
+  };
+
+  // Nothing unless the entries give all the `wanted` columns that are not `fixed`, and all of the index's
+  // own.
+  static std::optional<EntryReader> of(const Table& table, const Index& index, std::vector<bool> wanted,
+                                       std::vector<FixedColumn> fixed);
 
   // Returns the row's key. The values point into the entry.
   Bytes read(Bytes key, Bytes value, Value* row) const;
@@ -30,6 +37,7 @@ class EntryReader {
 
   std::vector<Step> of_index_;
   std::vector<Step> of_row_key_;
+  std::vector<FixedColumn> fixed_;
   bool is_unique_ = false;
 };
 

@@ -89,3 +89,49 @@ SELECT u.id, x, t.id FROM u, LATERAL (SELECT u.id * 200 AS x) l LEFT JOIN t ON t
 SELECT u.id, x FROM u LEFT JOIN LATERAL (SELECT coalesce(n, 0) AS x) l ON u.id > 4
 SELECT u.id, o.id, l.* FROM u o, u LEFT JOIN LATERAL (SELECT 1, a FROM t WHERE t.id = o.id * 150 + u.id) l ON true
 SELECT u.id, l.* FROM u LEFT JOIN LATERAL (SELECT 1, coalesce(a, 0) FROM t WHERE t.id = u.id * 150 AND u.n > 3) l ON u.id <> 2
+
+-- Whole rows that an outer join may lack
+CREATE TABLE e (id int PRIMARY KEY, owner int, note text)
+INSERT INTO e VALUES (1, 1, 'a'), (2, 1, NULL), (3, 2, NULL), (4, NULL, NULL)
+CREATE VIEW notes AS SELECT e.note, t.word FROM e LEFT JOIN t ON t.id = e.owner
+SELECT u.id, json_agg(e ORDER BY e.id), count(e.*), count(e), jsonb_agg(e.* ORDER BY e.id) FROM u LEFT JOIN e ON owner = u.id GROUP BY 1 ORDER BY 1
+SELECT u.id, e, e::text, e IS NULL, e IS NOT NULL, e.* IS NULL, ROW(e.*), (e).note, to_jsonb(e), json_build_object('e', e) FROM u LEFT JOIN e ON owner = u.id
+SELECT u.id, row_to_json(x), x::text, x IS NULL FROM u LEFT JOIN LATERAL (SELECT note FROM e WHERE owner = u.id) x ON true
+SELECT u.id, row_to_json(x) FROM u LEFT JOIN LATERAL (SELECT note FROM e WHERE owner = u.id ORDER BY id DESC LIMIT 1) x ON true ORDER BY 1
+SELECT u.id, to_json(x) FROM (SELECT NULL::int AS nothing) x RIGHT JOIN u ON u.id = 2
+SELECT u.id, to_json(v) FROM u LEFT JOIN notes v ON u.id = 2
+SELECT to_json(e), to_json(x), to_json(t) FROM e FULL JOIN ((SELECT NULL::int AS k UNION ALL SELECT 2) x LEFT JOIN t ON t.id = k) ON k = owner
+SELECT u.id, to_json(e), to_json(t) FROM u LEFT JOIN (e LEFT JOIN t ON t.id = e.owner) ON e.id = u.id
+SELECT u.id, to_json(e), to_json(t) FROM u LEFT JOIN (t RIGHT JOIN e ON t.id = e.owner) ON e.id = u.id
+SELECT u.id, (SELECT to_json(e)), l.j FROM u LEFT JOIN e ON owner = u.id, LATERAL (SELECT to_jsonb(e) AS j) l
+SELECT u.id, to_json(e) FROM u LEFT JOIN e ON owner = u.id AND e::text <> '' WHERE e.id > 0
+SELECT to_json(e), count(*) FROM u LEFT JOIN e ON owner = u.id GROUP BY e.id
+SELECT u.id FROM u LEFT JOIN e ON owner = u.id WHERE EXISTS (SELECT FROM e o WHERE to_jsonb(o) = to_jsonb(e))
+SELECT u.id, count(e.*) OVER (ORDER BY u.id) FROM u LEFT JOIN e ON owner = u.id WHERE e IS NULL OR u.id = 1 ORDER BY 1
+CREATE VIEW owned AS SELECT u.id, to_jsonb(e) AS entry FROM u LEFT JOIN e ON owner = u.id
+SELECT * FROM owned
+SELECT count(*) FROM u LEFT JOIN LATERAL (SELECT sum(id) FROM e WHERE owner = u.id) a ON true LEFT JOIN LATERAL (SELECT note FROM e WHERE id = u.id) b ON true LEFT JOIN LATERAL (SELECT id FROM e WHERE owner = u.id) c ON true
+
+-- Ranks that end the reading
+SELECT count(*) FROM (SELECT rank() OVER (ORDER BY a) AS n FROM t) x WHERE n <= 130
+SELECT count(*) FROM (SELECT dense_rank() OVER (ORDER BY a DESC) AS n FROM t) x WHERE 3 > n
+SELECT count(*) FROM (SELECT dense_rank() OVER (ORDER BY a DESC) AS n FROM t) x WHERE 3 < n
+SELECT id FROM (SELECT id, dense_rank() OVER (ORDER BY a) AS n FROM t) x WHERE 2 = n ORDER BY id DESC LIMIT 3
+
+-- Indexes with literals
+CREATE TABLE document (id int PRIMARY KEY, data jsonb, state varchar(9), price numeric, is_open boolean, deleted date)
+INSERT INTO document SELECT i, jsonb_build_object('a', i, 'b', i + 1), 's' || i % 3, round(1, i % 3), i % 2 = 0, CASE WHEN i % 5 = 0 THEN date '2020-01-01' END FROM generate_series(1, 500) i
+CREATE INDEX ON document ((data ->> 'a'))
+CREATE INDEX ON document (id) WHERE state = 's1' AND NOT is_open AND deleted IS NULL
+CREATE INDEX ON document (id) WHERE price = 1 AND is_open
+PREPARE member (text, text) AS SELECT id, $1 FROM document WHERE data ->> $1 = $2
+EXECUTE member ('a', '7')
+EXECUTE member ('b', '7')
+EXECUTE member (NULL, '7')
+EXECUTE member ('a', '8')
+SET enable_seqscan = off
+SELECT id, state, is_open, deleted FROM document WHERE state = 's1' AND NOT is_open AND deleted IS NULL
+SELECT id, price, is_open FROM document WHERE price = 1 AND is_open
+SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 'e', -id FROM e) x ORDER BY id LIMIT 7
+SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 't', -id FROM t) x WHERE kind = 'd' ORDER BY id LIMIT 7
+SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 't', -id FROM t) x WHERE kind = 't' ORDER BY id LIMIT 7

@@ -24,7 +24,7 @@ SELECT to_json(d), to_jsonb(d.*), row_to_json(d) FROM d
 SELECT json_agg(d ORDER BY id), jsonb_agg(d ORDER BY id DESC), json_agg(j ORDER BY id), json_agg(ARRAY[id] ORDER BY id) FROM d
 SELECT json_object_agg(id, b ORDER BY id), jsonb_object_agg(id % 2, id ORDER BY id), jsonb_agg(DISTINCT id / 2), json_agg(id) FILTER (WHERE false) FROM d
 SELECT (SELECT json_agg(t) FROM (SELECT id AS "a b", NULL AS n FROM d WHERE id = 1) t)
-SELECT json_agg(e) FROM d LEFT JOIN d e ON false -- 0A000
+SELECT json_agg(e) FROM d LEFT JOIN d e ON false
 SELECT json_build_object('a', 1, 2, ARRAY[1.0, NULL], 'c', NULL, true, 'x"y'), jsonb_build_object('b', 1, 'a', '{"k":1}'::json), json_build_object(), json_build_array(), json_build_array(1, 'a', NULL)
 SELECT json_build_object('a')
 SELECT jsonb_build_object(NULL, 1)

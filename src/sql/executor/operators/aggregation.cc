@@ -25,21 +25,22 @@ template <typename Employ>
 class AggregatedInput final : public ScanConsumer {
  public:
   AggregatedInput(const Aggregation& plan, Execution& execution, Employ employ)
-      : ScanConsumer(execution), plan_(plan), employ_(employ) {}
+      : ScanConsumer(execution), plan_(plan), owner_(execution), employ_(employ) {}
 
   bool accepts_helpers() const override {
-    const auto can_be_split = [](const Aggregate& aggregate) {
+    const auto can_be_split = [&](const Aggregate& aggregate) {
       const AggregateCall& call = aggregate.call;
-      return !call.distinct && !call.depends_on_order && is_parallel_safe(call.argument) &&
-             is_parallel_safe(call.filter);
+      return !call.distinct && !call.depends_on_order && is_parallel_safe(call.argument, owner_) &&
+             is_parallel_safe(call.filter, owner_);
     };
-    return std::ranges::all_of(plan_.aggregates, can_be_split) && is_parallel_safe(plan_.keys) &&
-           plan_.input->is_parallel_safe();
+    return std::ranges::all_of(plan_.aggregates, can_be_split) && is_parallel_safe(plan_.keys, owner_) &&
+           plan_.input->is_parallel_safe(owner_);
   }
   void employ(ScanHelpers& helpers) override { employ_(helpers); }
 
  private:
   const Aggregation& plan_;
+  Execution& owner_;
   Employ employ_;
 };
 

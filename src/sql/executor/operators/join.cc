@@ -50,7 +50,10 @@ class HashLookupRows final : public Rows {
  public:
   HashLookupRows(const HashLookup& lookup, Execution& execution)
       : lookup_(lookup), execution_(execution), evaluation_(execution) {
-    execution.frame()[lookup.handle] = Value::of_integer(0);
+    Value& handle = execution.frame()[lookup.handle];
+    if (execution.scan_share() == nullptr) handle = Value::of_integer(0);
+    table_ = std::bit_cast<const JoinTable*>(handle.integer());
+    CHECK(table_ != nullptr || execution.scan_share() == nullptr);  // A helper reads its owner's.
   }
 
   void start() override {
@@ -139,6 +142,12 @@ void NestedLoop::explain(Explanation& explanation) const {
 
 std::unique_ptr<Rows> HashLookup::make_rows(Execution& execution) const {
   return std::make_unique<HashLookupRows>(*this, execution);
+}
+
+bool HashLookup::is_shared_lookup(Execution& owner) const {
+  return owner.frame()[handle].integer() != 0 && sql::is_parallel_safe(filter, owner) &&
+         std::ranges::all_of(probe,
+                             [&](const KeyPart& part) { return sql::is_parallel_safe(part.value, owner); });
 }
 
 void HashLookup::explain(Explanation& explanation) const {

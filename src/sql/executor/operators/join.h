@@ -18,6 +18,9 @@ struct NestedLoop final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
   size_t depth() const override { return 1 + std::max(outer->depth(), inner->depth()); }
+  bool is_parallel_safe(Execution& owner) const override {
+    return inner->is_shared_lookup(owner) && outer->is_parallel_safe(owner);
+  }
 
   OperatorPointer outer;
   OperatorPointer inner;
@@ -39,6 +42,7 @@ struct HashLookup final : Operator {
   size_t depth() const override {
     return 1 + std::max(input->depth(), fallback ? fallback->lookup->depth() : 0);
   }
+  bool is_shared_lookup(Execution& owner) const override;
 
   OperatorPointer input;
   std::vector<Slot> slots;

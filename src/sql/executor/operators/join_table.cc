@@ -18,6 +18,13 @@ bool JoinTable::add(Bytes key, Bytes packed) {
   return pending_hashes_.size() < most_pending_rows || flush();
 }
 
+bool JoinTable::add_listed(Bytes key, Bytes packed) {
+  const size_t hash = hash_of(key);
+  if (!use_memory(sizeof(void*)) || !insert(hash, key, packed)) return false;
+  listed_.push_back(buckets_[bucket_of(hash, key)].last);
+  return true;
+}
+
 bool JoinTable::flush() {
   prefetch(pending_hashes_);
   Bytes rest = pending_bytes_;
@@ -52,8 +59,8 @@ bool JoinTable::insert(size_t hash, Bytes key, Bytes packed) {
   const size_t bytes = sizeof(Entry) + key.size() + packed.size();
   if (!use_memory(bytes)) return false;
   char* const room = arena_.allocate(bytes);
-  auto* entry =
-      new (room) Entry{nullptr, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(packed.size())};
+  auto* entry = new (room)
+      Entry{nullptr, static_cast<uint32_t>(key.size()), false, static_cast<uint32_t>(packed.size())};
   std::ranges::copy(packed, std::ranges::copy(key, room + sizeof(Entry)).out);
   keys_ += bucket.last == nullptr ? 1 : 0;
   entry->next = bucket.last == nullptr ? entry : std::exchange(bucket.last->next, entry);
@@ -73,7 +80,7 @@ bool JoinTable::grow() {
 }
 
 bool JoinTable::use_memory(size_t bytes) {
-  if (may_decline_) return memory_.try_use(bytes, SIZE_MAX);
+  if (may_decline_) return memory_.try_use(bytes, limit_bytes_);
   memory_.use(bytes, "a join without an index");
   return true;
 }

@@ -6,6 +6,7 @@
 #include <absl/hash/hash.h>
 
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,16 +25,23 @@ class JoinTable {
     Bytes packed() const { return {key().end(), packed_bytes}; }
 
     Entry* next;  // After the last of a key comes its first.
-    uint32_t key_bytes;
+    uint32_t key_bytes : 31;
+    mutable bool is_matched : 1;  // For a FULL JOIN to set.
     uint32_t packed_bytes;
   };
 
-  JoinTable(Workspace& workspace, bool keeps_duplicates, bool may_decline)
-      : memory_(workspace), keeps_duplicates_(keeps_duplicates), may_decline_(may_decline) {}
+  JoinTable(Workspace& workspace, bool keeps_duplicates, bool may_decline, size_t limit_bytes = SIZE_MAX)
+      : memory_(workspace),
+        keeps_duplicates_(keeps_duplicates),
+        may_decline_(may_decline),
+        limit_bytes_(limit_bytes) {}
 
   // If memory runs out, these are false if it `may_decline`, and fail with 53200 otherwise.
   bool add(Bytes key, Bytes packed);
   bool flush();  // After the last add().
+  // In place of those two, for a reader that will also go through all entries.
+  bool add_listed(Bytes key, Bytes packed);
+  const std::deque<const Entry*>& listed() const { return listed_; }
 
   static size_t hash_of(Bytes key) { return absl::Hash<absl::string_view>()({key.data(), key.size()}); }
   // The last with that key, or null.
@@ -68,9 +76,11 @@ class JoinTable {
   MemoryGrant memory_;
   const bool keeps_duplicates_;
   const bool may_decline_;
+  const size_t limit_bytes_;  // Beyond which it declines.
   Arena arena_;
   Buckets buckets_ = Buckets(8);  // A power of two of them, with linear probing.
   size_t keys_ = 0;
+  std::deque<const Entry*> listed_;
   // The rows that wait for flush(): their bytes, the sizes of each key and row, and the hashes.
   std::string pending_bytes_;
   std::vector<std::pair<size_t, size_t>> pending_sizes_;

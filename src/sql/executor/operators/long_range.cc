@@ -55,7 +55,7 @@ std::optional<std::string> filter_part(const Scan& scan, Execution& helper, size
 std::optional<int64_t> LongRange::threshold_bytes(const Scan& scan, Execution& execution) {
   if (scan.fetches_rows() || scan.direction != Direction::forward || ScanHelpers::most_for(execution) == 0)
     return std::nullopt;
-  if (willing_consumer(execution) == nullptr && (scan.filter == nullptr || !scan.is_parallel_safe()))
+  if (willing_consumer(execution) == nullptr && (scan.filter == nullptr || !scan.is_parallel_safe(execution)))
     return std::nullopt;
   return static_cast<int64_t>(memory_setting(execution.settings().show("min_parallel_table_scan_size")));
 }

@@ -18,6 +18,14 @@ struct Lookahead final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override { input->explain(explanation); }
   size_t depth() const override { return 1 + input->depth(); }
+  // A helper cannot fetch pages, so each target must have given way to its hash table.
+  bool is_parallel_safe(Execution& owner) const override {
+    const auto is_hashed = [&](const LookaheadTarget& target) {
+      return target.hash_handle && owner.frame()[*target.hash_handle].is_true();
+    };
+    return demand == Demand::some_rows && std::ranges::all_of(targets, is_hashed) &&
+           input->is_parallel_safe(owner);
+  }
 
   OperatorPointer input;
   std::vector<Slot> slots;

@@ -167,9 +167,9 @@ void PartitionScan::explain(Explanation& explanation) const {
 }
 
 // Their conditions include those of the search.
-bool PartitionScan::is_parallel_safe() const {
-  return std::ranges::all_of(scans, [](const OperatorPointer& scan) {
-    return !scan || (dynamic_cast<const Scan*>(scan.get()) != nullptr && scan->is_parallel_safe());
+bool PartitionScan::is_parallel_safe(Execution& owner) const {
+  return std::ranges::all_of(scans, [&](const OperatorPointer& scan) {
+    return !scan || (dynamic_cast<const Scan*>(scan.get()) != nullptr && scan->is_parallel_safe(owner));
   });
 }
 

@@ -28,7 +28,7 @@ struct PartitionScan final : Operator {
   std::unique_ptr<Rows> make_rows(Execution& execution) const override;
   void explain(Explanation& explanation) const override;
   size_t depth() const override;
-  bool is_parallel_safe() const override;
+  bool is_parallel_safe(Execution& owner) const override;
 
   TableSlots slots;
   const PartitionMap& map;

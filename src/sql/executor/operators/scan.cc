@@ -234,7 +234,7 @@ class IndexedRows {
 
   void start(EvaluationContext& context) {
     entries_.start(context);
-    keys_.clear();
+    keys_ = {};
     taken_ = 0;
     has_more_entries_ = true;
   }
@@ -255,7 +255,7 @@ class IndexedRows {
 
   void pass_over_erased() {
     if (!has_more_entries_ || !entries_.pass_over_erased(keys_[taken_ - 1].entry)) return;
-    keys_.clear();
+    keys_ = {};
     taken_ = 0;
   }
 
@@ -276,21 +276,25 @@ class IndexedRows {
 
   // As those of an index on the time of creation are. A cursor reads them in a third of the time.
   bool has_neighbouring_rows() const {
-    if (keys_.size() < lookahead) return false;
+    if (keys_.size() < lookahead || !(std::ranges::is_sorted(keys_, std::less(), &Keys::row) ||
+                                      std::ranges::is_sorted(keys_, std::greater(), &Keys::row)))
+      return false;
+    // Under SERIALIZABLE the rows between them would count as read. Otherwise only trying shows how many
+    // there are.
+    if (execution_.session().block.options().isolation != Isolation::serializable)
+      return batches_ >= next_try_;
     const auto [low, high] = std::minmax<Bytes>({keys_.front().row, keys_.back().row});
     if (low.size() != high.size() || low.size() < 2 || !high.starts_with(low.substr(0, low.size() - 2)))
       return false;
     const auto last_two_bytes = [](Bytes key) {
       return size_t{static_cast<uint8_t>(key.end()[-2])} << 8 | static_cast<uint8_t>(key.back());
     };
-    // Under SERIALIZABLE the rows between them would count as read.
-    const size_t spread = execution_.session().block.options().isolation == Isolation::serializable ? 1 : 3;
-    return last_two_bytes(high) - last_two_bytes(low) < spread * keys_.size() &&
-           (std::ranges::is_sorted(keys_, std::less(), &Keys::row) ||
-            std::ranges::is_sorted(keys_, std::greater(), &Keys::row));
+    return last_two_bytes(high) - last_two_bytes(low) < keys_.size();
   }
 
   void open_neighbours() {
+    constexpr size_t steps_worth_a_lookup = 10;
+    steps_left_ = steps_worth_a_lookup * keys_.size();
     const bool ascends = keys_.front().row < keys_.back().row;
     const std::string end = (ascends ? keys_.back() : keys_.front()).row + '\0';
     const KeyRange range{(ascends ? keys_.front() : keys_.back()).row, end};
@@ -302,32 +306,41 @@ class IndexedRows {
 
   // If it fails, which may be for another row's sake, the lookup by key has the last word.
   bool step_to(Bytes row) {
-    for (Result<bool> has_row = neighbours_->next(); has_row.ok() && *has_row;
+    for (Result<bool> has_row = neighbours_->next(); has_row.ok() && *has_row && steps_left_-- > 0;
          has_row = neighbours_->next()) {
       if (neighbours_->key() == row) return true;
     }
     neighbours_.reset();
+    next_try_ = 4 * batches_;
+    fetch_rows();
     return false;
+  }
+
+  void fetch_rows() {
+    KeyBatch rows(execution_.transaction());
+    for (const Keys& each : keys_.subspan(taken_)) rows.add(scan_.slots.table->tree, each.row);
+    rows.fetch();
   }
 
   void read_batch() {
     const Table& table = *scan_.slots.table;
     const size_t size = next_batch_size(keys_.size());
-    keys_.clear();
+    keys_ = {};
     taken_ = 0;
     while (has_more_entries_ && keys_.size() < size) {
       has_more_entries_ = entries_.next();
       if (has_more_entries_) {
-        keys_.emplace_back(std::string(entries_.key()),
-                           std::string(row_key_in(table, *scan_.index, entries_.key(), entries_.value())));
+        if (keys_.size() == buffers_.size()) buffers_.emplace_back();
+        keys_ = std::span(buffers_).first(keys_.size() + 1);
+        keys_.back().entry = entries_.key();
+        keys_.back().row = row_key_in(table, *scan_.index, entries_.key(), entries_.value());
       }
     }
     neighbours_.reset();
     if (keys_.size() <= 1) return;
+    ++batches_;
     if (has_neighbouring_rows()) return open_neighbours();
-    KeyBatch rows(execution_.transaction());
-    for (const Keys& each : keys_) rows.add(table.tree, each.row);
-    rows.fetch();
+    fetch_rows();
   }
 
   const Scan& scan_;
@@ -335,10 +348,14 @@ class IndexedRows {
   const IndexFormat format_;
   Entries entries_;
   bool has_more_entries_ = false;
-  std::vector<Keys> keys_;
+  std::vector<Keys> buffers_;
+  std::span<Keys> keys_;  // Those of this batch.
   size_t taken_ = 0;
   std::string value_;
   std::optional<Cursor> neighbours_;  // Over the rows of this batch, if they lie together.
+  size_t steps_left_ = 0;
+  size_t batches_ = 0;
+  size_t next_try_ = 0;  // The first batch that may open such a cursor again.
   std::string expected_;
 };
 
@@ -396,8 +413,8 @@ std::unique_ptr<Rows> Scan::make_rows(Execution& execution) const {
 }
 
 // The owner works out the bounds. But a subquery in them would run its own scans under this one's consumer.
-bool Scan::is_parallel_safe() const {
-  return sql::is_parallel_safe(filter) && sql::is_parallel_safe(searched);
+bool Scan::is_parallel_safe(Execution& owner) const {
+  return sql::is_parallel_safe(filter, owner) && sql::is_parallel_safe(searched, owner);
 }
 
 void Scan::explain(Explanation& explanation) const {

@@ -34,7 +34,7 @@ struct Scan final : Operator {
   void explain(Explanation& explanation) const override;
   bool flatten(OperationList& list) const override;
   size_t depth() const override { return 1; }
-  bool is_parallel_safe() const override;
+  bool is_parallel_safe(Execution& owner) const override;
 
   void load_row(Bytes key, Bytes value, Value* frame) const {
     if (entry_reader) {

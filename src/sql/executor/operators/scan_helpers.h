@@ -73,7 +73,8 @@ class ScanConsumer {
   ScanConsumer& operator=(const ScanConsumer&) = delete;
   virtual ~ScanConsumer() { execution_.set_scan_consumer(outer_); }
 
-  // Only if it and its input are parallel safe. They then have no subquery, so no other scan can be asking.
+  // Only if it and its input are parallel safe. They then run no subquery and build no hash table, so no
+  // other scan can be asking.
   virtual bool accepts_helpers() const = 0;
   // Has each helper open the input, and take all its rows.
   virtual void employ(ScanHelpers& helpers) = 0;

@@ -17,6 +17,7 @@ struct Filter final : Operator {
       while (input->next()) {
         evaluation.reset();
         if (evaluation.holds(filter.condition)) return true;
+        if (filter.ends_at_failure) break;
       }
       return false;
     }
@@ -33,16 +34,17 @@ struct Filter final : Operator {
   }
   void explain(Explanation& explanation) const override {
     explanation.step("Result");
-    explanation.detail("Filter", condition);
+    explanation.detail(ends_at_failure ? "Run Condition" : "Filter", condition);
     explanation.input(*input);
   }
   size_t depth() const override { return 1 + input->depth(); }
-  bool is_parallel_safe() const override {
-    return sql::is_parallel_safe(condition) && input->is_parallel_safe();
+  bool is_parallel_safe(Execution& owner) const override {
+    return !ends_at_failure && sql::is_parallel_safe(condition, owner) && input->is_parallel_safe(owner);
   }
 
   OperatorPointer input;
   const Expression* condition = nullptr;
+  bool ends_at_failure = false;
 };
 
 struct Projection final : Operator {
@@ -75,8 +77,8 @@ struct Projection final : Operator {
     return true;
   }
   size_t depth() const override { return 1 + input->depth(); }
-  bool is_parallel_safe() const override {
-    return sql::is_parallel_safe(assignments) && input->is_parallel_safe();
+  bool is_parallel_safe(Execution& owner) const override {
+    return sql::is_parallel_safe(assignments, owner) && input->is_parallel_safe(owner);
   }
 
   OperatorPointer input;
@@ -146,7 +148,10 @@ struct Concatenation final : Operator {
     for (const OperatorPointer& input : inputs) explanation.input(*input);
   }
   size_t depth() const override { return 1 + deepest_of(inputs); }
-  bool is_parallel_safe() const override { return std::ranges::all_of(inputs, &Operator::is_parallel_safe); }
+  bool is_parallel_safe(Execution& owner) const override {
+    return std::ranges::all_of(inputs,
+                               [&](const OperatorPointer& input) { return input->is_parallel_safe(owner); });
+  }
 
   std::vector<OperatorPointer> inputs;
 };
@@ -192,6 +197,11 @@ struct Limit final : Operator {
     explanation.step("Limit");
     explanation.input(*input);
   }
+  bool is_shared_lookup(Execution& owner) const override {
+    return ties.empty() && window.offset == nullptr && sql::is_parallel_safe(window.count, owner) &&
+           input->is_shared_lookup(owner);
+  }
+
   // ORMs add a LIMIT even to a lookup by key.
   bool flatten(OperationList& list) const override {
     const bool passes_one_row = window.offset == nullptr && window.count != nullptr &&
@@ -213,6 +223,12 @@ OperatorPointer with_filter(OperatorPointer input, const Expression* condition) 
   auto filter = std::make_unique<Filter>();
   filter->input = std::move(input);
   filter->condition = condition;
+  return filter;
+}
+
+OperatorPointer with_end_unless(OperatorPointer input, const Expression* condition) {
+  OperatorPointer filter = with_filter(std::move(input), condition);
+  if (condition != nullptr) static_cast<Filter&>(*filter).ends_at_failure = true;
   return filter;
 }
 

@@ -11,6 +11,8 @@ namespace spillway::sql {
 
 // These return `input` itself if there is nothing to do.
 OperatorPointer with_filter(OperatorPointer input, const Expression* condition);
+// The rows before the first for which the condition does not hold.
+OperatorPointer with_end_unless(OperatorPointer input, const Expression* condition);
 OperatorPointer with_projection(OperatorPointer input, std::vector<Assignment> assignments);
 // For LATERAL: at each start it sets the slots in which its input finds the values of the rows to its left.
 OperatorPointer with_arguments(OperatorPointer input, std::vector<Assignment> arguments);

@@ -140,7 +140,8 @@ NodeBinder::Operands NodeBinder::bind_arguments(std::string_view function, ast::
   Operands arguments;
   for (const ast::Expr& node : list) {
     const std::optional<std::vector<RowMember>> row = scope_.whole_row(node);
-    arguments.push_back(row ? make_json_row(*row, arena_) : bind(node));
+    arguments.push_back(row && scope_.row_witness(node) == nullptr ? make_json_row(*row, arena_)
+                                                                   : bind(node));
   }
   return arguments;
 }

@@ -95,7 +95,7 @@ const Expression* NodeBinder::bind(const ast::ColumnRef& reference) {
 const Expression* NodeBinder::bind(const ast::Star& star) {
   const std::optional<std::vector<RowMember>> members = scope_.whole_row(ast::Expr{{&star}});
   if (!members) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", star.table);
-  return make_anonymous_row(*members, arena_);
+  return make_only_if(scope_.row_witness(ast::Expr{{&star}}), make_anonymous_row(*members, arena_), arena_);
 }
 
 const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena) {

@@ -53,6 +53,8 @@ class Scope {
   virtual const Expression* constrain(const Expression* value, uint32_t /*domain*/) { return value; }
   // The columns of the table that the node names as a whole, if it does.
   virtual std::optional<std::vector<RowMember>> whole_row(const ast::Expr& /*node*/) { return std::nullopt; }
+  // Null unless an outer join may leave that table without a row. Then it is true where there is one.
+  virtual const Expression* row_witness(const ast::Expr& /*node*/) { return nullptr; }
   virtual const Expression* set_call(const SetCall& call);
   virtual const Expression* window_call(const WindowCall& call);
   // The functions of this name that read the catalog or the server's state.

@@ -33,6 +33,7 @@ struct Input {
   std::string_view key;
   std::string_view delimiter;
   Value value;
+  std::array<uint64_t, 2> key_start = {};  // It settles most comparisons without a cache miss.
 };
 
 // The arguments are the value, the delimiter, and for each sort key its value and two constants for its
@@ -40,20 +41,23 @@ struct Input {
 Value pack_input(const Expression& node, EvaluationContext& context) {
   const Value value = node.argument(0).evaluate(context);
   const Value delimiter = node.argument(1).evaluate(context);
-  std::string packed(sizeof(InputHeader), 0);
+  std::string keys;
   for (Expressions key = node.arguments.subspan(2); !key.empty(); key = key.subspan(3)) {
     append_key({key[0]->type, true, key[1]->constant.boolean(), key[2]->constant.boolean()},
-               key[0] == node.arguments[0] ? value : key[0]->evaluate(context), packed);
-    check_value_size(packed.size());
+               key[0] == node.arguments[0] ? value : key[0]->evaluate(context), keys);
+    check_value_size(keys.size());
   }
   // Without its address, so that DISTINCT finds equal bytes for equal rows.
   const InputHeader header{value.has_bytes() ? value.relocated(nullptr) : value,
-                           static_cast<uint32_t>(packed.size() - sizeof(InputHeader)),
+                           static_cast<uint32_t>(keys.size()),
                            static_cast<uint32_t>(delimiter.bytes().size())};
-  store(packed.data(), header);
-  packed += delimiter.bytes();
-  if (value.has_bytes()) packed += value.bytes();
-  return Value::of_bytes(context.arena->copy(packed));
+  const std::array<Bytes, 3> parts{keys, delimiter.bytes(), value.has_bytes() ? value.bytes() : Bytes()};
+  char* const packed =
+      context.arena->allocate(sizeof header + parts[0].size() + parts[1].size() + parts[2].size());
+  store(packed, header);
+  char* end = packed + sizeof header;
+  for (const Bytes part : parts) end = copy_bytes(end, part);
+  return Value::of_bytes({packed, end});
 }
 
 void collect(const AggregateCall& call, Accumulator& accumulator, Value input) {
@@ -79,12 +83,17 @@ std::vector<Input> inputs_in_order(const AggregateCall& call, std::string_view p
     const auto header = load<InputHeader>(take(sizeof(InputHeader)).data());
     Input input{take(header.key_bytes), take(header.delimiter_bytes), header.value};
     if (input.value.has_bytes()) input.value = input.value.relocated(take(input.value.bytes().size()).data());
+    input.key.copy(reinterpret_cast<char*>(input.key_start.data()), sizeof input.key_start);
+    for (uint64_t& word : input.key_start) word = big_endian(word);
     inputs.push_back(input);
   }
   if (inputs.front().key.empty()) return inputs;
   // Rows with equal keys stay in the order in which they came, which is that of their addresses.
   std::ranges::sort(inputs, [](const Input& left, const Input& right) {
     check_for_interrupts();
+    if (left.key_start != right.key_start) return left.key_start < right.key_start;
+    if (left.key.size() == right.key.size() && left.key.size() <= sizeof left.key_start)
+      return left.key.data() < right.key.data();
     const int order = left.key.compare(right.key);
     return order != 0 ? order < 0 : left.key.data() < right.key.data();
   });
@@ -116,7 +125,8 @@ Value finish_json(const AggregateCall& call, const Accumulator& accumulator, Are
   if (accumulator.count == 0) return Value::null();
   std::string out = is_object ? "{ " : "[";
   for (bool is_first = true; const Input& input : inputs_in_order(call, accumulator.value_bytes)) {
-    if (!std::exchange(is_first, false)) out += is_object ? ", " : input.delimiter;
+    if (!std::exchange(is_first, false))
+      out += is_object || input.value.bytes() == "null" ? ", " : input.delimiter;
     if (is_object) out.append(input.delimiter).append(" : ");
     check_value_size(out.append(input.value.bytes()).size());
   }

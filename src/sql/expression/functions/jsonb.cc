@@ -57,7 +57,8 @@ bool contains_part(Json outer, Json inner, size_t depth) {
 // At the top, an array contains its scalar elements too.
 bool jsonb_contains(std::string_view outer, std::string_view inner) {
   const bool is_element = Json(outer).kind() == Json::Kind::array && Json(inner).is_scalar();
-  return contains_part(Json(outer), Json(is_element ? fmt::format("[{}]", inner) : std::string(inner)), 0);
+  if (is_element) return contains_part(Json(outer), Json(fmt::format("[{}]", inner)), 0);
+  return contains_part(Json(outer), Json(inner), 0);
 }
 
 bool jsonb_is_contained(std::string_view inner, std::string_view outer) {
