@@ -108,6 +108,14 @@ TEST(Plans, AStatementAboutFewRowsReadsFewRows) {
             "SELECT (SELECT count(*) FROM shop s FULL JOIN payout p ON s.id = shop WHERE p.id = payout) FROM "
             "dispute",
             "SELECT * FROM payout p, LATERAL (SELECT * FROM shop WHERE id = p.shop) s WHERE name = 'shop 7'",
+            "SELECT * FROM payout p LEFT JOIN LATERAL (SELECT name FROM shop WHERE id = shop) s ON true "
+            "WHERE name = ''",
+            "SELECT * FROM payout p, LATERAL (SELECT p.shop AS seller) l WHERE seller = 7",
+            "SELECT * FROM (SELECT cents, rank() OVER (ORDER BY made) n FROM payout) p WHERE 5 >= n",
+            "SELECT * FROM payout ORDER BY shop FETCH FIRST 3 ROWS WITH TIES",
+            "SELECT id, cents FROM payout UNION ALL SELECT payout, 0 FROM dispute ORDER BY 1 LIMIT 5",
+            "SELECT * FROM payout p WHERE 5 IS NULL OR EXISTS (SELECT 1 FROM dispute WHERE payout = p.id)",
+            "SELECT (SELECT sum(cents) FROM payout WHERE id < region + 50) FROM shop WHERE id < 80",
             "WITH done AS (SELECT * FROM payout WHERE state = 'done') SELECT * FROM done WHERE shop = 7",
             "WITH t AS (SELECT * FROM total) UPDATE shop SET region = sum FROM t WHERE shop = id AND id = 7",
             "DELETE FROM payout WHERE ctid IN (SELECT ctid FROM payout WHERE id > 50 LIMIT 2)",

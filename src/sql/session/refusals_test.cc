@@ -84,6 +84,7 @@ INSTANTIATE_TEST_SUITE_P(
         "UPDATE t SET id = id + 10, n = n * 2 WHERE n > 1 RETURNING code",
         "WITH gone AS (DELETE FROM t WHERE id < 3 RETURNING n) SELECT sum(n) FROM gone",
         "SELECT a.code, count(*), rank() OVER (ORDER BY a.code) FROM t a JOIN t b ON b.n < a.n GROUP BY 1",
+        "SELECT (SELECT max(n) FROM t WHERE id < b.id) FROM t a FULL JOIN t b ON b.n = a.id ORDER BY 1",
         "DECLARE c CURSOR FOR SELECT code FROM t ORDER BY code DESC FOR UPDATE; FETCH 2 c",
         "SET lock_timeout = 7; SAVEPOINT a; DELETE FROM t WHERE id = 1; RELEASE a",
         "CREATE TABLE u (id serial PRIMARY KEY, m int UNIQUE); INSERT INTO u VALUES (1, 1)",

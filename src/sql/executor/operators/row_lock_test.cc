@@ -248,8 +248,12 @@ TEST(OwnWrites, ACursorForUpdateReturnsARowWhoseChangeWasRolledBack) {
 
 TEST(Lateral, OnlyAChangeToWhatTheItemHasReadIsAConflict) {
   constexpr std::string_view change = "UPDATE k SET v = 0 WHERE id = 1";
-  EXPECT_EQ(behind(change, "SELECT v, x FROM k, LATERAL (SELECT v - 5 AS x) l WHERE id = 1 FOR UPDATE OF k"),
+  EXPECT_EQ(behind(change,
+                   "SELECT v, x FROM k, LATERAL (SELECT v - 5 AS x OFFSET 0) l WHERE id = 1 FOR UPDATE OF k"),
             "40001");
+  // This one is only a name for a value, which is computed again.
+  EXPECT_EQ(behind(change, "SELECT v, x FROM k, LATERAL (SELECT v - 5 AS x) l WHERE id = 1 FOR UPDATE OF k"),
+            "0|-5");
   EXPECT_EQ(behind(change, "SELECT v, x FROM k, abs(v) x ORDER BY x LIMIT 1 FOR UPDATE OF k"), "40001");
   EXPECT_EQ(behind(change, "SELECT v, x FROM k, LATERAL (SELECT id + 1 AS x) l WHERE id = 1 FOR UPDATE OF k"),
             "0|2");

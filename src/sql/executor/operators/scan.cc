@@ -293,7 +293,7 @@ class IndexedRows {
   }
 
   void open_neighbours() {
-    constexpr size_t steps_worth_a_lookup = 10;
+    constexpr size_t steps_worth_a_lookup = 4;
     steps_left_ = steps_worth_a_lookup * keys_.size();
     const bool ascends = keys_.front().row < keys_.back().row;
     const std::string end = (ascends ? keys_.back() : keys_.front()).row + '\0';

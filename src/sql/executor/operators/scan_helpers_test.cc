@@ -82,9 +82,9 @@ TEST(ScanHelpers, StayOutOfWhatNeedsTheSessionOrAnOrder) {
     sql.must("CREATE SEQUENCE s");
     for (const std::string_view query :
          {"SELECT sum(nextval('s')) FROM entry", "SELECT count(*) FROM entry WHERE random() < amount",
-          "SELECT count(*) FROM entry WHERE amount > (SELECT 5)", "SELECT sum(amount::float8) FROM entry",
-          "SELECT max(current_setting('work_mem') || id) FROM entry", "SELECT array_agg(id) FROM entry",
-          "SELECT count(*) FROM (SELECT FROM entry LIMIT 9000) e",
+          "SELECT count(*) FROM entry WHERE amount > (SELECT account)",
+          "SELECT sum(amount::float8) FROM entry", "SELECT max(current_setting('work_mem') || id) FROM entry",
+          "SELECT array_agg(id) FROM entry", "SELECT count(*) FROM (SELECT FROM entry LIMIT 9000) e",
           "SELECT sum(amount) FROM entry WHERE id < 300"}) {
       EXPECT_THAT(explain(sql, query), testing::AllOf(HasSubstr("actual"), Not(HasSubstr("Workers"))))
           << query;
