@@ -53,6 +53,18 @@ class MultishotReceives : public testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, MultishotReceives, testing::Bool());
 
+TEST(RealSocket, AWriteToAPeerThatHasShutDownAndDoesNotReadEndsByItsDeadline) {
+  RealEnvironment environment;
+  environment.run([&] {
+    const Conversation talk(environment, /*is_encrypted=*/false);
+    const std::string bytes(MiB, 'x');
+    while (talk.server->write(bytes, after(50ms)).ok()) {
+    }
+    talk.client->shutdown();
+    for (int attempt = 0; attempt < 20; ++attempt) EXPECT_FALSE(talk.server->write(bytes, now()).ok());
+  });
+}
+
 TEST_P(MultishotReceives, BytesKeepTheirOrderAsMessagesGrowAndShrink) {
   environment_.run([&] {
     const Conversation talk = converse();

@@ -48,9 +48,12 @@ int Ring::perform(const Descriptor& socket, const SocketOperation& operation, De
   SocketRequest request{socket, operation};
   queue(request);
   if (!request.completion.arrived.wait(deadline).ok()) {
-    cancel(request);
-    // Unbounded: a request on a socket is cancelled at once.
-    request.completion.arrived.wait_ignoring_cancellation();
+    // The kernel does not find a request that it is just retrying, as it does again and again with a send to
+    // a peer that has shut its own direction and does not read.
+    while (!request.completion.arrived.woken()) {
+      cancel(request);
+      yield();
+    }
   }
   return request.completion.result;
 }
