@@ -1,15 +1,10 @@
 #include "io/real/delay_line.h"
 
-#include <poll.h>
-#include <sys/prctl.h>
-#include <sys/socket.h>
-
-#include <array>
-#include <cstring>
 #include <deque>
-#include <thread>
 
 #include "base/units.h"
+#include "io/tasks/signal.h"
+#include "io/tasks/task.h"
 
 namespace spillway::io {
 namespace {
@@ -17,39 +12,35 @@ namespace {
 // One direction of a line.
 class Lane {
  public:
-  Lane(const Descriptor& from, const Descriptor& to, Duration delay)
-      : from_(from.number()), to_(to.number()), delay_(delay) {}
+  Lane(Socket& from, Socket& to, Duration delay) : from_(from), to_(to), delay_(delay) {}
 
   void receive() {
-    std::array<char, 128 * KiB> buffer;
-    const ssize_t count = recv(from_, buffer.data(), buffer.size(), MSG_DONTWAIT);
-    if (count < 0 && errno == EAGAIN) return;
-    has_sender_closed_ = count <= 0;
-    in_flight_.push_back({now() + delay_, std::string(buffer.data(), std::max<ssize_t>(count, 0))});
-  }
-
-  // False once the end of the stream is due.
-  bool deliver() {
-    is_receiver_full_ = false;
-    while (!in_flight_.empty() && in_flight_.front().due <= now() && !is_receiver_full_) {
-      std::string& bytes = in_flight_.front().bytes;
-      if (bytes.empty()) return false;
-      const ssize_t count = send(to_, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-      const bool is_receiver_gone = count < 0 && errno != EAGAIN;  // The other lane brings that news.
-      bytes.erase(0, is_receiver_gone ? bytes.size() : std::max<ssize_t>(count, 0));
-      is_receiver_full_ = !bytes.empty();
-      if (bytes.empty()) in_flight_.pop_front();
+    std::string buffer(128 * KiB, '\0');
+    // Unbounded: DL2.
+    while (receiver_has_room_.wait_until(no_deadline, [this] { return !is_receiver_full_; }).ok()) {
+      // Unbounded: the line lives for as long as its connection does.
+      const Result<size_t> count = from_.read_some(buffer, no_deadline);
+      in_flight_.push_back({after(delay_), buffer.substr(0, count.ok() ? *count : 0)});
+      has_packet_.notify();
+      if (!count.ok()) return;
     }
-    return true;
   }
 
-  pollfd awaited() const {
-    if (is_receiver_full_) return {.fd = to_, .events = POLLOUT};  // DL2.
-    return {.fd = has_sender_closed_ ? -1 : from_, .events = POLLIN};
-  }
-  Deadline next_delivery() const {
+  // Until the end of the stream is due.
+  void deliver() {
     // Unbounded: the line lives for as long as its connection does.
-    return in_flight_.empty() || is_receiver_full_ ? no_deadline : in_flight_.front().due;
+    while (has_packet_.wait_until(no_deadline, [this] { return !in_flight_.empty(); }).ok()) {
+      const Packet& packet = in_flight_.front();
+      if ((packet.due > now() && !sleep_until(packet.due).ok()) || packet.bytes.empty()) return;
+      if (Bytes rest = packet.bytes; !to_.try_write(rest)) {
+        is_receiver_full_ = true;
+        // Unbounded: DL2. If the receiver has gone, the other lane brings that news.
+        to_.write(rest, no_deadline).ignore();
+        is_receiver_full_ = false;
+        receiver_has_room_.notify();
+      }
+      in_flight_.pop_front();
+    }
   }
 
  private:
@@ -58,42 +49,29 @@ class Lane {
     std::string bytes;  // None: the end of the stream.
   };
 
-  const int from_;
-  const int to_;
+  Socket& from_;
+  Socket& to_;
   const Duration delay_;
   std::deque<Packet> in_flight_;
-  bool has_sender_closed_ = false;
   bool is_receiver_full_ = false;
+  Signal has_packet_;
+  Signal receiver_has_room_;
 };
-
-void relay(const Descriptor& near_end, const Descriptor& far_end, Duration delay) {
-  std::array lanes{Lane(near_end, far_end, delay), Lane(far_end, near_end, delay)};
-  while (lanes[0].deliver() && lanes[1].deliver()) {
-    std::array awaited{lanes[0].awaited(), lanes[1].awaited()};
-    const Deadline next = std::min(lanes[0].next_delivery(), lanes[1].next_delivery());
-    const int64_t wait_ns = std::max(next - now(), Duration::zero()).count();
-    const timespec timeout{.tv_sec = wait_ns / std::nano::den, .tv_nsec = wait_ns % std::nano::den};
-    ppoll(awaited.data(), awaited.size(), &timeout, nullptr);
-    for (size_t i = 0; i < lanes.size(); ++i) {
-      if (awaited[i].events == POLLIN && awaited[i].revents != 0) lanes[i].receive();
-    }
-  }
-}
 
 }  // namespace
 
-Result<Descriptor> start_delay_line(Descriptor far_end, Duration delay, const Cores& cores) {
-  std::array<int, 2> pair{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) {
-    return error(Code::unavailable, "cannot delay a connection: {}", std::strerror(errno));
+void run_delay_line(WorkerSet& workers, Socket& near_end, Socket& far_end, Duration delay) {
+  Lane outward(near_end, far_end, delay);
+  Lane homeward(far_end, near_end, delay);
+  TaskGroup tasks(workers);
+  for (Lane* const lane : {&outward, &homeward}) {
+    tasks.spawn([lane] { lane->receive(); });
+    tasks.spawn([lane, &tasks] {
+      lane->deliver();
+      tasks.cancel();
+    });
   }
-  std::thread([near_end = Descriptor(pair[0]), far_end = std::move(far_end), delay, cores] {
-    confine_this_thread(cores).ignore();  // It has inherited the core of one worker.
-    prctl(PR_SET_NAME, "delay-line");
-    prctl(PR_SET_TIMERSLACK, 1);  // The default would add 50 us to every message.
-    relay(near_end, far_end, delay);
-  }).detach();
-  return Descriptor(pair[1]);
+  tasks.join();
 }
 
 }  // namespace spillway::io

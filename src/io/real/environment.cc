@@ -37,7 +37,7 @@ Seat seat_of(size_t thread, const RealOptions& options) {
 RealEnvironment::RealEnvironment(const RealOptions& options)
     : credentials_(options.credentials),
       network_(options.has_private_network ? make_private_network()
-                                           : make_tcp_network(options.zone_distance)),
+                                           : make_tcp_network(*this, options.zone_distance)),
       disk_(make_file_system_disk()),
       worker_count_(options.workers),
       standby_cores_(options.standby_cores) {
@@ -63,6 +63,7 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
 // All stop before any is destroyed, since one may still be ringing another's doorbell.
 RealEnvironment::~RealEnvironment() {
   watchdog_.reset();
+  network_.reset();
   for (const auto& thread : threads_) thread->stop();
 }
 

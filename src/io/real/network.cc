@@ -195,7 +195,8 @@ Result<Descriptor> connect_to(SocketAddress remote, const Address& address, Dead
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(ZoneDistance distance) : distance_(std::move(distance)) {}
+  TcpNetwork(WorkerSet& workers, ZoneDistance distance)
+      : workers_(workers), distance_(std::move(distance)), delay_lines_(workers) {}
   // The delay lines end with the process, and its last words may still be in them.
   ~TcpNetwork() override { std::this_thread::sleep_for(distance_.round_trip); }
 
@@ -252,21 +253,28 @@ class TcpNetwork final : public Network {
     RETURN_IF_ERROR(sleep_until(std::min(deadline, after(distance_.round_trip))));
     if (now() >= deadline) return socket_error(ECANCELED, "connecting to", address);
     ASSIGN_OR_RETURN(Descriptor far_end, open_connection(address, deadline));
-    set_connection_options(far_end);
-    ASSIGN_OR_RETURN(Descriptor socket,
-                     start_delay_line(std::move(far_end), distance_.round_trip / 2, cores_));
-    return std::make_unique<TcpSocket>(std::move(socket), address);
+    std::array<int, 2> pair{};
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0)
+      return socket_error(errno, "connecting to", address);
+    delay_lines_.spawn(
+        [this, address, near_end = Descriptor(pair[0]), far_end = std::move(far_end)]() mutable {
+          TcpSocket near(std::move(near_end), address);
+          TcpSocket far(std::move(far_end), address);
+          run_delay_line(workers_, near, far, distance_.round_trip / 2);
+        });
+    return std::make_unique<TcpSocket>(Descriptor(pair[1]), address);
   }
 
+  WorkerSet& workers_;
   const ZoneDistance distance_;
-  const Cores cores_ = available_cores();
   Resolver resolver_;
+  TaskGroup delay_lines_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> make_tcp_network(const ZoneDistance& distance) {
-  return std::make_unique<TcpNetwork>(distance);
+std::unique_ptr<Network> make_tcp_network(WorkerSet& workers, const ZoneDistance& distance) {
+  return std::make_unique<TcpNetwork>(workers, distance);
 }
 
 std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer) {

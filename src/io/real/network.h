@@ -5,6 +5,7 @@
 
 #include "io/network.h"
 #include "io/real/descriptor.h"
+#include "io/tasks/worker_set.h"
 
 namespace spillway::io {
 
@@ -16,7 +17,8 @@ struct ZoneDistance {
   Duration round_trip{};
 };
 
-std::unique_ptr<Network> make_tcp_network(const ZoneDistance& distance = {});
+// It must be gone before the workers stop.
+std::unique_ptr<Network> make_tcp_network(WorkerSet& workers, const ZoneDistance& distance = {});
 // For a stream socket that is connected.
 std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer);
 
