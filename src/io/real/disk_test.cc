@@ -7,11 +7,13 @@
 #include <sys/mman.h>
 #include <sys/vfs.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/testing/status_matchers.h"
 #include "io/real/descriptor.h"
 #include "io/real/environment.h"
+#include "io/real/file_upkeep.h"
 #include "io/testing/temporary_directory.h"
 
 namespace spillway::io {
@@ -66,6 +68,28 @@ TEST_F(RealDisk, ADurableWriteLeavesNothingInTheKernelsCache) {
     ASSERT_OK(must(disk.open(path_, {.create = true}))->write_durably(0, "written"));
     EXPECT_FALSE(is_dirty(path_));
   });
+}
+
+// The kernel would wait half a minute.
+TEST_F(RealDisk, UpkeepWritesAFileBackAndCutsItDownOnlyWhenItIsDoneWith) {
+  const auto comes_true = [](auto condition) {
+    const Deadline deadline = after(std::chrono::seconds(20));
+    while (!condition() && now() < deadline) sleep_for(std::chrono::milliseconds(1)).ignore();
+    return condition();
+  };
+  const auto file = std::make_shared<Descriptor>(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const std::string piece(256 * KiB, 'x');
+  constexpr uint64_t size = 5 * MiB;
+  for (uint64_t offset = 0; offset < size; offset += piece.size())
+    ASSERT_EQ(write(file->number(), piece.data(), piece.size()), std::ssize(piece));
+
+  FileUpkeep upkeep(/*write_back_delay=*/Duration{});
+  upkeep.note_write(file, 0, piece.size());
+  EXPECT_TRUE(comes_true([&] { return !is_dirty(path_); }));
+  EXPECT_EQ(std::filesystem::file_size(path_), size);
+  upkeep.dispose_of(file, size);
+  EXPECT_TRUE(comes_true([&] { return file.use_count() == 1; }));
+  EXPECT_EQ(std::filesystem::file_size(path_), 0);
 }
 
 // The kernel has no way to sync these, so only a disk that asks it can know that.

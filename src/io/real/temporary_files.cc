@@ -39,14 +39,17 @@ Result<int64_t> perform(BlockingCalls& calls, std::string_view action, const std
 
 class TemporaryFile final : public File {
  public:
-  TemporaryFile(BlockingCalls& calls, Descriptor file, std::string name, bool is_in_memory)
+  TemporaryFile(BlockingCalls& calls, FileUpkeep& upkeep, Descriptor file, std::string name,
+                bool is_in_memory)
       : calls_(calls),
+        upkeep_(upkeep),
         file_(std::make_shared<Descriptor>(std::move(file))),
         name_(std::move(name)),
         read_flags_(is_in_memory ? 0 : RWF_NOWAIT) {}
 
   // Closing it frees its blocks, which takes too long to do on a worker.
   ~TemporaryFile() override {
+    upkeep_.dispose_of(file_, written_end_);
     calls_.start([file = std::move(file_)] {});
   }
 
@@ -73,7 +76,9 @@ class TemporaryFile final : public File {
       };
       ASSIGN_OR_RETURN(const int64_t count, change("writing", std::move(write_copy)));
       if (count == 0) return check_disk_call(-EIO, "writing", name_);
+      upkeep_.note_write(file_, offset, count);
       offset += count;
+      written_end_ = std::max(written_end_.load(), offset);
       bytes.remove_prefix(count);
     }
     return {};
@@ -142,9 +147,11 @@ class TemporaryFile final : public File {
   }
 
   BlockingCalls& calls_;
+  FileUpkeep& upkeep_;
   std::shared_ptr<Descriptor> file_;
   const std::string name_;
   const int read_flags_;  // A tmpfs refuses RWF_NOWAIT, and has no disk to wait for.
+  std::atomic<uint64_t> written_end_ = 0;
   std::atomic<bool> has_late_change_ = false;
 };
 
@@ -163,7 +170,8 @@ Result<std::unique_ptr<File>> TemporaryFiles::open(const std::string& directory)
   };
   RETURN_IF_ERROR(perform(calls_, "opening", name, call).status());
   CHECK(file->has_value());
-  return std::make_unique<TemporaryFile>(calls_, std::move(**file), name, facts->f_type == TMPFS_MAGIC);
+  return std::make_unique<TemporaryFile>(calls_, upkeep_, std::move(**file), name,
+                                         facts->f_type == TMPFS_MAGIC);
 }
 
 Result<uint64_t> TemporaryFiles::free_bytes(const std::string& directory) {

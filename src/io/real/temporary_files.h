@@ -5,6 +5,7 @@
 
 #include "io/disk.h"
 #include "io/real/blocking_calls.h"
+#include "io/real/file_upkeep.h"
 
 namespace spillway::io {
 
@@ -18,6 +19,7 @@ class TemporaryFiles {
 
  private:
   BlockingCalls calls_;
+  FileUpkeep upkeep_;
 };
 
 }  // namespace spillway::io
