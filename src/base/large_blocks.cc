@@ -8,6 +8,7 @@
 #include <bit>
 #include <mutex>
 #include <span>
+#include <thread>
 
 #include "base/bytes.h"
 #include "base/latch.h"
@@ -39,9 +40,12 @@ class SpareBlocks {
     return {};
   }
 
-  Block take_oldest() {
+  Block take_oldest(size_t larger_than = 0) {
     const std::lock_guard held(latch_);
-    return count_ > 0 ? remove(0) : Block();
+    for (size_t place = 0; place < count_; ++place) {
+      if (blocks_[place].size() > larger_than) return remove(place);
+    }
+    return {};
   }
 
  private:
@@ -56,11 +60,13 @@ class SpareBlocks {
   Latch latch_;
   std::atomic<size_t> bytes_ = 0;
   size_t count_ = 0;
-  std::array<Block, 512> blocks_{};  // Oldest first.
+  std::array<Block, 1024> blocks_{};  // Oldest first.
 };
 
 constinit LargeBlockOptions process_options;
 alignas(cache_line_bytes) constinit SpareBlocks spare_blocks;
+constinit std::atomic<bool> has_trimming_thread = false;
+constinit std::atomic<bool> needs_trimming = false;
 
 // Eight sizes for each doubling, as the heap has.
 size_t size_class_of(size_t bytes) {
@@ -70,6 +76,19 @@ size_t size_class_of(size_t bytes) {
 void unmap(Block block) {
   if (!block.empty()) munmap(block.data(), block.size());
 }
+
+// The thread may share a core with a worker, and no thread can map anything during the call.
+void unmap_gently(Block block) {
+  constexpr size_t step_bytes = 1 * MiB;
+  while (!block.empty()) {
+    const size_t step = std::min(block.size(), step_bytes);
+    unmap(block.last(step));
+    block = block.first(block.size() - step);
+    std::this_thread::sleep_for(std::chrono::microseconds(200) * step / step_bytes);
+  }
+}
+
+size_t largest_spare_bytes() { return process_options.most_spare_bytes / 2; }
 
 }  // namespace
 
@@ -86,9 +105,24 @@ char* allocate_large_block(size_t bytes, bool is_filled_soon) {
 
 void free_large_block(void* block, size_t bytes) {
   const Block freed(static_cast<char*>(block), size_class_of(bytes));
-  if (freed.size() > process_options.most_spare_bytes / 2) return unmap(freed);
+  const size_t most_bytes = process_options.most_spare_bytes;
+  const size_t tolerated_bytes = has_trimming_thread ? 3 * most_bytes : most_bytes;  // LG2.
+  if (freed.size() > tolerated_bytes / 2) return unmap(freed);
   unmap(spare_blocks.add(freed));
-  trim_spare_blocks(process_options.most_spare_bytes);
+  trim_spare_blocks(tolerated_bytes);
+  const bool has_excess = spare_blocks.bytes() > most_bytes || freed.size() > largest_spare_bytes();
+  if (has_excess && !needs_trimming.exchange(true)) needs_trimming.notify_one();
+}
+
+void keep_trimming_spare_blocks() {
+  has_trimming_thread = true;
+  while (true) {
+    needs_trimming.wait(false);  // Unbounded: it waits for work.
+    needs_trimming = false;
+    for (Block block; !(block = spare_blocks.take_oldest(largest_spare_bytes())).empty();)
+      unmap_gently(block);
+    while (spare_blocks.bytes() > process_options.most_spare_bytes) unmap_gently(spare_blocks.take_oldest());
+  }
 }
 
 void trim_spare_blocks(size_t kept_bytes) {

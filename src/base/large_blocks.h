@@ -2,6 +2,8 @@
 // user. The heap would either keep each thread's peak, or give everything back at once. A load then spends a
 // fifth of its time on faulting the same buffers in again (journal/many-rows.md). Any thread may call these.
 //   LG1. The spare blocks are the latest that were freed. There are none unless the process asks for them.
+//   LG2. With a trimming thread, whoever frees a block does not wait for the kernel, which needs milliseconds
+//        for a sort's memory. Until that thread has caught up, there may be three times as many spare bytes.
 #pragma once
 
 #include <cstddef>
@@ -25,5 +27,7 @@ void free_large_block(void* block, size_t bytes);
 // Gives spare blocks back to the kernel until at most so many bytes are left.
 void trim_spare_blocks(size_t kept_bytes);
 size_t spare_block_bytes();
+// LG2. For a thread of its own.
+[[noreturn]] void keep_trimming_spare_blocks();
 
 }  // namespace spillway

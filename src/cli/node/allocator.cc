@@ -1,6 +1,9 @@
 #include "cli/node/allocator.h"
 
 #include <mimalloc.h>
+#include <pthread.h>
+
+#include <thread>
 
 #include "base/large_blocks.h"
 #include "base/units.h"
@@ -26,6 +29,12 @@ void reuse_buffers_of_database() {
 // A store has too many smaller blocks for each to be a mapping.
 void reuse_buffers_of_storage() {
   configure_large_blocks({.least_bytes = 512 * KiB, .most_spare_bytes = 32 * MiB});
+}
+
+void start_trimming_thread() {
+  std::thread thread(keep_trimming_spare_blocks);
+  pthread_setname_np(thread.native_handle(), "trimmer");
+  thread.detach();
 }
 
 }  // namespace spillway::cli

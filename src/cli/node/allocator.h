@@ -13,5 +13,7 @@ void keep_freed_memory_for_reuse();
 // Both keep a bounded amount of large buffers for reuse (base/large_blocks.h).
 void reuse_buffers_of_database();
 void reuse_buffers_of_storage();
+// The rest then goes back to the kernel on a thread of its own, which has the caller's cores and signal mask.
+void start_trimming_thread();
 
 }  // namespace spillway::cli

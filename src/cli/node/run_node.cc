@@ -211,6 +211,7 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
   const sigset_t signals = block_signals();
   if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
+  if (process.self.kind == cluster::NodeKind::database) start_trimming_thread();
   io::RealEnvironment environment(options_for(process, credentials));
   // A full disk passes, and a running node outlasts it. So must one that is starting (P5).
   for (bool has_complained = false;; has_complained = true) {

@@ -105,7 +105,10 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   step_.after.position = end;
   if (base_ != no_root) {
     RETURN_IF_ERROR(collect_edits(end));
-    std::ranges::sort(step_.edits, {}, [](const Edit& edit) { return std::pair(edit.key, edit.number); });
+    std::ranges::sort(step_.edits, {}, [](const Edit& edit) {
+      io::preemption_point().ignore();  // The next step notices an interrupt.
+      return std::pair(edit.key, edit.number);
+    });
     RETURN_IF_ERROR(compare_layouts());
     drop_ignored_rows();
   }

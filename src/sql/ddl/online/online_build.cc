@@ -25,6 +25,7 @@ constexpr size_t parts_of_a_step = 16;
 constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
 constexpr io::Duration pause_between_steps = 5ms;
+constexpr io::Duration unnoticed_round = 3ms;
 
 // How short the rounds must be before the table is locked. If the changes come about as fast as they can be
 // written, they never get that short. So that the statement ends all the same, each setback makes it a little
@@ -210,10 +211,13 @@ class OnlineBuild {
 
       throttle_.note_round(time, is_busy);
       const bool is_short = time <= patience_.for_a_round();
-      if (is_short && !is_busy) is_ready_.set();
+      // Payments wait for the last round, so it is put off for as long as each is far shorter than the one
+      // before.
+      const bool is_shrinking = time > unnoticed_round && time < previous / 2;
+      if (is_short && !is_busy && !is_shrinking) is_ready_.set();
       if (!is_short && !is_busy && time >= previous) patience_.note_setback();
       previous = time;
-      if (is_short) next_round_.wait(io::after(pause_between_steps)).ignore();
+      if (is_short && !is_shrinking) next_round_.wait(io::after(pause_between_steps)).ignore();
     }
   }
 

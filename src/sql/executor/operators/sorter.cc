@@ -10,6 +10,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t min_dropped = 256;
+constexpr size_t entries_moved_at_once = 1024;
 constexpr size_t long_record_bytes = 1 * MiB;
 
 }  // namespace
@@ -46,7 +47,21 @@ bool Sorter::try_use_memory_for(const Record& record) {
   return memory_.try_use(record.key.size() + record.payload.size() + 2 * sizeof(Entry), memory_limit_bytes_);
 }
 
+// The vector would move a million entries in one step, and hold the worker for 10 ms.
+void Sorter::grow_entries() {
+  std::vector<Entry> larger;
+  larger.reserve(2 * entries_.size());
+  for (std::span<const Entry> rest = entries_; !rest.empty();) {
+    const std::span<const Entry> some = rest.first(std::min(rest.size(), entries_moved_at_once));
+    larger.insert(larger.end(), some.begin(), some.end());
+    rest = rest.subspan(some.size());
+    check_for_interrupts(entries_moved_at_once);
+  }
+  entries_ = std::move(larger);
+}
+
 void Sorter::keep(const Record& record) {
+  if (entries_.size() == entries_.capacity() && entries_.size() > entries_moved_at_once) grow_entries();
   const size_t size = record.key.size() + record.payload.size();
   char* bytes = arena_.allocate(size);
   copy_bytes(copy_bytes(bytes, record.key), record.payload);

@@ -38,6 +38,7 @@ class Sorter {
   };
 
   bool try_use_memory_for(const Record& record);
+  void grow_entries();
   void keep(const Record& record);
   void sort_entries();
   void drop_unwanted();
