@@ -5,11 +5,17 @@
 #include <sys/eventfd.h>
 
 #include "base/check.h"
-#include "base/latch.h"
 #include "io/real/cores.h"
 #include "io/real/ring.h"
 
 namespace spillway::io {
+namespace {
+
+constexpr Duration longest_visit = std::chrono::microseconds(700);
+constexpr int contested_per_absence = 50;  // So offers lose us a fiftieth of the time at most.
+constexpr Duration longest_contest = std::chrono::milliseconds(500);
+
+}  // namespace
 
 WorkerThread::WorkerThread(const WorkerSet& set, size_t index, const std::string& name, Seat seat)
     : name_(name),
@@ -52,7 +58,22 @@ void WorkerThread::run(const Cores& cores_of_process) {
       wait_for_work(ring);
     }
     ring.deliver_completions();
+    if (worker_.has_only_long_work()) offer_core();
   }
+}
+
+// The kernel often wakes a thread on the waker's core, such as a client that we have just answered. If we
+// never sleep, it waits there for milliseconds, and we then wait while it catches up. So it may have the core
+// at once, unless that has lately gone to a program that keeps it (journal/cores.md).
+bool WorkerThread::offer_core() {
+  if (longest_spin_.load() == Duration::zero()) return false;  // The core is not ours.
+  const Instant offered_at = now();
+  if (offered_at < contested_until_) return false;
+  std::this_thread::yield();
+  const Duration absence = now() - offered_at;
+  if (absence > longest_visit)
+    contested_until_ = after(std::min(contested_per_absence * absence, longest_contest));
+  return true;
 }
 
 // Waking a core that has halted is slow, and dear for the waker too. So while the waits are short, it
@@ -76,7 +97,7 @@ bool WorkerThread::spin(Ring& ring, Instant until) {
     ring.poll();
     ring.deliver_completions();
     if (worker_.has_work() || time >= worker_.next_timer() || stopping_.load()) return true;
-    for (int pause = 0; pause < 8; ++pause) relax_processor();
+    if (!offer_core()) break;  // A sleeper gets a contested core back sooner than a spinner does.
   }
   return false;
 }

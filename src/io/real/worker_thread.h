@@ -35,12 +35,15 @@ class WorkerThread {
   void run(const Cores& cores_of_process);
   void wait_for_work(Ring& ring);
   bool spin(Ring& ring, Instant until);
+  // False if the core is contested, or not this thread's own.
+  bool offer_core();
   void ring_doorbell();
 
   const std::string name_;
   const Seat own_seat_;
   std::atomic<Duration> longest_spin_{};
   Duration last_wait_ = Duration::max();
+  Instant contested_until_;
   const Descriptor doorbell_;
   Worker worker_;
   std::atomic<bool> stopping_ = false;

@@ -47,9 +47,6 @@ void Worker::run_turn() {
   while (Task* expired = timers_.pop_expired(start)) interrupt(*expired);
   while (!next_turn_.empty()) ready_.push_back(next_turn_.pop_front());
 
-  const auto has_short_work = [this] {
-    return !ready_.empty() || !end_of_turn_.empty() || inbox_.load(std::memory_order_relaxed) != nullptr;
-  };
   if (has_long_work() && (start >= long_work_due_ || !has_short_work())) {
     run_slice_of_long_work();
   } else {

@@ -42,6 +42,7 @@ class Worker {
   // For the driver, with this as the current worker.
   void run_turn();
   bool has_work() const;
+  bool has_only_long_work() const { return has_long_work() && !has_short_work() && next_turn_.empty(); }
   Instant next_timer() const { return timers_.earliest(); }
   // If true, the doorbell will ring when there is work. Either way, call stop_sleeping() next.
   bool start_sleeping();
@@ -85,6 +86,9 @@ class Worker {
   void run_ready_tasks(Instant start);
   void run_oldest_batch();
   void run_slice_of_long_work();
+  bool has_short_work() const {
+    return !ready_.empty() || !end_of_turn_.empty() || inbox_.load(std::memory_order_relaxed) != nullptr;
+  }
   bool has_long_work() const { return !long_work_.empty() || !very_long_work_.empty(); }
   void enqueue(Task& task);
   void end_slice(Task& task);
