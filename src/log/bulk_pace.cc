@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/memory_account.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
 namespace spillway::log {
@@ -57,15 +58,18 @@ void BulkPace::after_bulk_group(size_t bytes, Lsn end, io::Deadline deadline) {
   const Lsn awaited = note_undurable({end, bytes});
   durable_.wait_for(raw(awaited), std::min(io::after(longest_wait_for_the_majority), deadline)).ignore();
 
-  if (!must_hold_back(end)) return;
+  std::optional<double> rate = allowed_bytes_per_second(end);
+  if (!rate) return;
   waits_.add();
   // BW2. Each waits for the bytes of all who are waiting, so twenty loaders get no more than one would.
-  const double rate = is_short_of_room() ? least_bytes_per_second_without_room : least_bytes_per_second;
-  const std::chrono::duration<double> share(static_cast<double>(waiting_bytes_ += bytes) / rate);
-  deadline =
-      std::min(deadline, io::after(std::min(std::chrono::duration_cast<io::Duration>(share), longest_wait)));
-  while (must_hold_back(end) && io::now() < deadline) {
-    const io::Instant next_look = std::min(io::after(time_between_looks), deadline);
+  const auto all_bytes = static_cast<double>(waiting_bytes_ += bytes);
+  const io::Instant start = io::now();
+  for (; rate; rate = allowed_bytes_per_second(end)) {
+    const auto share =
+        std::chrono::duration_cast<io::Duration>(std::chrono::duration<double>(all_bytes / *rate));
+    const io::Deadline until = std::min(deadline, start + std::min(share, longest_wait));
+    if (io::now() >= until) break;
+    const io::Instant next_look = std::min(io::after(time_between_looks), until);
     if (is_short_of_room()) admission_.throttle_clock().run_until(next_look);
     if (!io::sleep_until(next_look).ok()) break;
   }
@@ -85,9 +89,13 @@ Lsn BulkPace::note_undurable(Group group) {
   return before_recent_groups_;
 }
 
-bool BulkPace::must_hold_back(Lsn end) {
+std::optional<double> BulkPace::allowed_bytes_per_second(Lsn end) {
+  if (is_short_of_room()) return least_bytes_per_second_without_room;
   const Lsn slowest = slowest_.load(std::memory_order_relaxed);
-  return is_short_of_room() || (end > slowest && end - slowest > allowance_bytes_);
+  if (end > slowest && end - slowest > allowance_bytes_) return least_bytes_per_second;
+  if (is_congested_.load(std::memory_order_relaxed) && io::is_long_work() && is_beside_short_commits())
+    return least_bytes_per_second_in_congestion;  // BW7.
+  return std::nullopt;
 }
 
 bool BulkPace::is_short_of_room() {

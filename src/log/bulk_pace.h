@@ -12,10 +12,13 @@
 //   BW5. Beside short commits, no group is larger than `largest_group_bytes`. A larger commit comes in parts.
 //   BW6. A few short commits for each large one do not count. A load has some of its own, for its small
 //   tables and its sequences.
+//   BW7. Beside short commits, long work also waits while the log is congested, whatever the cause. BW2
+//        holds for that too. A task for whose locks a payment waits is no long work (io/tasks/priority.h).
 #pragma once
 
 #include <atomic>
 #include <deque>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/latch.h"
@@ -33,6 +36,8 @@ class BulkPace {
   static constexpr double least_bytes_per_second = 8 * MiB;
   // Well under what payments write, so that the room that is left to them lasts.
   static constexpr double least_bytes_per_second_without_room = 1 * MiB;
+  // About what 70,000 payments a second write.
+  static constexpr double least_bytes_per_second_in_congestion = 16 * MiB;
   // Each is a millisecond or two of a keeper's disk.
   static constexpr size_t most_bytes_ahead = 512 * KiB;
   static constexpr size_t largest_group_bytes = 1 * MiB;
@@ -42,6 +47,7 @@ class BulkPace {
 
   // It falls when a keeper comes back.
   void set_slowest(Lsn synced) { slowest_.store(synced, std::memory_order_relaxed); }
+  void set_congested(bool is_congested) { is_congested_.store(is_congested, std::memory_order_relaxed); }
 
   bool is_beside_short_commits() const;
   // BW5. Ask it before the group is appended.
@@ -65,7 +71,8 @@ class BulkPace {
   };
 
   Lsn note_undurable(Group group);
-  bool must_hold_back(Lsn end);
+  // Nothing if bulk work need not hold back.
+  std::optional<double> allowed_bytes_per_second(Lsn end);
   bool is_short_of_room();
 
   Watermark& durable_;
@@ -80,6 +87,7 @@ class BulkPace {
   alignas(cache_line_bytes) std::atomic<uint64_t> excused_short_commits_ = 0;  // BW6.
 
   alignas(cache_line_bytes) std::atomic<Lsn> slowest_ = max_lsn;
+  std::atomic<bool> is_congested_ = false;
   std::atomic<uint64_t> waiting_bytes_ = 0;
   Latch latch_;
   std::deque<Group> recent_groups_;  // The newest that fit into `most_bytes_ahead`.

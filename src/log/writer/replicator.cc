@@ -172,6 +172,8 @@ void Replicator::keep_time() {
       if (tracker_.has_lost_log_before(tail_.oldest())) stop_as_left_over();
       tracker_.begin_round(now);
       spacing_.on_heartbeat(tail_.group_count(), now);
+      congestion_.on_heartbeat(tail_.group_count(), now);
+      tail_.bulk_pace().set_congested(congestion_.is_congested());
       watch_lease(now);
       update_space_limit(now);
       agree_on_time();
@@ -248,8 +250,10 @@ void Replicator::on_durable(io::Instant now) {
   tail_.advance_durable(tracker_.durable());
   while (!batches_.empty() && batches_.front().end <= tracker_.durable()) {
     batch_time_.record(now - batches_.front().released_at);
+    congestion_.on_batch(now - batches_.front().released_at);
     batches_.pop_front();
   }
+  tail_.bulk_pace().set_congested(congestion_.is_congested());
   batch_finished_.notify();
   if (batches_.empty()) fell_idle_.notify();
 }

@@ -12,6 +12,7 @@
 #include "io/tasks/sync.h"
 #include "log/writer/batch_spacing.h"
 #include "log/writer/clock_quorum.h"
+#include "log/writer/congestion_watch.h"
 #include "log/writer/link.h"
 
 namespace spillway::log {
@@ -94,6 +95,7 @@ class Replicator {
   std::set<io::Address> strangers_;  // The keepers that are of another history.
   std::deque<Batch> batches_;        // Released, and not yet durable.
   BatchSpacing spacing_;
+  CongestionWatch congestion_;
   std::optional<CommitTracker::Space> space_;  // Nothing while there is no majority.
   std::map<io::Address, ClockOffset> clocks_;  // The keepers'.
   std::optional<io::Duration> agreed_offset_;  // The last there was.
