@@ -39,8 +39,8 @@ def fetch_until(urls, end):
 
 
 class Jobs:
-    def __init__(self, cluster, args):
-        self._cluster, self._args = cluster, args
+    def __init__(self, cluster, args, scratch):
+        self._cluster, self._args, self._scratch = cluster, args, scratch
         self._wallets = 1_800_000_000 // args.scale
         self._numbers = itertools.count(1)
         self._loaded_at = self._sql("SELECT now()")
@@ -93,7 +93,7 @@ class Jobs:
     def copy(self):
         """The rows belong to wallets that were closed, since the traffic checks the sum of every open wallet's payments."""
         wallets = self._args.rows // 4
-        first, path = self._wallets + next(self._numbers) * wallets, self._cluster.directory / "rows"
+        first, path = self._wallets + next(self._numbers) * wallets, self._scratch / "rows"
         with open(path, "w") as rows:
             subprocess.run(["awk", f'BEGIN {{ for (n = 0; n < {4 * wallets}; n++) '
                             f'printf "%.0f\\t%d\\t%d\\t%d\\t%048d\\n", {first} + int(n / 4), n, n % 100, 1 + n % 9999, n }}'], stdout=rows, check=True)
