@@ -31,7 +31,7 @@ def test_the_working_day_runs_and_leaves_the_books_balanced(tmp_path):
     """Only that it works. Its figures mean nothing on a busy machine."""
     done = subprocess.run([ROOT / "bench" / "working_day" / "run", f"--scale={SCALE}", "--rates=500", "--clients=4", "--threads=1",
                            "--memory-nodes=2", "--database-workers=2", "--log-limit=256MiB", "--no-alone", f"--report={tmp_path}",
-                           "--jobs", "update", "copy"], capture_output=True, text=True)
+                           "--remote-memory=256MiB", "--jobs", "update", "copy"], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.splitlines()[-1].startswith("The books balance")
     assert (tmp_path / "working-day.png").exists()
