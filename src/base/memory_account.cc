@@ -16,6 +16,9 @@ namespace {
 // An account draws whole steps, and gives them back only when it has this much to spare (MA4).
 constexpr size_t draw_step_bytes = 1 * KiB;
 constexpr size_t spare_draw_bytes = 16 * KiB;
+// A statement has several copies of a row of some kilobytes. While memory is plentiful, it may keep the room.
+constexpr size_t generous_spare_draw_bytes = 48 * KiB;
+constexpr size_t plentiful_below_bytes = raw(MemoryNeed::spillable) / 3;
 
 // The top of the vital ceiling. Half of it is for statements that are not small, such as psql's \d.
 constexpr size_t administrator_bytes = 8 * MiB;
@@ -181,13 +184,16 @@ void MemoryAccount::settle() {
   if (!user_) return;
   const size_t drawn = round_up(used_bytes_.load(), draw_step_bytes);
   const size_t before = drawn_bytes_.exchange(drawn);
-  if (is_open_) settle_below_bytes_ = minus(drawn, spare_draw_bytes);
+  const size_t of_process = process_bytes += drawn - before;
+  const size_t spare_bytes =
+      of_process < plentiful_below_bytes ? generous_spare_draw_bytes : spare_draw_bytes;
+  if (is_open_) settle_below_bytes_ = minus(drawn, spare_bytes);
   // These may wrap, to subtract.
   const size_t large_change = large_part(drawn) - large_part(before);
   user_->large_bytes_ += large_change;
   user_->small_bytes_ += drawn - before - large_change;
   // Spare blocks take only what clients leave of the budget.
-  trim_spare_blocks(minus(raw(MemoryNeed::spillable), process_bytes += drawn - before));
+  trim_spare_blocks(minus(raw(MemoryNeed::spillable), of_process));
   settle_watched();
   if (is_open_ || drawn > 0) return;
 
