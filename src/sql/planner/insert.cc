@@ -127,7 +127,7 @@ class InsertPlanner {
       for (Assignment& assignment : row) assignment.value = planner_.fold(assignment.value);
       if (planner_.plan().hints.size() == lookahead) continue;
       for (const Index& index : table_.indexes) {
-        if (index.is_unique() && !parts_.writer.skips_lookup(TriggerEvent::insert, index))
+        if (index.is_unique() && !parts_.writer.has_random_keys(TriggerEvent::insert, index))
           parts_.is_hinted &= planner_.hint(place_in(index, row));  // Others are not read.
       }
       for (const Reference* reference : parts_.writer.references().to_parents)

@@ -85,6 +85,22 @@ TEST(RandomKeys, TheirLeavesAreNotFetchedAndOlderSnapshotsDoNotSeeThem) {
       {}, {.frames = 128});
 }
 
+TEST(RandomKeys, ASingleRowFetchesNothingAlsoIfItsTableHasNoOtherIndex) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sql(engine);
+        sql.must("CREATE TABLE event (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), memo text)");
+        sql.must(
+            "INSERT INTO event (memo) SELECT repeat(md5(n::text), 20) FROM generate_series(1, 12000) AS n");
+        EXPECT_EQ(sql("SELECT count(memo) FROM event"), "12000");
+        const uint64_t before = engine.database().storage().pages_read();
+        for (int row = 0; row < 300; ++row) sql.must("INSERT INTO event (memo) VALUES ('')");
+        EXPECT_LT(engine.database().storage().pages_read() - before, 40);
+        EXPECT_EQ(sql("SELECT count(memo) FROM event"), "12300");
+      },
+      {}, {.frames = 128});
+}
+
 TEST(RandomKeys, OnceKnownTheyCollideLikeOthers) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);

@@ -21,7 +21,6 @@ TableWriter::TableWriter(const Table& table, std::vector<const Expression*> chec
       checks_(std::move(checks)),
       indexes_(std::move(indexes)),
       secondary_indexes_(std::span(table.indexes).subspan(table.primary_key() == nullptr ? 0 : 1)) {
-  has_unread_index_ = !std::ranges::all_of(table.indexes, &Index::is_unique);
   for (const IndexFormat& index : indexes_) columns_of_indexes_.push_back(index.columns());
   for (size_t position = 0; position < table.columns.size(); ++position) {
     if (table.columns[position].not_null) required_columns_.push_back(static_cast<uint16_t>(position));
@@ -82,11 +81,6 @@ void TableWriter::note_random_column(TriggerEvent event, uint16_t column) {
         std::ranges::count(index.columns, column, &IndexColumn::column) > 0)
       random_indexes_.emplace_back(event, &index);
   }
-}
-
-// An UPDATE erases the old entry unread.
-bool TableWriter::skips_lookup(TriggerEvent event, const Index& index) const {
-  return (has_unread_index_ || event == TriggerEvent::update) && has_random_keys(event, index);
 }
 
 bool TableWriter::has_random_keys(TriggerEvent event, const Index& index) const {
@@ -286,8 +280,7 @@ void TableWriter::add_entry(EntryQueue& entries, TriggerEvent event, const Index
   if (key.empty()) return;
   const ValueLayout* const layout = index.is_primary() ? &format_ : nullptr;
   // A trigger may have put another value there.
-  if (has_random_keys(event, index) && !entries.execution().plan().calls_functions &&
-      (entries.is_long() || skips_lookup(event, index))) {
+  if (has_random_keys(event, index) && !entries.execution().plan().calls_functions) {
     return entries.add_fresh(index, key, value, layout);
   }
   entries.add(index, key, value, row, can_conflict(index, row), layout);

@@ -49,8 +49,8 @@ class TableWriter {
   void leave_unchanged_all_but(std::vector<bool> touched_columns);
   // Likewise. Each new row of such a change gets a random UUID of its own in that column.
   void note_random_column(TriggerEvent event, uint16_t column);
-  // Whether that spares even a short statement the lookup in this index.
-  bool skips_lookup(TriggerEvent event, const Index& index) const;
+  // Whether that spares it the lookup in this index.
+  bool has_random_keys(TriggerEvent event, const Index& index) const;
   // Those that its checks, indexes and foreign keys look at.
   std::vector<uint16_t> columns_in_rules() const;
   // admits() computes it. The slot is the column's position.
@@ -130,7 +130,6 @@ class TableWriter {
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
   void check_updated_row(Execution& execution, Bytes key, const Value* row) const;
-  bool has_random_keys(TriggerEvent event, const Index& index) const;
   bool can_conflict(const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, TriggerEvent event, const Index& index, Bytes key, Bytes value,
                  const Value* row) const;
@@ -151,7 +150,6 @@ class TableWriter {
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
   std::vector<std::pair<TriggerEvent, const Index*>> random_indexes_;
-  bool has_unread_index_ = false;
   TableReferences references_;
   std::vector<bool> touched_columns_;
   PartSet unchanged_parts_ = 0;
