@@ -15,7 +15,6 @@
 #include "io/real/multishot.h"
 #include "io/real/resolver.h"
 #include "io/real/ring.h"
-#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
 namespace spillway::io {
@@ -79,7 +78,6 @@ class TcpSocket final : public Socket {
 
   Status write(Bytes bytes, Deadline deadline) override {
     note_sending();
-    if (is_expedited() && try_write(bytes)) return {};
     while (!bytes.empty()) {
       const int result = try_while_peer_lives(deadline, [&](Deadline until) {
         return Ring::of_this_task().perform(socket_, operation::Send{bytes}, until);

@@ -11,15 +11,6 @@ bool is_long_work() {
   return task != nullptr && task->is_very_long_work() && !task->has_lent_priority();
 }
 
-void expedite_round_trip() {
-  if (const Task* task = Worker::running_task()) task->worker.expedite_round_trip();
-}
-
-bool is_expedited() {
-  const Task* task = Worker::running_task();
-  return task != nullptr && task->is_expedited;
-}
-
 UnitOfWork::UnitOfWork(std::function<void()> preload) : preload_(std::move(preload)) {
   Task* task = Worker::running_task();
   if (task == nullptr) return;

@@ -1,10 +1,9 @@
 // A task's priority follows from the CPU time that it has used, so nobody has to set one (K8 in
-// io/tasks/worker.h). This file says what that time is counted over, and has the exceptions.
+// io/tasks/worker.h). This file says what that time is counted over, and has the two exceptions.
 //   TP1. Ordinarily the count begins again at each wait. Inside a UnitOfWork it goes on, so a scan that
 //        misses every few pages sinks just like a computation that never waits.
 //   TP2. Inside a BackgroundScope a task is long work from the start, and stays so when it wakes.
 //   TP3. While a task has been lent priority it is short work, whatever it has used.
-//   TP4. A task that others queue behind may have one round trip to its peer expedited.
 // On an ordinary thread none of this has any effect.
 #pragma once
 
@@ -19,11 +18,6 @@ namespace spillway::io {
 // Whether the running task has computed for some 10 ms, or is in the background. Its fetches and the pages
 // that it uses should then give way too.
 bool is_long_work();
-
-// TP4. Until the running task is next woken, what it writes to a socket leaves at once. Its worker keeps its
-// turns short for a millisecond, so that it notices the answer soon, and then runs this task first.
-void expedite_round_trip();
-bool is_expedited();
 
 // What one request of a client takes, from its arrival to its answer. Units do not nest.
 class UnitOfWork {

@@ -54,7 +54,6 @@ struct Task : GroupMembership {
   uint32_t slices_used = 0;
   bool is_in_background = false;
   bool is_expected_in_batch = false;
-  bool is_expedited = false;
   Duration used_of_slice{};
   std::shared_ptr<InheritedPriority> inherited_priority;
   void* batch_request = nullptr;  // While it is in a TurnBatch.

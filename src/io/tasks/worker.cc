@@ -14,8 +14,6 @@ namespace {
 // that is behind has that much to do, and it catches up faster with fewer messages (journal/turns.md).
 constexpr Duration longest_turn = std::chrono::microseconds(1000);
 constexpr Duration longest_turn_beside_long_work = std::chrono::microseconds(200);  // K9.
-constexpr Duration longest_expedited_turn = std::chrono::microseconds(20);          // TP4.
-constexpr Duration longest_expedited_round_trip = std::chrono::milliseconds(1);
 constexpr size_t max_tasks_per_turn = 256;
 
 // Several times what a payment needs, so that it is not stopped while it holds a hot row.
@@ -72,7 +70,6 @@ void Worker::run_ready_tasks(Instant start) {
     Task& task = ready_.pop_front();
     if (!ready_.empty()) ready_.front().fiber.prefetch();
     run(task);
-    if (start < expedites_until_ && now() - start > longest_expedited_turn) break;
     if (count % 4 == 0 && now() - start > (has_long_work() ? longest_turn_beside_long_work : longest_turn))
       break;
   }
@@ -190,11 +187,6 @@ bool Worker::let_expected_task_pass() {
   return true;
 }
 
-void Worker::expedite_round_trip() {
-  running_->is_expedited = true;
-  expedites_until_ = after(longest_expedited_round_trip);
-}
-
 void Worker::put_aside() {
   running_->slices_used = Task::slices_of_long_work + 1;
   end_slice(*running_);
@@ -237,11 +229,6 @@ void Worker::cancel(Task& task) {
 
 void Worker::enqueue(Task& task) {
   preload_object(task);
-  if (task.is_expedited) [[unlikely]] {
-    task.is_expedited = false;
-    task.urgency = Urgency::urgent;
-    expedites_until_ = {};
-  }
   if (task.is_in_background && !task.has_lent_priority()) [[unlikely]] {
     very_long_work_.push_back(task);  // TP2.
   } else if (task.urgency == Urgency::urgent) {

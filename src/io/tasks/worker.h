@@ -55,7 +55,6 @@ class Worker {
   void yield_until_end_of_turn();
   void yield_if_slice_has_ended();
   void put_aside();
-  void expedite_round_trip();
   // For a TurnBatch. Whoever closes it runs it, and otherwise its first task. That then releases the
   // `others`.
   enum class Part : uint8_t { is_served, runs_as_first, runs_as_last };
@@ -112,7 +111,6 @@ class Worker {
   TaskQueue very_long_work_;
   bool very_long_goes_next_ = false;
   Instant long_work_due_;
-  Instant expedites_until_;
   Timers timers_;
 
   // A run is timed from its first preemption point, so tasks that pass none read no clock.

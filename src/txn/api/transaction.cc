@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/memory_account.h"
-#include "io/tasks/priority.h"
 #include "txn/api/database_parts.h"
 #include "txn/online/loaded_tree.h"
 #include "txn/online/log_follower.h"
@@ -124,10 +123,7 @@ void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().locker().set_idle(false);
 }
 void Transaction::note_idle() {
-  txn::Context& context = session_->context();
-  context.locker().set_idle(true);
-  // A hot row takes one transaction for each such round trip (journal/hot-rows-over-round-trips.md).
-  if (context.locks().has_queue_behind(context.locker())) io::expedite_round_trip();
+  session_->context().locker().set_idle(true);
   session_->reader().leave_batch_place();
 }
 

@@ -50,7 +50,6 @@ class LockManager {
       GetReady get_ready = [] {});
   void note_write(Locker& locker, RowName name) { rows_.note_write(locker, name); }
   bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
-  bool has_queue_behind(Locker& locker) { return rows_.has_queue_behind(locker); }
   bool take_demand_for_rows() { return rows_.take_demand(); }
   LockToken new_token(Locker& locker);
 

@@ -213,17 +213,6 @@ Status RowLocks::sleep(Bucket& bucket, RowHold& hold, const Interrupt& interrupt
   return status;
 }
 
-bool RowLocks::has_queue_behind(Locker& locker) {
-  constexpr size_t most_rows = 8;
-  for (size_t back = 1; back <= std::min(locker.rows.size(), most_rows); ++back) {
-    const RowName name = locker.rows[locker.rows.size() - back].name;
-    Bucket& bucket = bucket_of(name);
-    const std::lock_guard guard(bucket.latch);
-    if (bucket.first_sleeper(name) != nullptr) return true;
-  }
-  return false;
-}
-
 void RowLocks::note_write(Locker& locker, RowName name) {
   const auto note = [](RowHold& hold) {
     std::atomic_ref(hold.is_written).store(true, std::memory_order_relaxed);

@@ -54,9 +54,6 @@ class RowLocks {
   // Q4: whether somebody has asked for a lock of this worker's tasks since the last call.
   bool take_demand();
 
-  // Whether somebody sleeps for one of the last few rows that the locker has taken.
-  bool has_queue_behind(Locker& locker);
-
   // The locker is about to change the row. Its lock need not be in this table.
   void note_write(Locker& locker, RowName name);
   // Whether the row has a holder who has not changed it.
