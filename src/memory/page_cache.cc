@@ -27,6 +27,7 @@ CheckedPage* PageCache::find(PageId id) {
   const auto found = index_.find(id);
   if (found == index_.end()) return nullptr;
   found->second->used_lately = true;
+  probation_.note_use(index_of(*found->second));
   return &found->second->page;
 }
 
@@ -37,18 +38,35 @@ CheckedPage* PageCache::peek(PageId id) {
 
 CheckedPage& PageCache::find_or_insert(PageId id) {
   if (CheckedPage* page = find(id)) return *page;
+  return insert(id).page;
+}
+
+CheckedPage& PageCache::find_or_create(PageId id) {
+  if (CheckedPage* page = find(id)) return *page;
+  Slot& taken = insert(id);
+  probation_.add(index_of(taken));
+  return taken.page;
+}
+
+PageCache::Slot& PageCache::insert(PageId id) {
+  if (const std::optional<size_t> victim = size() == capacity_ ? probation_.choose_victim() : std::nullopt) {
+    erase(slot(*victim).owner);
+    ++evictions_;
+  }
   Slot& taken = take_slot();
+  probation_.remove(index_of(taken));
   is_in_use_[index_of(taken)] = true;
   taken.owner = id;
   taken.used_lately = false;
   index_.emplace(id, &taken);
-  return taken.page;
+  return taken;
 }
 
 void PageCache::erase(PageId id) {
   const auto erased = index_.extract(id);
   if (!erased) return;
   is_in_use_[index_of(*erased.mapped())] = false;
+  probation_.remove(index_of(*erased.mapped()));
   free_slots_.push_back(erased.mapped());
 }
 

@@ -1,7 +1,8 @@
 // PageCache is a memory node's memory: a fixed number of slots, each with one page. It is not
 // thread-safe.
 //   C1. It touches a slot only when it first needs it, or 8 MiB sooner. A slot is 4% larger than its page.
-//   C2. When it is full, a new page takes the slot of one that has not been used lately.
+//   C2. When it is full, a new page takes the slot of one that has not been used lately. Pages that were
+//       created and never used again go first (probation.h).
 //   C3. The memory of empty slots goes back to the system, but for a few that are kept for reuse.
 #pragma once
 
@@ -15,6 +16,7 @@
 
 #include "base/lazy_memory.h"
 #include "memory/checked_page.h"
+#include "memory/probation.h"
 
 namespace spillway::memory {
 
@@ -27,6 +29,8 @@ class PageCache {
   CheckedPage* peek(PageId id);  // That does not.
   // The page's slot, or a new one whose content is for the caller to fill.
   CheckedPage& find_or_insert(PageId id);
+  // The same for a page that the primary has just made, and that has thus yet to show that it is hot.
+  CheckedPage& find_or_create(PageId id);
   void erase(PageId id);
   void clear();
   // Visits the pages in the slots from `first` on, of which it looks at `count`. That is no use of them.
@@ -58,6 +62,7 @@ class PageCache {
 
   Slot& slot(size_t index) const { return reinterpret_cast<Slot*>(memory_.data())[index]; }
   size_t index_of(const Slot& taken) const { return &taken - &slot(0); }
+  Slot& insert(PageId id);
   Slot& take_slot();
 
   const size_t capacity_;
@@ -68,6 +73,7 @@ class PageCache {
   std::deque<Slot*> released_slots_;
   size_t populated_bytes_ = 0;
   size_t hand_ = 0;
+  Probation probation_{capacity_};
   uint64_t evictions_ = 0;
 };
 

@@ -44,5 +44,39 @@ TEST(PageCache, NoMemoryBeyondItsCapacityIsPopulated) {
   EXPECT_LE(populated_bytes, 100 * sizeof(CheckedPage));
 }
 
+// Redo fills each page after it has been made.
+void create_pages(PageCache& cache, uint64_t first, uint64_t end) {
+  for (uint64_t id = first; id < end; ++id) {
+    cache.find_or_create(PageId{id});
+    cache.find(PageId{id});
+    cache.find(PageId{id - 1});
+  }
+}
+
+size_t use_pages(PageCache& cache, uint64_t first, uint64_t end) {
+  size_t found = 0;
+  for (uint64_t id = first; id < end; ++id) found += cache.find(PageId{id}) != nullptr ? 1 : 0;
+  return found;
+}
+
+TEST(PageCache, ALoadOfManyTimesItsCapacityLeavesTheHotSetAlone) {
+  PageCache cache(256);
+  create_pages(cache, 1, 256);
+  ASSERT_EQ(use_pages(cache, 1, 201), 200);
+  create_pages(cache, 1000, 5000);
+  EXPECT_EQ(use_pages(cache, 1, 201), 200);
+  EXPECT_EQ(cache.size(), 256);
+}
+
+TEST(PageCache, NewPagesThatAreUsedAgainReplaceAFormerHotSet) {
+  PageCache cache(256);
+  for (uint64_t id = 0; id < 256; ++id) cache.find_or_insert(PageId{id});
+  ASSERT_EQ(use_pages(cache, 0, 256), 256);
+  for (uint64_t end = 1010; end <= 1200; end += 10) {
+    create_pages(cache, end - 10, end);
+    EXPECT_EQ(use_pages(cache, 1000, end), end - 1000);
+  }
+}
+
 }  // namespace
 }  // namespace spillway::memory

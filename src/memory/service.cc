@@ -243,7 +243,7 @@ Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
   if (page::replaces_page(record->kind)) {
-    return done_if(cache_.find_or_insert(operation.page).format(*record));
+    return done_if(cache_.find_or_create(operation.page).format(*record));
   }
   return copy != nullptr ? done_if(copy->apply(*record)) : Outcome::absent;
 }
