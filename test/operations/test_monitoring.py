@@ -133,6 +133,30 @@ def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, 
 
 
 @pytest.mark.slow
+@pytest.mark.timing
+def test_status_is_degraded_while_commits_fall_behind_though_none_waits_long(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account SELECT generate_series(0, 63), 0")
+    script = cluster.directory / "pay.sql"
+    script.write_text("UPDATE account SET n = n + 1 WHERE id = :client_id;")
+
+    def hold_all_rows_again_and_again():
+        with cluster.connect() as connection:
+            while not holder.stopping.is_set():
+                connection.execute("UPDATE account SET n = 0; SELECT pg_sleep(0.4)")
+
+    holder = Background(hold_all_rows_again_and_again)
+    with subprocess.Popen(["pgbench", "-n", "-c64", "-R1000", "-T600", f"-f{script}", cluster.dsn], stdout=subprocess.DEVNULL) as payers:
+        try:
+            eventually(lambda: cluster.counters()["commits"] > 6000)
+            with holder:
+                eventually(lambda: re.match(r"(?s)Degraded.*Commits are about \d+ s behind", cluster.run("status").stdout))
+            eventually(lambda: cluster.status()["health"] == "healthy")
+        finally:
+            payers.kill()
+
+
+@pytest.mark.slow
 def test_status_is_degraded_while_misses_saturate_storage_and_tells_the_hot_set(start_cluster):
     cluster = start_cluster(remote_memory="32MiB", slow_storage=True, slow_storage_rate=1000)
     load_cold_table(cluster, 80_000)

@@ -8,6 +8,7 @@ namespace spillway::cluster {
 namespace {
 
 constexpr double least_crowd = 32;
+constexpr double worrying_stolen_share = 0.125;
 constexpr double longest_episode_s = 300;
 constexpr double weight_of_a_period = 0.2;
 // A wait is counted when it ends, so a period in which everything stood still looks calm.
@@ -17,6 +18,10 @@ constexpr uint32_t calm_periods_that_end_an_episode = 3;
 
 void BacklogMeter::note(const Period& period) {
   const double waiters = (period.log_wait_s + period.page_wait_s + period.lock_wait_s) / period.seconds;
+  recent_starvation_ <<= 1;
+  recent_starvation_[0] = period.stolen_share >= worrying_stolen_share && waiters >= least_crowd;
+  if (recent_starvation_[0]) stolen_share_ = period.stolen_share;
+
   const bool is_crowded = waiters >= std::max(least_crowd, 2 * usual_waiters_);
   calm_periods_ = is_crowded ? 0 : calm_periods_ + 1;
   // With hardly any commits, the crowd is one of readers, and the rate says nothing.
@@ -38,6 +43,10 @@ void BacklogMeter::note(const Period& period) {
 }
 
 std::string BacklogMeter::describe() const {
+  if (2 * recent_starvation_.count() > recent_starvation_.size()) {
+    return fmt::format("Transactions queue while the primary's host withholds {:.0f}% of its processor time",
+                       100 * stolen_share_);
+  }
   if (backlog_s_ < 1) return "";
   return fmt::format(
       "Commits are about {:.0f} s behind their usual {:.0f} a second. On average, {:.0f} transactions wait "

@@ -4,8 +4,12 @@
 //   BM1. A lower rate counts only while many more transactions wait than usual. Otherwise demand has fallen.
 //   BM2. A load that merely saturates the primary has no backlog, since its rate is no lower than usual.
 //   BM3. After five minutes the new state counts as usual, since the workload itself may have changed.
+//   BM4. A crowd on a machine whose host withholds an eighth of its time is reported whatever the rate, since
+//   a
+//        load that began on such a machine has no usual one.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <string>
 
@@ -16,6 +20,7 @@ class BacklogMeter {
   struct Period {
     double seconds = 1;
     double commits = 0;
+    double stolen_share = 0;  // Of the machine's processor time.
     // Summed over all transactions.
     double log_wait_s = 0;
     double page_wait_s = 0;
@@ -25,7 +30,7 @@ class BacklogMeter {
   void note(const Period& period);
   // How long the missing commits would take at the usual rate.
   double backlog_s() const { return backlog_s_; }
-  // A sentence without its full stop. Empty while the backlog is under a second.
+  // A sentence without its full stop. Empty while the backlog is under a second, but for BM4.
   std::string describe() const;
 
  private:
@@ -34,6 +39,8 @@ class BacklogMeter {
   double backlog_s_ = 0;
   Period episode_{.seconds = 0};  // The crowded periods since the backlog began.
   uint32_t calm_periods_ = 0;
+  std::bitset<8> recent_starvation_;  // A bit for each period.
+  double stolen_share_ = 0;           // In the last of those.
 };
 
 }  // namespace spillway::cluster

@@ -54,6 +54,17 @@ TEST(BacklogMeter, NeitherLessDemandNorMoreIsABacklog) {
   }
 }
 
+TEST(BacklogMeter, AHostIsBlamedOnlyWhileItWithholdsMuchAndTransactionsQueue) {
+  BacklogMeter meter;
+  note_repeatedly(meter, 60, {.commits = 100, .stolen_share = 0.25, .log_wait_s = 1});
+  EXPECT_EQ(meter.describe(), "");
+  note_repeatedly(meter, 5, {.commits = 64'000, .stolen_share = 0.25, .log_wait_s = 236, .page_wait_s = 158});
+  EXPECT_EQ(meter.describe(),
+            "Transactions queue while the primary's host withholds 25% of its processor time");
+  note_repeatedly(meter, 5, {.commits = 96'000, .stolen_share = 0.04, .log_wait_s = 146, .page_wait_s = 57});
+  EXPECT_EQ(meter.describe(), "");
+}
+
 TEST(BacklogMeter, AHeavierWorkloadBecomesTheUsualOne) {
   BacklogMeter meter = meter_after_a_usual_minute();
   note_repeatedly(meter, 299, second_of_slow_disk);

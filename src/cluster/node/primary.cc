@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/units.h"
+#include "io/real/processor_times.h"
+#include "io/tasks/virtual_clock.h"
 #include "log/protocol/timing.h"
 #include "sql/activity/monitor.h"
 #include "sql/repair/repairs.h"
@@ -21,6 +23,10 @@ constexpr io::Duration memory_of_damage = 60s;
 // Of the last five seconds. A busy machine loses the lease for a moment, and a link that flaps again and
 // again.
 constexpr uint64_t worrying_rounds_without_lease = 1s / log::Timing().heartbeat;
+
+io::ProcessorTimes read_processor_times() {
+  return io::clock_is_virtual() ? io::ProcessorTimes{} : io::ProcessorTimes::read();
+}
 
 Result<std::string> to_answer(const Result<Order>& order) {
   RETURN_IF_ERROR(order.status());
@@ -187,6 +193,7 @@ std::string Primary::trouble(Readings& readings) const {
 void Primary::sample_commits() {
   Readings earlier(*database_);
   io::Instant sampled_at = io::now();
+  io::ProcessorTimes earlier_times = read_processor_times();
   while (io::sleep_for(1s).ok()) {
     Readings latest(*database_);
     const auto lately = [&](const std::string& name) {
@@ -205,9 +212,11 @@ void Primary::sample_commits() {
     recent_saturation_ <<= 1;
     recent_saturation_[0] = is_storage_saturated(lately("miss_wait_seconds"), lately("storage_read_seconds"));
     const io::Instant now = io::now();
+    const io::ProcessorTimes times = read_processor_times();
     backlog_.note(
         {.seconds = io::to_seconds(now - std::exchange(sampled_at, now)),
          .commits = static_cast<double>(latest.level("commits_total") - earlier.level("commits_total")),
+         .stolen_share = times.stolen_share_since(std::exchange(earlier_times, times)),
          .log_wait_s = io::to_seconds(recent.sum),
          .page_wait_s = io::to_seconds(lately("miss_wait_seconds").sum),
          .lock_wait_s = io::to_seconds(lately("lock_wait_seconds").sum)});
