@@ -81,6 +81,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "More than 1% of the commits on {{ $labels.instance }} take over 10 ms."}
 
+      - alert: SpillwayCommitsFallBehind
+        expr: spillway_commit_backlog_seconds > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Commits on {{ $labels.instance }} are {{ $value | humanizeDuration }} behind their usual rate."}
+
       - alert: SpillwayReadsFallToStorage
         expr: >
           rate(spillway_storage_reads_total[5m]) > 100
@@ -93,7 +99,14 @@ groups:
         expr: predict_linear(spillway_hot_set_bytes[1d], 86400) > spillway_remote_memory_bytes
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "Within a day, the hot set of {{ $labels.instance }} will not fit into remote memory."}
+        annotations:
+          summary: "Within a day, the hot set of {{ $labels.instance }} will not fit into remote memory."
+          description: >-
+            It has {{ printf "spillway_hot_set_bytes{instance=%q}" $labels.instance | query | first | value | humanize1024 }}B, for
+            {{ printf "spillway_remote_memory_bytes{instance=%q}" $labels.instance | query | first | value | humanize1024 }}B.
+            One more memory node would now save
+            {{ printf "spillway_reads_saved_by_a_memory_node_percent{instance=%q}" $labels.instance | query | first | value }}%
+            of the reads from storage.
 
       - alert: SpillwayDiskFillsUp
         expr: predict_linear(spillway_disk_free_bytes[2d], 3 * 86400) < 0

@@ -51,6 +51,7 @@ tests:
       - {series: 'spillway_hot_set_bytes{instance="b"}', values: 1900+0x120}
       - {series: 'spillway_remote_memory_bytes{instance="a"}', values: 2000+0x120}
       - {series: 'spillway_remote_memory_bytes{instance="b"}', values: 2000+0x120}
+      - {series: 'spillway_reads_saved_by_a_memory_node_percent{instance="a"}', values: 12+0x120}
       - {series: 'spillway_disk_free_bytes{instance="c"}', values: 4000-1x120}
       - {series: 'spillway_disk_free_bytes{instance="d"}', values: 9000-1x120}
     alert_rule_test:
@@ -58,7 +59,9 @@ tests:
         alertname: SpillwayHotSetOutgrowsMemory
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
-            exp_annotations: {summary: "Within a day, the hot set of a will not fit into remote memory."}
+            exp_annotations:
+              summary: "Within a day, the hot set of a will not fit into remote memory."
+              description: "It has 1.094kiB, for 1.953kiB. One more memory node would now save 12% of the reads from storage."
       - eval_time: 2h
         alertname: SpillwayDiskFillsUp
         exp_alerts:
