@@ -73,7 +73,10 @@ ProcessorWatch::Shares ProcessorWatch::observe() const {
 }
 
 bool ProcessorWatch::is_suspect() const {
+  const io::Instant start = io::now();
   const Shares shares = observe();
+  // It was frozen, and has better things to do now than to stand trial.
+  if (io::now() - start > 2 * observation_time) return false;
   return shares.punctual < suspicious_punctuality && shares.running < crawling_share;
 }
 
