@@ -131,12 +131,11 @@ Status Node::take_deliveries(io::Channel& source) {
   }
 }
 
-Status Node::read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images) {
+Status Node::read_images(std::span<const page::WantedPage> pages, page::Images& images) {
   for (size_t i = 0; i < pages.size(); ++i) {
     give_way_to_fetches(i);
     const std::lock_guard lock(latch_);
-    if (std::optional<std::string> image = service_.image_of(pages[i].id))
-      images.push_back(*std::move(image));
+    if (!service_.write_image(pages[i].id, images.add())) images.remove_last();
   }
   return {};
 }

@@ -44,7 +44,7 @@ class Node {
   Result<Primary> greet(io::Channel& channel);
   Status serve_requests(io::Channel& channel);
   Status take_deliveries(io::Channel& source);
-  Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
+  Status read_images(std::span<const page::WantedPage> pages, page::Images& images);
   void release_empty_slots();
   void populate_ahead_of_deliveries(io::Environment& environment);
   void give_way_to_fetches(size_t pages_done);

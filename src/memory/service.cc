@@ -232,10 +232,10 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   }
 }
 
-std::optional<std::string> Service::image_of(PageId id) {
+bool Service::write_image(PageId id, std::string& out) {
   const CheckedPage* const copy = cache_.find(id);
-  if (std::string image; copy != nullptr && copy->write_image(image)) return image;
-  return std::nullopt;
+  out.reserve(page::page_bytes);
+  return copy != nullptr && copy->write_image(out);
 }
 
 Outcome Service::apply(CheckedPage* copy, const Operation& operation) {

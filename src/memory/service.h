@@ -41,7 +41,8 @@ class Service {
 
   // For transfers. A page that is not awaited under the ticket is ignored.
   void take_delivery(page::Ticket ticket, Bytes image);
-  std::optional<std::string> image_of(PageId id);
+  // False if it has no sound copy.
+  bool write_image(PageId id, std::string& out);
 
   bool release_a_slot() { return cache_.release_a_slot(); }
   std::span<char> take_memory_to_populate() { return cache_.take_memory_to_populate(); }

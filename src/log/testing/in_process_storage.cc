@@ -74,14 +74,13 @@ page::PageSource::Location InProcessStorage::locate(PageId) {
   return {server_ ? std::vector{server_->address()} : std::vector<io::Address>(), PageId{UINT64_MAX}};
 }
 
-Status InProcessStorage::read_images(std::span<const page::WantedPage> pages,
-                                     std::vector<std::string>& images) {
+Status InProcessStorage::read_images(std::span<const page::WantedPage> pages, page::Images& images) {
   for (const page::WantedPage& wanted : pages) {
     const std::lock_guard guard(latch_);
     const auto found = pages_.find(wanted.id);
     if (found == pages_.end()) continue;
     CHECK(found->second.lsn() >= wanted.at_least);  // R1.
-    found->second.write_image(images.emplace_back());
+    found->second.write_image(images.add());
     pages_read_.add();
   }
   return io::sleep_for(transfer_delay_);

@@ -73,7 +73,7 @@ class InProcessStorage : public page::PageSource {
   void start(Lsn position, size_t tail_capacity_bytes);
   void follow_tail();
   Status reach_stores(io::Deadline deadline) const;
-  Status read_images(std::span<const page::WantedPage> pages, std::vector<std::string>& images);
+  Status read_images(std::span<const page::WantedPage> pages, page::Images& images);
 
   io::Environment& environment_;
   io::Deadline lease_end_ = io::no_deadline;

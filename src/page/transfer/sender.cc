@@ -32,26 +32,27 @@ void PageSender::serve(io::ChannelServer& server, io::Service service, size_t wo
 }
 
 Status PageSender::take_orders(io::Channel& primary) {
+  Images images;
   while (true) {
     ASSIGN_OR_RETURN(const io::Message message, primary.receive(io::after(longest_wait_for_an_order)));
     if (message.type != io::type_of(TransferMessage::order)) {
       return error(Code::invalid_argument, "expected an order, not a message of type {}", message.type);
     }
     ASSIGN_OR_RETURN(const TransferOrder order, TransferOrder::decode(message.payload));
-    const Status outcome = carry_out(order);
+    const Status outcome = carry_out(order, images);
     const std::string reason = outcome.ok() ? "" : fmt::format("{}", outcome);
     RETURN_IF_ERROR(primary.send({io::type_of(TransferMessage::report), reason},
                                  io::after(TransferOrder::time_to_deliver)));
   }
 }
 
-Status PageSender::carry_out(const TransferOrder& order) {
-  std::vector<std::string> images;
+Status PageSender::carry_out(const TransferOrder& order, Images& images) {
+  images.clear();
   const Status read = read_(order.pages, io::after(TransferOrder::time_to_read), images);
-  if (const Status delivered = deliver(order, images); !delivered.ok()) {
+  if (const Status delivered = deliver(order, images.all()); !delivered.ok()) {
     return delivered.with_context(fmt::format("sending pages to {}", order.destination));
   }
-  pages_sent_.add(images.size());
+  pages_sent_.add(images.all().size());
   return read;
 }
 

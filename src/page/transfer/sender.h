@@ -17,12 +17,31 @@
 
 namespace spillway::page {
 
+// The images of one batch. Their memory serves the next, since a node gives what it frees back to the kernel
+// at once. Faulting it in again was half of what a page cost its source.
+class Images {
+ public:
+  // An empty one, which lasts until the next call.
+  std::string& add() {
+    if (count_ == buffers_.size()) buffers_.emplace_back();
+    buffers_[count_].clear();
+    return buffers_[count_++];
+  }
+  void remove_last() { --count_; }
+  void clear() { count_ = 0; }
+  std::span<const std::string> all() const { return {buffers_.data(), count_}; }
+
+ private:
+  std::vector<std::string> buffers_;
+  size_t count_ = 0;
+};
+
 class PageSender {
  public:
   // Adds an image of each page to `images`, in any order. Leaving out a page that the source has no
   // sound copy of is no error. After an error, the images so far are still sent.
-  using ReadImages = std::function<Status(std::span<const WantedPage> pages, io::Deadline deadline,
-                                          std::vector<std::string>& images)>;
+  using ReadImages =
+      std::function<Status(std::span<const WantedPage> pages, io::Deadline deadline, Images& images)>;
 
   PageSender(io::Environment& environment, ClusterId cluster, ReadImages read)
       : environment_(environment), cluster_(cluster), read_(std::move(read)) {}
@@ -42,7 +61,7 @@ class PageSender {
   };
 
   Status take_orders(io::Channel& primary);
-  Status carry_out(const TransferOrder& order);
+  Status carry_out(const TransferOrder& order, Images& images);
   Status deliver(const TransferOrder& order, std::span<const std::string> images);
 
   io::Environment& environment_;

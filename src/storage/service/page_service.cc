@@ -127,7 +127,7 @@ Status PageService::read_page(const Request& request) {
 }
 
 Status PageService::read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
-                                      std::vector<std::string>& images) {
+                                      page::Images& images) {
   if (!source_.admitted()) return error(Code::unavailable, "this node is still catching up");
   return transfer_reader_.read(pages, store_count(), deadline, images);
 }

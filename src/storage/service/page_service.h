@@ -62,7 +62,7 @@ class PageService {
   Status read_point(const Request& request);
   Status read_page(const Request& request);
   Status read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
-                           std::vector<std::string>& images);
+                           page::Images& images);
   size_t store_count() const;
   Status read_versions(const Request& request);
   Status read_outlines(const Request& request);

@@ -36,7 +36,7 @@ Status TransferReader::give_way_to(absl::FunctionRef<Status()> miss) {
 }
 
 Status TransferReader::read(std::span<const page::WantedPage> pages, size_t store_count,
-                            io::Deadline deadline, std::vector<std::string>& images) {
+                            io::Deadline deadline, page::Images& images) {
   Status failure;
   io::Instant last_leaves_at;
   io::TaskGroup reads(environment_);
@@ -82,7 +82,7 @@ Status TransferReader::wait_for_a_spare_turn(size_t store_count) {
   return {};
 }
 
-Status TransferReader::read_image(const page::WantedPage& wanted, std::vector<std::string>& images) {
+Status TransferReader::read_image(const page::WantedPage& wanted, page::Images& images) {
   const auto page = std::make_unique_for_overwrite<page::Page>();
   const Status read =
       reader_.read_latest(wanted.id, wanted.at_least, *page, io::after(longest_wait_for_redo));
@@ -90,7 +90,7 @@ Status TransferReader::read_image(const page::WantedPage& wanted, std::vector<st
   if (read.is(Code::not_found) || read.is(Code::corrupt)) return {};
   RETURN_IF_ERROR(read);
   const bool is_usable = page->kind() != page::Kind::free && page->expect(wanted.id, page->lsn()).ok();
-  if (is_usable && !page->is_confidential()) page->write_image(images.emplace_back());
+  if (is_usable && !page->is_confidential()) page->write_image(images.add());
   return {};
 }
 

@@ -28,7 +28,7 @@ class TransferReader {
 
   // As page::PageSender::ReadImages.
   Status read(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
-              std::vector<std::string>& images);
+              page::Images& images);
 
   // Runs a read that a client waits for.
   Status give_way_to(absl::FunctionRef<Status()> miss);
@@ -37,7 +37,7 @@ class TransferReader {
   Status begin_reads(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
                      absl::FunctionRef<void(const page::WantedPage&, io::Instant leaves_at)> begin);
   Status wait_for_a_spare_turn(size_t store_count);
-  Status read_image(const page::WantedPage& wanted, std::vector<std::string>& images);
+  Status read_image(const page::WantedPage& wanted, page::Images& images);
 
   io::Environment& environment_;
   PageReader& reader_;
