@@ -1,6 +1,6 @@
-// CongestionWindow says how many batches a standby may have on their way from the primary's pool. Clients
-// wait for those nodes, and nobody waits for the standby, so it takes only what they have to spare. Like TCP
-// Vegas it goes by delay: a batch queues for the same cores and links as a fetch does. It does no I/O, and
+// CongestionWindow says how many batches may be on their way from memory nodes. Clients wait for those nodes,
+// and nobody waits for the batches (TF7), so they take only what the nodes have to spare. Like TCP Vegas it
+// goes by delay: a batch queues for the same cores and links as a fetch does. It does no I/O, and
 // journal/warm-standby.md has the measurements.
 //   CW1. It grows while batches take hardly longer than one does alone, and shrinks otherwise. So it assumes
 //        nothing about the machines, or about the distance between the zones.

@@ -18,7 +18,9 @@
 //        the two costs no copy. If it lies between two memory nodes, the pages come from the stores.
 //   TF6. The copy in another pool may be missing, or lack redo that the home will not be sent. The home then
 //        gives it up like any stale copy, and the next sweep asks a store.
-//   TF7. A standby takes from the primary's pool only as fast as a CongestionWindow allows.
+//   TF7. Nobody waits for pages that merely move within a pool, or that a standby takes from the primary's.
+//   Those
+//        go only as fast as a CongestionWindow allows.
 #pragma once
 
 #include <map>
@@ -78,7 +80,7 @@ class Transfers {
   };
 
   Sources& sources_of(const Route& route) { return route.stores ? stores_ : old_holders_; }
-  bool is_windowed(const Route& route) const { return route.twin && context_.is_standby; }
+  bool is_windowed(const Route& route) const { return !route.stores && (!route.twin || context_.is_standby); }
   Result<io::Address> reserve_source(const Batch& batch);
   void release_source(const Batch& batch);
   size_t stores_of(PageId id);
