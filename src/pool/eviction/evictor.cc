@@ -103,7 +103,7 @@ bool Evictor::try_evict_latched(Entry& entry, Frame& frame, uint16_t own_pins) {
     residence.set_absent(frame.base_version);
   } else {
     CHECK(frame.page.lsn() >= frame.base_version);  // A version never goes back.
-    digests_.remember(frame.page, /*has_changed=*/frame.page.lsn() != frame.base_version);
+    digests_.remember(frame.page);
     park(id, entry);
     residence.set_absent(frame.page.lsn());
   }

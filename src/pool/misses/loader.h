@@ -64,6 +64,7 @@ class Loader {
   // L6. It waits until the page needs other versions than these, for some seconds at most.
   Status await_replay(PageId id, VersionRange versions, io::Deadline deadline);
 
+  size_t open_fetches() const { return standbys_fetches_->size(); }  // Only on a standby.
   size_t queued_demands() const { return demands_.size(); }
 
   // For the Receiver.

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 
 #include "base/latch.h"
@@ -19,12 +20,13 @@ class OpenFetches {
   void add(PageId id) {
     const ChargedTo nobody(nullptr);
     const std::lock_guard held(shard_of(id).latch);
-    shard_of(id).pages.insert(id);
+    size_ += shard_of(id).pages.insert(id).second ? 1 : 0;
   }
   void remove(PageId id) {
     const std::lock_guard held(shard_of(id).latch);
-    shard_of(id).pages.erase(id);
+    size_ -= shard_of(id).pages.erase(id);
   }
+  size_t size() const { return size_; }
   // Once nothing else uses the pool.
   void abandon_all(Directory& directory) {
     for (Shard& shard : shards_) {
@@ -41,6 +43,7 @@ class OpenFetches {
   Shard& shard_of(PageId id) { return shards_[raw(id) % shards_.size()]; }
 
   std::array<Shard, 64> shards_;
+  std::atomic<size_t> size_ = 0;
 };
 
 }  // namespace spillway::pool

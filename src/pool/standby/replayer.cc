@@ -11,8 +11,11 @@ namespace {
 
 // Fewer bytes are applied sooner than other workers wake.
 constexpr size_t bytes_worth_sharing = 128 * KiB;
+// RP5 is given up for a page rather than let the memory nodes fall behind.
+constexpr size_t most_open_fetches = 512;
 constexpr size_t most_lanes = 8;
-constexpr size_t records_between_yields = 512;
+// The same worker fetches the next batch of log, which takes several turns.
+constexpr size_t bytes_between_yields = 16 * KiB;
 constexpr size_t entries_fetched_ahead = 8;
 // Any more would count as a shortage, in which protected pages give way (F2).
 constexpr size_t refusals_for_a_leaf = 4;
@@ -112,11 +115,15 @@ void Replayer::note_secrets(const page::Record& record) {
 }
 
 Status Replayer::apply_all(std::span<const page::Record> records) {
+  size_t bytes = 0;
   for (size_t i = 0; i < records.size(); ++i) {
     if (i + entries_fetched_ahead < records.size())
       __builtin_prefetch(&parts_.directory[records[i + entries_fetched_ahead].page], /*rw=*/1);
     RETURN_IF_ERROR(apply(records[i]));
-    if (i % records_between_yields == records_between_yields - 1) io::yield();
+    bytes += records[i].encoded_size();
+    if (bytes < bytes_between_yields) continue;
+    bytes = 0;
+    io::yield();
   }
   return {};
 }
@@ -130,7 +137,9 @@ Status Replayer::apply(const page::Record& record) {
     return {};
   }
   const bool is_format = page::replaces_page(record.kind);
-  Frame* const formatted = is_format ? format_a_frame(record) : nullptr;
+  if (!is_format) fetch_while_provable(record);
+  const std::unique_ptr<page::Page> built = is_format ? build_page(record) : nullptr;
+  Frame* const formatted = built != nullptr ? try_to_keep(*built) : nullptr;
 
   Entry& entry = parts_.directory[id];
   const std::lock_guard lock(entry.latch);
@@ -141,7 +150,9 @@ Status Replayer::apply(const page::Record& record) {
     return error(Code::corrupt, "the record at {} follows page {} at {}, but that is at {} here", record.lsn,
                  id, record.previous, version);
   }
-  if (residence.is_unknown() || (is_format && version_to_keep(entry) == no_lsn)) {
+  const bool is_new = is_format && version_to_keep(entry) == no_lsn;
+  if (is_new && id == root_page_of(record)) pool_.digests.presume_guarded(record.root, record.lsn);
+  if (residence.is_unknown() || is_new) {
     const bool has_own_nodes = parts_.remote.has_members();
     // A new page's copy is made at its home by the format. Until then the refill would take it for lost.
     entry.holder = is_format && has_own_nodes ? parts_.remote.home_of(id) : memory::Holder::presumed();
@@ -155,20 +166,35 @@ Status Replayer::apply(const page::Record& record) {
     if (formatted == nullptr && !was_slice && entry.pins.load(std::memory_order_relaxed) > 0) {  // U1.
       outdated.page.make_blank(id);
       outdated.base_version = record.lsn;
-      pool_.digests.forget(id);
       return {};
     }
     parts_.frames.vacate(outdated);
     parts_.frames.give_back(outdated);
   }
-  pool_.digests.forget(id);
+  if (is_format) pool_.digests.forget(id);
   if (formatted == nullptr) {
     residence.set_absent(record.lsn);
+    if (built != nullptr) pool_.digests.remember(*built);
   } else {
     admit_whole(entry, *formatted, parts_.frames, /*is_hot=*/false);
     pool_.loader.note_arrival(id, entry);
   }
   return {};
+}
+
+// RP5. The fetch is sent ahead of the record, and its copy is rolled forward when it comes (L6).
+void Replayer::fetch_while_provable(const page::Record& record) {
+  const Entry& entry = parts_.directory[record.page];
+  if (!entry.residence.glance().is_absent()) return;
+  const std::optional<Digests::Departure> departure = pool_.digests.find(record.page);
+  if (!departure || departure->version != record.previous ||
+      record.previous >= pool_.transfers.forwarder.position() ||
+      parts_.remote.health_of(entry.holder) != memory::Health::up ||
+      pool_.loader.open_fetches() >= most_open_fetches) {
+    return;
+  }
+  PageFetch fetch{record.page, Need::whole()};
+  pool_.loader.prefetch({&fetch, 1});
 }
 
 // S1. No edit can put a leaf out of order, but one can give an inner node an impossible child.
@@ -177,14 +203,17 @@ bool Replayer::apply_to(page::Page& page, const page::Record& record) const {
   return (page.is_leaf() && page::holds_edits(record.kind)) || pool_.screen.is_safe(page);
 }
 
+std::unique_ptr<page::Page> Replayer::build_page(const page::Record& format) const {
+  auto page = std::make_unique_for_overwrite<page::Page>();
+  page->make_blank(format.page);
+  return apply_to(*page, format) ? std::move(page) : nullptr;
+}
+
 // A format costs no read, so its page is kept if there is room.
-Frame* Replayer::format_a_frame(const page::Record& record) {
-  const auto page = std::make_unique_for_overwrite<page::Page>();
-  page->make_blank(record.page);
-  if (!apply_to(*page, record)) return nullptr;
+Frame* Replayer::try_to_keep(const page::Page& page) {
   Frame* const frame =
-      parts_.evictor.try_take_frame(page->is_leaf() ? refusals_for_a_leaf : refusals_for_an_inner_node);
-  if (frame != nullptr) frame->page = *page;
+      parts_.evictor.try_take_frame(page.is_leaf() ? refusals_for_a_leaf : refusals_for_an_inner_node);
+  if (frame != nullptr) frame->page = page;
   return frame;
 }
 

@@ -6,8 +6,12 @@
 //        holds secrets. So the standby's memory nodes are sent just what a primary's would be (R1).
 //   RP3. A record that does not follow its page's version is an error. The pool must then be given up.
 //   RP4. It never waits for a reader. One may meet a group half applied, but only beyond its own snapshot.
+//   RP5. An absent page that has a digest is fetched from the standby's own memory node just before it
+//   changes, while
+//        the digest can still prove that copy. Afterwards only storage could.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "io/tasks/sync.h"
@@ -47,8 +51,10 @@ class Replayer {
   void note_secrets(const page::Record& record);
   Status apply_all(std::span<const page::Record> records);
   Status apply(const page::Record& record);
+  void fetch_while_provable(const page::Record& record);
   bool apply_to(page::Page& page, const page::Record& record) const;
-  Frame* format_a_frame(const page::Record& record);
+  std::unique_ptr<page::Page> build_page(const page::Record& format) const;
+  Frame* try_to_keep(const page::Page& page);
 
   const Internals pool_;
   const Loader::Parts& parts_;

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration pause_between_sweeps = 1s;
 constexpr io::Duration pause_before_asking_again = 200ms;
 constexpr io::Duration patience_with_storage = 5s;
+constexpr io::Duration patience_with_replay = 500ms;
 constexpr io::Duration pause_between_leaves = 2ms;
 constexpr size_t most_waiting_leaves = 4096;
 constexpr size_t essential_pages_at_once = 32;
@@ -32,6 +33,7 @@ Warmer::Warmer(const Internals& pool)
 std::optional<uint64_t> Warmer::wanted_map() const { return wanted_; }
 
 void Warmer::take(HeatMap map) {
+  pool_.digests.correct_presumptions(map.guarded_trees, map.as_of);
   if (wanted_ != map.part) return;
   wanted_.reset();
   map_ = std::move(map);
@@ -85,23 +87,20 @@ PageId Warmer::page_at(const HeatMap& map, size_t index) const {
 Status Warmer::adopt(const HeatMap& map) {
   RETURN_IF_ERROR(learn_blocks_in(map));
   std::vector<PageId> essential;
-  std::vector<PageId> without_digest;
   for (size_t i = 0; i < map.pages.size(); ++i) {
     if (i % pages_between_yields == 0) io::yield();
     const PageId id = page_at(map, i);
     if (!adopt_heat(id, map.pages[i])) continue;
     if (map.pages[i].caching == Caching::essential) {
       essential.push_back(id);
-    } else if (map.pages[i].caching == Caching::digest) {
-      without_digest.push_back(id);
     } else if (missed_now_.size() < parts_.frames.count()) {
       missed_now_.insert(id);
       if (missed_before_.contains(id) && leaves_.size() < most_waiting_leaves) leaves_.push_back(id);
     }
   }
   changed_.notify();
-  RETURN_IF_ERROR(load_all(essential, Caching::essential));
-  RETURN_IF_ERROR(load_all(without_digest, Caching::digest));
+  adopt_digests(map);
+  RETURN_IF_ERROR(load_all(essential));
   keep_in_full_nodes(map);
   return {};
 }
@@ -114,10 +113,25 @@ bool Warmer::adopt_heat(PageId id, PageHeat heat) {
   while (residence.heat() < heat.misses) residence.warm();
   while (residence.heat() > heat.misses) residence.cool();
   if (heat.caching == Caching::none) return false;
-  if (heat.caching == Caching::digest) return residence.is_absent() && !pool_.digests.has(id);
   if (residence.is_resident())
     Frame::of(*residence.page()).heat.store(Frame::max_heat, std::memory_order_relaxed);
   return residence.is_absent();
+}
+
+void Warmer::adopt_digests(const HeatMap& map) {
+  // Until replay has come that far, the pages that left last have older versions here.
+  if (!map.digests.empty()) parts_.tail.wait_durable(map.as_of, io::after(patience_with_replay)).ignore();
+  size_t count = 0;
+  for (const PageDigest& page : map.digests) {
+    if (++count % pages_between_yields == 0) io::yield();
+    if (page.index >= map.pages.size()) continue;
+    const PageId id = page_at(map, page.index);
+    Entry& entry = parts_.directory[id];
+    const std::lock_guard lock(entry.latch);
+    const Residence& residence = entry.residence;
+    if (residence.is_absent() && !residence.is_being_fetched() && residence.version() == page.version)
+      pool_.digests.remember(id, {page.version, page.leaf_of, page.digest});
+  }
 }
 
 // A node that is full keeps the pages that are used, and nothing but redo uses those of a standby. The refill
@@ -140,7 +154,7 @@ void Warmer::keep_in_full_nodes(const HeatMap& map) {
   transfers.finish();
 }
 
-Status Warmer::load_all(const std::vector<PageId>& ids, Caching caching) {
+Status Warmer::load_all(const std::vector<PageId>& ids) {
   Status failure;
   size_t next = 0;
   io::TaskGroup readers(pool_.transfers.environment);
@@ -148,7 +162,7 @@ Status Warmer::load_all(const std::vector<PageId>& ids, Caching caching) {
     readers.spawn(
         [&] {
           while (next < ids.size() && failure.ok()) {
-            if (Status loaded = load(ids[next++], caching); !loaded.ok()) failure = std::move(loaded);
+            if (Status loaded = load(ids[next++]); !loaded.ok()) failure = std::move(loaded);
           }
         },
         io::StackSize::large);
@@ -162,13 +176,13 @@ void Warmer::load_leaves() {
   while (changed_.wait_until(io::no_deadline, [this] { return !leaves_.empty(); }).ok()) {
     const PageId id = leaves_.front();
     leaves_.pop_front();
-    load(id, Caching::hot_leaf).ignore();  // The next sweep names it again.
+    load(id).ignore();  // The next sweep names it again.
     if (!io::sleep_for(pause_between_leaves).ok()) return;
   }
 }
 
 // It fails only if storage is out of reach. A page that has moved on, or that is damaged, is left out.
-Status Warmer::load(PageId id, Caching caching) {
+Status Warmer::load(PageId id) {
   const Directory::Hold hold(parts_.directory, id);
   Entry& entry = parts_.directory[id];
   std::unique_lock lock(entry.latch);
@@ -189,11 +203,6 @@ Status Warmer::load(PageId id, Caching caching) {
     CHECK(page.id() == id && page.lsn() == entry.residence.version());  // R2.
     return true;
   };
-  if (caching == Caching::digest) {
-    lock.lock();
-    if (make_latest(*copy)) pool_.digests.remember(*copy, /*has_changed=*/true);
-    return {};
-  }
   ASSIGN_OR_RETURN(Frame* const frame, parts_.evictor.take_frame(deadline));
   frame->page = *copy;
 

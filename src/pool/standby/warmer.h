@@ -2,11 +2,13 @@
 // pages and the heat that the primary has. Only tasks of the worker that made it may call it.
 //   WM1. A page comes from storage at the exact version that the directory had. The records that have been
 //        applied since are then applied to it too, under its latch, so it is installed as the latest (R2).
-//   WM2. It asks no memory node for a page. That could overtake the forwarder, and a standby does not know
-//        the trees about which such a node must not be believed (S3).
+//   WM2. It asks no memory node for a page. That could overtake the forwarder, and the pages that it wants
+//   most
+//        have no digest by which to prove a copy (S2).
 //   WM3. Leaves are read one at a time, and only if they have been hot in two sweeps over the database.
-//   WM4. A root or inner node that has left the primary's cache is read once, for its digest, and takes no
-//        frame. Without that, a successor could not use the copy on its own memory nodes (S2).
+//   WM4. It takes over the digest of each page that has left the primary's cache, if it has the same version
+//   of that
+//        page. Without it, a successor could not use the copy on its own memory nodes (S2).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -38,10 +40,11 @@ class Warmer {
   Status learn_blocks_in(const HeatMap& map);
   PageId page_at(const HeatMap& map, size_t index) const;
   bool adopt_heat(PageId id, PageHeat heat);
+  void adopt_digests(const HeatMap& map);
   void keep_in_full_nodes(const HeatMap& map);
-  Status load_all(const std::vector<PageId>& ids, Caching caching);
+  Status load_all(const std::vector<PageId>& ids);
   void load_leaves();
-  Status load(PageId id, Caching caching);
+  Status load(PageId id);
 
   const Internals pool_;
   const Loader::Parts& parts_;

@@ -51,7 +51,7 @@ class StoresWithManyTrees final : public page::PageSource {
 };
 
 // WM4.
-TEST(Warmer, RootsThatHaveLeftThePrimarysCacheAreReadOnceForTheirDigests) {
+TEST(Warmer, RootsAndGuardedLeavesThatHaveLeftThePrimarysCacheGetItsDigestsWithoutARead) {
   io::Simulation simulation(1);
   simulation.run([&] {
     StoresWithManyTrees stores;
@@ -72,11 +72,57 @@ TEST(Warmer, RootsThatHaveLeftThePrimarysCacheAreReadOnceForTheirDigests) {
     };
     const uint64_t reads = sweep();
     EXPECT_TRUE(warmer.has_swept());
-    for (PageId id = first_root; id < first_leaf; id = id + 1)
+    EXPECT_LE(reads, 512 * KiB / page::page_bytes);
+    for (PageId id = first_root; id < end_of_pages; id = id + 1) {
+      if (id >= first_leaf && standby.try_shared(id)) continue;
       ASSERT_EQ(standby.internals().digests.matches(stores[id]), true) << raw(id);
+    }
     EXPECT_EQ(standby.statistics().evictions, 0);
     EXPECT_EQ(sweep(), reads);
+
+    primary.stop_guarding_tree(RootId(raw(first_root)), /*lives_on=*/true);
+    sweep();
+    EXPECT_FALSE(standby.internals().digests.has(first_leaf));
+    EXPECT_TRUE(standby.internals().digests.has(first_root));
   });
+}
+
+TEST(Warmer, ADigestOfAnotherVersionIsNotTaken) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    StoresWithManyTrees stores;
+    log::FollowedTail tail(Lsn{1 * MiB}, 1 * MiB);
+    BufferPool primary(simulation.environment(), tail, stores, {.cache_bytes = 512 * KiB});
+    for (PageId id = first_root; id < end_of_pages; id = id + 1)
+      ASSERT_OK(primary.pin(id, Need::whole(), io::after(1s)).status());
+    HeatMap map = map_heat(primary.internals(), 0);
+    ASSERT_EQ(map.digests.at(0).index, raw(first_root));
+    map.digests[0].version += 1;
+
+    BufferPool standby(simulation.environment(), tail, stores,
+                       {.cache_bytes = 1 * MiB, .role = PoolRole::standby});
+    Warmer warmer(standby.internals());
+    while (!warmer.wanted_map()) CHECK_OK(io::sleep_for(10ms));
+    warmer.take(map);
+    while (!warmer.has_swept()) CHECK_OK(io::sleep_for(10ms));
+    EXPECT_FALSE(standby.internals().digests.has(first_root));
+    EXPECT_TRUE(standby.internals().digests.has(first_root + 1));
+  });
+}
+
+// DG2.
+TEST(Digests, ANewTreeIsGuardedUntilThePrimaryKnowsOfItAndDoesNotGuardIt) {
+  constexpr RootId layer{10};
+  constexpr RootId table{11};
+  Digests digests;
+  for (const RootId root : {layer, table}) digests.presume_guarded(root, Lsn{100});
+  digests.correct_presumptions({}, Lsn{100});
+  EXPECT_TRUE(digests.is_guarded(table));
+  digests.correct_presumptions(std::array{layer}, Lsn{200});
+  EXPECT_TRUE(digests.is_guarded(layer));
+  EXPECT_FALSE(digests.is_guarded(table));
+  digests.end_presumptions();
+  EXPECT_FALSE(digests.is_guarded(layer));
 }
 
 }  // namespace

@@ -45,8 +45,11 @@ std::string Briefing::encode() const {
     out.put_vector(opening->withheld);
   }
   if (heat) {
-    write_fields(out, heat->part, heat->is_last);
-    out.put_vector(heat->blocks).put_vector(heat->pages);
+    write_fields(out, heat->part, heat->is_last, heat->as_of);
+    out.put_vector(heat->blocks)
+        .put_vector(heat->pages)
+        .put_vector(heat->digests)
+        .put_vector(heat->guarded_trees);
   }
   return bytes;
 }
@@ -71,9 +74,11 @@ Result<Briefing> Briefing::decode(Bytes bytes) {
   }
   if (has_heat) {
     pool::HeatMap heat;
-    read_fields(in, heat.part, heat.is_last);
+    read_fields(in, heat.part, heat.is_last, heat.as_of);
     heat.blocks = in.get_vector<PageId>();
     heat.pages = in.get_vector<pool::PageHeat>();
+    heat.digests = in.get_vector<pool::PageDigest>();
+    heat.guarded_trees = in.get_vector<RootId>();
     briefing.heat = std::move(heat);
   }
   RETURN_IF_ERROR(in.finish("briefing of a standby"));

@@ -111,6 +111,7 @@ class Follower::Parts {
     RETURN_IF_ERROR(catch_up(start));
     std::shared_ptr<pool::PoolState> state = end_session();
     RETURN_IF_ERROR(tail_.failure());
+    state->digests.end_presumptions();
     // The writer has changed no page yet. If another has, this one is deposed already.
     if (last_change_ >= start) return error(Code::fenced, "another node has taken over meanwhile");
     return state;
