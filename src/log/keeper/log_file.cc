@@ -87,6 +87,7 @@ Lsn LogFile::furthest_claim(Lsn from) {
 
 Lsn LogFile::read(Lsn from, Lsn until, std::string& out) {
   CHECK(until <= synced_);
+  if (from < until) out.reserve(out.size() + (until - from));
   // The cache moves on while the disk is being read.
   while (from < until && (from < recent_.start() || until > recent_.end())) {
     const Lsn wanted = from < recent_.start() ? std::min(until, recent_.start()) : until;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/tasks/run_task.h"
+#include "io/tasks/signal.h"
 #include "log/wire.h"
 #include "pool/local/pool_state.h"
 #include "pool/standby/replayer.h"
@@ -17,8 +18,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Each question costs a keeper some wake-ups, so the log is left to gather.
-constexpr io::Duration pause_between_reads = 5ms;
+// Each question costs a keeper some wake-ups, so the log is left to gather. Readers may have to wait for it,
+// though.
+constexpr io::Duration pause_between_reads = 25ms;
+constexpr io::Duration pause_while_awaited = 5ms;
 constexpr io::Duration longest_lag = 1s;
 // In a takeover. A cold start is slow for minutes, so it is worth waiting while the log comes in.
 constexpr io::Duration longest_standstill = 500ms;
@@ -154,7 +157,8 @@ class Follower::Parts {
   };
 
   void serve_reads(Session& session) {
-    const auto become_guest = [this, &session] {
+    const auto expect_readers = [this, &session] {
+      note_that_log_is_awaited();
       if (!owns_pool_ && !std::exchange(is_guest_, true)) session.pool->set_primarys_nodes(primarys_nodes_);
     };
     const EngineOptions options{.epoch = options_.epoch,
@@ -162,10 +166,11 @@ class Follower::Parts {
                                 .limits = for_readers_.limits,
                                 .guards_first_tree = true};
     retry_until_done("serve reads", [&]() -> Status {
-      ASSIGN_OR_RETURN(const std::unique_ptr<ReadReplica> replica,
-                       ReadReplica::open(
-                           environment_,
-                           {session.pool, session.replayer, tail_, options_.lineage, become_guest}, options));
+      ASSIGN_OR_RETURN(
+          const std::unique_ptr<ReadReplica> replica,
+          ReadReplica::open(environment_,
+                            {session.pool, session.replayer, tail_, options_.lineage, expect_readers},
+                            options));
       for_readers_.serve_reads(*replica);
       return {};
     }).ignore();
@@ -183,22 +188,45 @@ class Follower::Parts {
     return state;
   }
 
+  struct Batch {
+    Lsn from;
+    Result<std::string> groups;
+  };
+
+  Batch read_batch(Lsn from) { return {from, reader_.read(from)}; }
+
+  // While it is behind, the keeper reads and sends one batch as the last is applied.
   void keep_replaying(pool::Replayer& replayer) {
+    std::optional<Batch> next;
     while (!io::is_cancelled()) {
-      const Lsn from = tail_.end();
-      const Result<std::string> groups = reader_.read(from);
+      const Batch batch = next ? *std::exchange(next, std::nullopt) : read_batch(tail_.end());
+      const auto& [from, groups] = batch;
       if (groups.status().is(Code::not_found) && from == tail_.end()) return tail_.fail(groups.status());
+      const bool is_behind = groups.ok() && groups->size() >= log::batch_bytes / 2;
+      io::TaskGroup read_ahead(environment_);
+      if (is_behind) read_ahead.spawn([&] { next = read_batch(batch.from + batch.groups->size()); });
       if (groups.ok()) {
         const io::Instant began = io::now();
         if (!replayer.replay(from, *groups).ok()) return;
         replay_time_ += io::now() - began;
       }
-      if (!groups.ok() || groups->size() < log::batch_bytes / 2) io::sleep_for(pause_between_reads).ignore();
+      read_ahead.join();
+      if (!is_behind) let_log_gather();
     }
+  }
+
+  void let_log_gather() {
+    awaited_.wait(io::after(is_awaited_ ? pause_while_awaited : pause_between_reads)).ignore();
+  }
+
+  void note_that_log_is_awaited() {
+    is_awaited_ = true;
+    awaited_.notify();
   }
 
   Status catch_up(Lsn position) {
     reader_.hurry();
+    note_that_log_is_awaited();
     const io::Deadline deadline = io::after(longest_catch_up);
     while (true) {
       const Lsn before = tail_.durable();
@@ -250,7 +278,9 @@ class Follower::Parts {
   storage::SharedPlacement placement_;
   std::vector<memory::Member> members_;
   std::vector<memory::Member> primarys_nodes_;
-  bool is_guest_ = false;  // Of those.
+  bool is_guest_ = false;    // Of those.
+  bool is_awaited_ = false;  // By readers, or by a takeover.
+  io::Signal awaited_;
 
   Lsn last_change_ = no_lsn;  // By the sessions that have ended.
   io::Duration replay_time_{};
