@@ -198,11 +198,14 @@ class Follower::Parts {
   // While it is behind, the keeper reads and sends one batch as the last is applied.
   void keep_replaying(pool::Replayer& replayer) {
     std::optional<Batch> next;
+    bool was_large = false;
     while (!io::is_cancelled()) {
       const Batch batch = next ? *std::exchange(next, std::nullopt) : read_batch(tail_.end());
       const auto& [from, groups] = batch;
       if (groups.status().is(Code::not_found) && from == tail_.end()) return tail_.fail(groups.status());
-      const bool is_behind = groups.ok() && groups->size() >= log::batch_bytes / 2;
+      // One small batch says nothing: the next group may have been too large to go with it.
+      const bool is_large = groups.ok() && groups->size() >= log::batch_bytes / 2;
+      const bool is_behind = (std::exchange(was_large, is_large) || is_large) && groups.ok();
       io::TaskGroup read_ahead(environment_);
       if (is_behind) read_ahead.spawn([&] { next = read_batch(batch.from + batch.groups->size()); });
       if (groups.ok()) {
