@@ -26,9 +26,21 @@ the last channel. Together these gave 10.0 to 13.8 s in six tries under that loa
 took 12.9 to 16.9 s before and 10.4 to 11.8 s after. The steps still run on the slow node, so more standbys or a slower node can take longer.
 
 That was not enough. With more kinds of clients, on a busier machine, two later tries took 17 and 20 s, the second beside a frozen keeper. Deciding took 9 and 13 s, and stepping down 7 and 6.
-A bound needs the standby to do these steps, or the primary to put them before its clients' work. Neither is built.
+A bound needs the steps out of the clients' way.
 
-It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so only the policy has unit tests.
+| Option | Verdict |
+|---|---|
+| The standby decides, from what briefings say | A briefing queues behind the clients too. Not built |
+| A priority for such tasks in the scheduler | Every helper task of a channel or of etcd would have to inherit it. Not built |
+| **Decide on the reserved worker, and let the successor fence the primary** | Chosen. It reads the workers' CPU clocks from outside, so it waits for none of them, and stepping down is off the path |
+
+The price is that the successor waits out the lease of 0.4 s. The first standby that is good enough wins, and is asked first in the second round, so further standbys cost nothing, and a frozen one 2 s once.
+With TLS, 500 busy clients, 5% of the time, and a standby and a keeper frozen, the replacement took 26.6 s before and 9.3 s after. The two ran side by side on a busy machine.
+
+A trial itself did harm in two cases. A standby held one after every freeze, just when it had log to catch up on. And its spinning counted as short work, which left a load
+a quarter of a machine that was starved already. A freeze is now no suspicion, and the spinning task queues behind long work and short work in turn.
+
+It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so the simulation dictates the outcome of its trials.
 
 ## A memory node that flaps
 

@@ -30,20 +30,43 @@ These are the test's 60 takeovers on seeds 1 to 20:
 | The second alone | 600 | 7.5 | 47 | 4, 13, 14 |
 | Both | 315 | 2 | 42 | 4, 5, 3 |
 
+## The overlay of a large commit
+
+On seeds 12, 13, 16 and 18 the test still exceeded its limit. Half of the 315 reads were leaves of guarded trees. A successor guards the overlay of a large commit
+that has yet to be folded, and had no digests of its leaves. A standby now gets digests in three ways.
+
+1. **It guards what its primary does (DG2).** It builds each formatted page anyway, and so only has to keep a digest when one leaves. The heat map lists the guarded trees.
+   That comes up to a second late, so every new tree is presumed to be guarded until then.
+2. **The heat map carries the primary's digests (WM4).** This replaces the first fix's reads from storage, and serves a standby that began after the overlay did.
+   A digest now names its version, and is taken only for that one. We had held a heat map to be only advice, but its sender also writes the redo.
+3. **It fetches an absent page just before that changes (RP5),** from its own memory node, while the old digest still proves the copy. A trace showed that
+   after the first two steps most guarded leaves had lost their digest to an edit outside the cache.
+
+Each row is 60 takeovers on seeds 1 to 20. Any change of timing deals the runs anew, so differences of a third mean little.
+
+| | Guarded leaves | Roots and inner nodes | All reads | Takeovers over the limit |
+|---|---|---|---|---|
+| Before | 81 | 47 | 262 | 3 |
+| The first | 43 | 51 | 222 | 0 |
+| The first two, and a standby that reads the log every 25 ms | 82 | 69 | 308 | 2 |
+| Those, and redo makes a page that needs a digest hot. Not kept | 59 | 168 | 363 | 2 |
+| **All three** | 28 | 22 | 175 | 1 |
+
 ## Tests
 
-`Warmer.RootsThatHaveLeftThePrimarysCacheAreReadOnceForTheirDigests` and `Screen.AParentThatProvesALeafIsKeptHot`.
+`Screen.AParentThatProvesALeafIsKeptHot`, and those in `pool/standby/warmer_test.cc`.
 
 ## Cost
 
-The primary looks up a digest for each absent page of a heat map, and a new standby reads more inner nodes. Neither was timed.
+The primary looks up a digest for each absent page of a heat map, and sends 32 bytes for each that it finds. A digest takes 40 bytes of memory instead of 24.
+A standby hashes the pages of guarded trees as its primary does. None of this was timed apart.
 
 ## What remains
 
-On seeds 12, 13, 16 and 18 the test would still exceed its limit. Of the 315 reads:
+Of seeds 1 to 40, one would still exceed the test's limit, with 33 reads. The causes that are left need the test's cache of 32 frames, but for the last:
 
-- 155 are leaves of guarded trees, up to 34 in one takeover. Without them only seed 16 would fail. A successor guards the overlay of a large commit that has yet to be folded,
-  and has no digests of its leaves. A standby would have to build every page of every layer to have them.
-- 65 still lost their parent, in a cache of 32 frames.
-- 51 are roots and the like without a digest. A standby loses one when the page changes outside its cache, until the next sweep.
-- 43 are the page of secrets, which no memory node gets, and one page was read twice.
+- A leaf's parent leaves the cache while the leaf is fetched. That hits any primary.
+- One step of replay formats more pages than the cache holds, and edits them again before the memory nodes have them.
+- The page of secrets, which no memory node gets, is read once.
+
+A standby without a pool of its own cannot use RP5, and has a page that changes outside its cache proven again only by the next heat map.
