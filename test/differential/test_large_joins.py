@@ -44,6 +44,18 @@ def test_helpers_that_share_hash_tables_and_subqueries(twins):
                                      "FROM generate_series(0, 2) i")
 
 
+def test_left_joins_that_hash_their_left_side_or_a_whole_right_side(twins):
+    create_table(twins, "t", 60_000)
+    create_table(twins, "s", 12_000)
+    for memory in ["64MB", "64kB"]:
+        twins.check(f"SET work_mem = '{memory}'")
+        for on in ["l.k = r.k", "l.id = r.k AND l.n > 99 AND r.word <> 'w1'", "l.k = r.n WHERE r.id IS NULL"]:
+            check(twins, "Hash Right Join", f"SELECT {TOTALS}, count(r) FROM s l LEFT JOIN t r ON {on}")
+        for join in ["JOIN", "LEFT JOIN", "RIGHT JOIN"]:
+            check(twins, "Hash Left Join", f"SELECT {TOTALS}, count(x.id) FROM t l "
+                                           f"LEFT JOIN (s r {join} s x ON x.id = r.k) ON coalesce(r.id, 7) + x.id = l.k")
+
+
 @pytest.mark.slow
 def test_tables_too_large_to_hash(twins):
     create_table(twins, "t", 900_000)
@@ -53,5 +65,8 @@ def test_tables_too_large_to_hash(twins):
     check(twins, "Hash Left Join", "SELECT l.id, r.id FROM t l LEFT JOIN t r ON l.id = r.k ORDER BY 1, 2 OFFSET 500000 LIMIT 5")
     for step, test in [("Hash Semi Join", "EXISTS"), ("Hash Anti Join", "NOT EXISTS")]:
         check(twins, step, f"SELECT count(*), sum(id) FROM t l WHERE {test} (SELECT FROM t WHERE k = l.k AND id > l.id)")
+    twins.check("SET work_mem = '4MB'")
+    for step, test in [("Hash Semi Join", "EXISTS"), ("Hash Anti Join", "NOT EXISTS")]:  # Four keys, none of which fits.
+        check(twins, step, f"SELECT count(*), sum(id) FROM t l WHERE {test} (SELECT FROM t WHERE id % 4 = l.id AND n > l.id * 200000.0)")
     twins.check("CREATE INDEX ON t (k)")
     check(twins, "Presorted Batches", "SELECT k, count(*), sum(id) FROM t GROUP BY 1 ORDER BY 2 DESC, 3 DESC, 1 LIMIT 9")

@@ -68,7 +68,11 @@ Value list_rows(const Expression& node, EvaluationContext& context, Arena& resul
 Value collect_rows(const Expression& node, EvaluationContext& context, Arena& results) {
   std::vector<Value> rows = all_rows(node, context, results);
   const bool are_packed = is_packed_row(*node.element);
+  const bool are_integers = is_ordered_as_integer(node.element->type);
   std::ranges::sort(rows, [&](Value left, Value right) {
+    check_for_interrupts();
+    if (are_integers)
+      return std::pair(left.is_null(), left.integer()) < std::pair(right.is_null(), right.integer());
     return are_packed ? packed_row_precedes(*node.element, left, right)
                       : compare(node.element->type, left, right) < 0;
   });

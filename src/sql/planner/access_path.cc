@@ -342,6 +342,21 @@ class PathChooser {
   KeySearch pruning_;  // What the conditions ask of the partition key.
 };
 
+// A comparison of plain values cannot fail, so nothing that was written before it is its guard.
+Conditions cheapest_first(Conditions tests) {
+  const auto is_plain = [](const Expression* test) {
+    return test->kind == ExpressionKind::comparison &&
+           std::ranges::all_of(test->arguments,
+                               [](const Expression* side) { return side->kind <= ExpressionKind::column; });
+  };
+  if (std::ranges::any_of(tests, [](const Expression* test) { return test->depends_on.is_volatile; }))
+    return tests;
+  Conditions ordered;
+  std::ranges::copy_if(tests, std::back_inserter(ordered), is_plain);
+  std::ranges::remove_copy_if(tests, std::back_inserter(ordered), is_plain);
+  return ordered;
+}
+
 OperatorPointer make_range_merge(const TableSlots& slots, std::string_view alias, AccessPath path,
                                  Planner& planner) {
   auto merge = std::make_unique<RangeMerge>();
@@ -421,7 +436,7 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
   scan->search = path.search;
   scan->direction = path.direction;
   scan->searched = planner.all_of(path.searched);
-  scan->filter = planner.all_of(path.remaining);
+  scan->filter = planner.all_of(cheapest_first(path.remaining));
   planner.hint(path.hint());
   return scan;
 }

@@ -152,7 +152,7 @@ class FullJoinQuery final : public BoundQuery {
   OperatorPointer plan_hashed(size_t hashed, const RowRequest& request) const {
     auto full = std::make_unique<HashJoin>();
     full->kind = JoinKind::left;
-    full->is_full = true;
+    full->keeps_right_rows = true;
     for (const size_t side : {0, 1}) {
       HashJoin::Side& planned = side == hashed ? full->right : full->left;
       planned.rows = sides_[side]->plan({conditions_on(side, request.conditions)}).root;

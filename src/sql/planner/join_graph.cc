@@ -84,8 +84,8 @@ class GraphBuilder {
     graph_.conditions.insert(graph_.conditions.begin(), added.begin(), added.end());
   }
 
-  void add_group(const JoinGroup& group) {
-    add_conditions(group.conditions);
+  void add_group(const JoinGroup& group, Expressions conditions) {
+    add_conditions(conditions);
     for (const JoinItem& item : group.items) {
       if (item.relation == nullptr) {
         add_left_join(item);
@@ -95,7 +95,7 @@ class GraphBuilder {
           (from_.needed_by(item.members) | relations_in(item.on)) & graph_.members & ~item.members;
       if (item.kind != JoinKind::inner && needs == 0)
         needs = graph_.parts.front().members;  // It needs some outer side.
-      graph_.parts.push_back({item.kind, item.members, needs, item.relation, {}, item.on});
+      graph_.parts.push_back({item.kind, item.members, needs, item.relation, {}, nullptr, item.on});
     }
   }
 
@@ -255,12 +255,13 @@ class GraphBuilder {
       }
     }
     if (is_inner) add_conditions(right.conditions);
-    add_group(left);
-    if (is_inner) return add_group({right.items});
+    add_group(left, left.conditions);
+    if (is_inner) return add_group(right, {});
 
     JoinPart part{.kind = JoinKind::left,
                   .members = right.members(),
-                  .right = std::make_shared<JoinGraph>(from_, right, RowRequest(), planner_)};
+                  .right = std::make_shared<JoinGraph>(from_, right, RowRequest(), planner_),
+                  .right_group = &right};
     const RelationSet named = relations_in(right.conditions) & left.members();
     part.needs = (from_.needed_by(part.members) | (named == 0 ? left.members() : named)) & graph_.members;
     part.stops_at_match = planner_.side_effects() == 0 &&
@@ -367,12 +368,12 @@ bool rejects_nulls_in(const Expression& condition, absl::FunctionRef<bool(Slot)>
   return is_null_without(tests_operand ? condition.argument(0) : condition, is_missing);
 }
 
-JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, const RowRequest& request,
-                     Planner& planner)
+JoinGraph::JoinGraph(const FromClause& from, const JoinGroup& group, Expressions own,
+                     const RowRequest& request, Planner& planner)
     : members(group.members()) {
   GraphBuilder builder(*this, from, planner);
   builder.add_conditions(request.conditions);
-  builder.add_group(group);
+  builder.add_group(group, own);
   std::erase_if(conditions, [&](const JoinCondition& condition) {
     const Dependencies depends_on = condition.test->depends_on;
     const bool is_gate = parts.empty() || depends_on.same_for_all_rows();

@@ -26,6 +26,7 @@ struct JoinPart {
   RelationSet needs = 0;
   const Relation* relation = nullptr;           // Unless it is a left join.
   std::shared_ptr<const JoinGraph> right = {};  // Of a left join. Its conditions include ON.
+  const JoinGroup* right_group = nullptr;       // What that was made from.
   Conditions on = {};                           // Of a semi or an anti join.
   bool may_lead =
       false;  // A semi join that may come before what it needs, as an inner join of its distinct rows.
@@ -46,7 +47,11 @@ struct JoinCondition {
 
 struct JoinGraph {
   // The request's conditions are added to those of the group.
-  JoinGraph(const FromClause& from, const JoinGroup& group, const RowRequest& request, Planner& planner);
+  JoinGraph(const FromClause& from, const JoinGroup& group, const RowRequest& request, Planner& planner)
+      : JoinGraph(from, group, group.conditions, request, planner) {}
+  // With `own` in place of the group's. The group must outlive the graph.
+  JoinGraph(const FromClause& from, const JoinGroup& group, Expressions own, const RowRequest& request,
+            Planner& planner);
 
   // Those that can first be tested when the part is joined to these relations.
   std::vector<const JoinCondition*> completed_by(const JoinPart& part, RelationSet joined) const;

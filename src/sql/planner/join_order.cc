@@ -33,7 +33,9 @@ std::optional<size_t> hashed_side(const Expression& test, const JoinPart& part, 
   for (const size_t side : {0, 1}) {
     const Expression& own = test.argument(side);
     const Expression& other = test.argument(1 - side);
-    if (from.relations_in(own) != part.members || (from.relations_in(other) & part.members) != 0) continue;
+    if (from.relations_in(own) == 0 || (from.relations_in(own) & ~part.members) != 0 ||
+        (from.relations_in(other) & part.members) != 0)
+      continue;
     // Then the row of an outer query may give the probe, but no part of the key.
     if (lasts ? other.depends_on.columns && reads_only(own, *part.relation) : from.relations_in(other) != 0)
       return side;
@@ -84,7 +86,6 @@ class JoinSearch {
     bool has_join_tests = false;
     bool may_look_up = false;
     bool may_hash = false;
-    bool has_equalities = false;
     bool finds_one_row = false;
     double hashed_rows = 0;
     double rows_per_probe = 0;
@@ -134,7 +135,7 @@ class JoinSearch {
     const double starts = prefix.estimate.rows;
     const bool may_take_request = prefix.has_one_row && kind_after(part, prefix.joined) <= JoinKind::left &&
                                   (request_.is_limited() || !request_.order.empty());
-    if (std::optional<Prefix> longer = join_by_spilling(prefix, part)) offer(*std::move(longer));
+    if (std::optional<Prefix> longer = join_in_bulk(prefix, part)) offer(*std::move(longer));
     if (part.right) {
       const JoinStep step{&part, starts, may_take_request};
       return offer(join(prefix, step, estimate_right_side(step, prefix.has_one_row),
@@ -178,31 +179,61 @@ class JoinSearch {
     offer(join(prefix, hashed, each, approach.finds_one_row));
   }
 
-  // Nothing unless the part is too large for a hash table, and can be joined so.
-  std::optional<Prefix> join_by_spilling(const Prefix& prefix, const JoinPart& part) {
+  // For what a HashLookup cannot do: a table that is too large for it, or a left join that is best not hashed
+  // relation by relation. With few outer rows, a wrong estimate of them would make it a cliff.
+  std::optional<Prefix> join_in_bulk(const Prefix& prefix, const JoinPart& part) {
+    constexpr double fewest_outer_rows = 5000;
     const double starts = prefix.estimate.rows;
-    if (!starts_once_ || prefix.has_one_row || planner_.side_effects() > 0 || planner_.may_vary())
+    if (starts < fewest_outer_rows || !starts_once_ || prefix.has_one_row || planner_.side_effects() > 0 ||
+        planner_.may_vary() || !planner_.has_effort_left() || from_.needed_by(part.members) != 0)
       return std::nullopt;
-    const auto [sole, tests] = sole_relation_of(graph_, part, prefix.joined);
-    if (sole == nullptr || sole->relation->needs != 0) return std::nullopt;
-    const Approach& approach =
-        part.right ? right_search_of(part).approach_to(*sole, 0) : approach_to(part, prefix.joined);
-    if (approach.hashed_rows <= most_hashed_rows || !approach.has_equalities ||
-        !estimator_.may_prefer_whole_table())
-      return std::nullopt;
-    const double build = approach.alone.total + approach.alone.rows * (cost::hashed_row + cost::spilled_row);
-    const double probe = cost::hash_probe + cost::spilled_row + approach.rows_per_probe * cost::passed_row;
-    Prefix longer = join(prefix, {.part = &part, .starts = starts, .may_spill = true},
-                         {approach.matches, build, build / starts + probe}, approach.finds_one_row);
+    const Conditions tests = part.right ? part.right_group->conditions : graph_.tests_of(part, prefix.joined);
+    auto bulk = std::make_shared<BulkJoin>(BulkJoin{{part, tests, from_, /*lasts=*/false}});
+    if (bulk->tests.equalities.empty() || !estimator_.may_prefer_whole_table()) return std::nullopt;
+
+    const JoinStep step{.part = &part, .starts = starts, .bulk = bulk};
+    Estimate alone;
+    double matches = 0;
+    if (part.right) {
+      std::tie(bulk->right, alone) = right_side_alone(part, bulk->tests.on_input);
+      matches = estimate_right_side(step, /*starts_once=*/false).rows;
+      bulk->hashes_outer_rows = 2 * starts < alone.rows;
+      if (!bulk->hashes_outer_rows && alone.rows <= most_hashed_rows && part.right->parts.size() == 1)
+        return std::nullopt;
+    } else {
+      const Approach& approach = approach_to(part, prefix.joined);
+      if (approach.hashed_rows <= most_hashed_rows) return std::nullopt;
+      alone = approach.alone;
+      matches = approach.matches;
+    }
+    // It reads all rows of a key, where an index might find the few that pass the other tests.
+    const double candidates =
+        bulk->tests.on_matches.empty() ? matches : std::max(matches, rows_per_key(bulk->tests, alone.rows));
+    const double hashed_rows = bulk->hashes_outer_rows ? starts : alone.rows;
+    const double per_row = cost::hash_probe + (hashed_rows > most_hashed_rows ? cost::spilled_row : 0);
+    const double total = alone.total + hashed_rows * (cost::hashed_row - cost::hash_probe) +
+                         (starts + alone.rows) * per_row + starts * candidates * cost::passed_row;
+    Prefix longer = join(prefix, step, {matches, 0, total / starts}, /*finds_one_row=*/false);
     longer.estimate.startup = longer.estimate.total;
     longer.estimate.ordered_keys = 0;
     return longer;
   }
 
-  JoinSearch& right_search_of(const JoinPart& part) {
-    std::unique_ptr<JoinSearch>& search = right_searches_[&part];
-    if (!search) search = std::make_unique<JoinSearch>(*part.right, request_, from_, planner_);
-    return *search;
+  using RightSide = std::pair<std::shared_ptr<const JoinGraph>, Estimate>;
+
+  const RightSide& right_side_alone(const JoinPart& part, const Conditions& own) {
+    RightSide& side = right_sides_alone_[&part];
+    if (side.first) return side;
+    planner_.spend_effort();
+    side.first = std::make_shared<JoinGraph>(from_, *part.right_group, own, RowRequest(), planner_);
+    side.second = choose_join_order(*side.first, {}, {}, from_, planner_).estimate;
+    return side;
+  }
+
+  double rows_per_key(const HashedTests& tests, double rows) const {
+    for (const auto& [test, side] : tests.equalities)
+      rows /= std::max(1.0, spread_of(test->argument(side)).first);
+    return rows;
   }
 
   // `each` is for one outer row, but its startup for the first.
@@ -279,8 +310,7 @@ class JoinSearch {
     const HashedTests hashed(part, approach.tests, from_, relation.is_fixed);
     approach.alone = estimate_reading(relation, {hashed.on_input});
     approach.has_join_tests = hashed.on_input.size() < approach.tests.size();
-    approach.has_equalities = !hashed.equalities.empty();
-    approach.may_hash = approach.has_equalities || relation.table == nullptr;
+    approach.may_hash = !hashed.equalities.empty() || relation.table == nullptr;
     approach.may_look_up =
         relation.table != nullptr ||
         (planner_.has_effort_left() && std::ranges::any_of(approach.tests, [&](const Expression* test) {
@@ -377,7 +407,7 @@ class JoinSearch {
   Estimator& estimator_;
   bool may_end_early_ = false;
   bool starts_once_ = false;
-  std::map<const JoinPart*, std::unique_ptr<JoinSearch>> right_searches_;
+  std::map<const JoinPart*, RightSide> right_sides_alone_;
   std::map<const JoinPart*, RelationSet> neighbours_;
   std::map<std::tuple<const JoinPart*, RelationSet, bool>, Approach> approaches_;
   std::map<std::pair<const JoinPart*, double>, Estimate> right_sides_;
@@ -386,9 +416,8 @@ class JoinSearch {
 }  // namespace
 
 HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClause& from, bool lasts) {
-  const Relation& relation = *part.relation;
   for (const Expression* test : tests) {
-    if (lasts ? reads_only(*test, relation) && !test->depends_on.is_volatile
+    if (lasts ? reads_only(*test, *part.relation) && !test->depends_on.is_volatile
               : (from.relations_in(*test) & ~part.members) == 0) {
       on_input.push_back(test);
     } else if (const std::optional<size_t> side = hashed_side(*test, part, from, lasts)) {
@@ -397,14 +426,6 @@ HashedTests::HashedTests(const JoinPart& part, Expressions tests, const FromClau
       on_matches.push_back(test);
     }
   }
-}
-
-std::pair<const JoinPart*, Conditions> sole_relation_of(const JoinGraph& graph, const JoinPart& part,
-                                                        RelationSet joined) {
-  if (!part.right) return {&part, graph.tests_of(part, joined)};
-  const JoinGraph& right = *part.right;
-  if (right.parts.size() != 1 || !right.gate.empty() || !right.last.empty()) return {};
-  return {&right.parts.front(), right.tests_of(right.parts.front(), 0)};
 }
 
 RowRequest request_for(const JoinStep& step, RelationSet joined, Expressions tests,

@@ -17,12 +17,14 @@ struct Starts {
   bool is_limited = false;  // A LIMIT may leave far fewer than expected.
 };
 
+struct BulkJoin;
+
 struct JoinStep {
   const JoinPart* part = nullptr;
   double starts = 1;
   bool takes_request = false;  // It is chosen for the order and the limit of the whole.
   bool is_hashed = false;
-  bool may_spill = false;  // In place of that, for one that is too large. The rows lose their order.
+  std::shared_ptr<const BulkJoin> bulk = {};          // In place of that. The rows lose their order.
   std::optional<double> lookups_before_hashing = {};  // If the rows can be looked up as well.
 };
 
@@ -48,9 +50,13 @@ struct HashedTests {
   Conditions on_matches;
 };
 
-// The relation that a step which may spill hashes, and all its tests. Null unless the part is one relation.
-std::pair<const JoinPart*, Conditions> sole_relation_of(const JoinGraph& graph, const JoinPart& part,
-                                                        RelationSet joined);
+// A join that reads all of a part once, and no row by an outer one (executor/operators/hash_join.h).
+struct BulkJoin {
+  HashedTests tests;
+  std::shared_ptr<const JoinGraph> right =
+      {};                          // Of a left join, with only the conditions that name nothing else.
+  bool hashes_outer_rows = false;  // Only for a left join, whose sides cannot change places otherwise.
+};
 
 // For a semi join that leads under a LIMIT: the order in which it can drop duplicates as they come.
 std::optional<OrderKey> key_to_stream_by(const JoinStep& step, const RowRequest& of_whole,

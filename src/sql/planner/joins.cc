@@ -35,8 +35,8 @@ class JoinBuilder {
     RelationSet members = 0;
     for (const JoinStep& step : *steps) {
       const JoinPart& part = *step.part;
-      if (step.may_spill) {
-        join_by_spilling(joined, std::exchange(members, members | part.members), graph, part);
+      if (step.bulk) {
+        join_in_bulk(joined, std::exchange(members, members | part.members), graph, step);
         continue;
       }
       const Conditions tests = graph.tests_of(part, members);
@@ -96,23 +96,27 @@ class JoinBuilder {
     }
   }
 
-  [[gnu::noinline]] void join_by_spilling(Joined& outer, RelationSet outer_members, const JoinGraph& graph,
-                                          const JoinPart& part) {
-    const auto [sole, all_tests] = sole_relation_of(graph, part, outer_members);
-    const HashedTests tests(*sole, all_tests, from_, /*lasts=*/false);
+  [[gnu::noinline]] void join_in_bulk(Joined& outer, RelationSet outer_members, const JoinGraph& graph,
+                                      const JoinStep& step) {
+    const JoinPart& part = *step.part;
+    const auto& [tests, right, hashes_outer_rows] = *step.bulk;
     auto join = std::make_unique<HashJoin>();
-    join->kind = part.kind;
     join->left = {std::move(outer.root), from_.used_slots(outer_members)};
-    join->right = {look_up(*sole->relation, {tests.on_input}, /*starts_once=*/true).root,
-                   from_.used_slots(part.members)};
+    join->right = {
+        (right ? build(*right, {}, {}) : look_up(*part.relation, {tests.on_input}, /*starts_once=*/true))
+            .root,
+        from_.used_slots(part.members)};
     for (const auto& [test, side] : tests.equalities) {
       const KeyField field{.type = test->argument(side).type, .nullable = false};
       join->right.key.push_back({field, test->arguments[side]});
       join->left.key.push_back({field, test->arguments[1 - side]});
     }
     join->condition = planner_.all_of(tests.on_matches);
-    outer = {with_filter(std::move(join),
-                         part.right ? planner_.all_of(graph.tests_of(part, outer_members)) : nullptr)};
+    join->kind = hashes_outer_rows ? JoinKind::inner : part.kind;
+    join->keeps_right_rows = hashes_outer_rows;
+    if (hashes_outer_rows) std::swap(join->left, join->right);
+    outer = {
+        with_filter(std::move(join), right ? planner_.all_of(graph.tests_of(part, outer_members)) : nullptr)};
   }
 
   Demand demand_for(const KeyHint& entry) const {

@@ -44,6 +44,11 @@ void WhereClause::find_candidates(const ast::Expr& node) {
     for (const ast::Expr& operand : connective->operands) find_candidates(operand);
     return;
   }
+  // Some ORMs write EXISTS (...) = true.
+  if (const auto* call = node.as<ast::OperatorCall>();
+      call != nullptr && call->left != nullptr && call->left->is<ast::SubqueryExpr>() &&
+      call->left->as<ast::SubqueryExpr>()->kind == Kind::exists)
+    return find_candidates(*call->left);
   const bool is_negated = connective != nullptr && connective->kind == negation;
   const auto* link = (is_negated ? connective->operands.front() : node).as<ast::SubqueryExpr>();
   if (link == nullptr || candidates_.size() == max_relations_with_semi_joins) return;
@@ -64,7 +69,10 @@ WhereClause::Parts WhereClause::split(Joins joins, const FromClause& from) {
   if (condition_ == nullptr) return {};
   Parts parts;
   for (const Expression* condition : conjuncts_of(*planner_.fold(condition_))) {
-    if (joins == Joins::plain && !candidates_.empty() && condition->kind == ExpressionKind::logical_or)
+    const bool may_hide_one =
+        condition->kind == ExpressionKind::logical_or ||
+        (condition->kind == ExpressionKind::comparison && condition->argument(0).subquery != nullptr);
+    if (joins == Joins::plain && !candidates_.empty() && may_hide_one)
       condition = simplified_condition(*condition, planner_);  // WC3.
     std::ranges::copy(conjuncts_of(*condition), std::back_inserter(parts.conditions));
   }

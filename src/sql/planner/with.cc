@@ -1,5 +1,7 @@
 #include "sql/planner/with.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/executor/query.h"
@@ -7,6 +9,7 @@
 #include "sql/planner/insert.h"
 #include "sql/planner/merge.h"
 #include "sql/planner/modify.h"
+#include "sql/planner/names.h"
 #include "sql/planner/row_sources.h"
 
 namespace spillway::sql {
@@ -79,6 +82,25 @@ void check_readable(const CommonTableName& table, std::span<const EnclosingQuery
   if (table.stage == in_step && !std::ranges::all_of(between, &EnclosingQuery::is_lateral))
     refuse("within a subquery");
   reject(!table.columns, "reading a WITH query without RETURNING");
+}
+
+// It sees only the entries before its own, and has named no column of an outer query.
+BoundPointer bind_again(size_t position, Planner& planner) {
+  check_stack_depth();
+  planner.spend_effort();
+  std::vector<CommonTableName>& names = planner.common_tables();
+  const std::vector<CommonTableName> hidden(names.begin() + static_cast<std::ptrdiff_t>(position),
+                                            names.end());
+  names.resize(position);
+  // The levels stay, since entries refer to them.
+  const Names no_names;
+  std::vector<EnclosingQuery> enclosing(hidden.front().level, {&no_names});
+  enclosing.swap(planner.enclosing_queries());
+  const absl::Cleanup restore = [&] { enclosing.swap(planner.enclosing_queries()); };
+  BoundPointer query = bind_query(*hidden.front().query->repeated, planner);
+  query->columns = hidden.front().columns.value();
+  names.insert(names.end(), hidden.begin(), hidden.end());
+  return query;
 }
 
 class CommonTableReader final : public BoundQuery {
@@ -190,8 +212,11 @@ void WithScope::add(const ast::CommonTableExpr& entry, bool is_recursive) {
     command = plan_statement(*entry.statement, planner_, /*is_outermost=*/false);
   } else {
     common->query = bind_query(*entry.statement->as<ast::SelectStmt>(), planner_);
-    common->may_be_inlined =
-        !entry.is_materialized && planner_.side_effects() == earlier_side_effects && !planner_.may_vary();
+    common->may_be_inlined = entry.is_materialized != true &&
+                             planner_.side_effects() == earlier_side_effects && !planner_.may_vary();
+    if (common->may_be_inlined && entry.is_materialized.has_value() &&
+        planner_.view_context().uses == nullptr)
+      common->repeated = entry.statement->as<ast::SelectStmt>();
   }
   const bool may_lock = !plan.writes_as.empty();
   if (!wrote_as.empty()) plan.writes_as = wrote_as;
@@ -276,6 +301,8 @@ BoundPointer read_common_table(std::string_view name, Planner& planner) {
   const auto table = std::ranges::find(names.rbegin(), names.rend(), name, &CommonTableName::name);
   if (table == names.rend()) return nullptr;
   check_readable(*table, std::span(planner.enclosing_queries()).subspan(table->level));
+  if (table->reads > 0 && table->query && table->query->repeated != nullptr && planner.has_effort_left())
+    return bind_again(names.rend() - table - 1, planner);
   ++table->reads;
   // A subquery without arguments runs only once for the statement, and would keep an answer from other rows.
   if (table->varies)

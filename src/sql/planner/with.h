@@ -19,8 +19,9 @@ struct CommonQuery {
 
   BoundPointer query;  // Null unless it is a plain SELECT.
   bool may_be_inlined = false;
-  bool has_one_reader = false;  // False until all are known.
-  bool is_scanned = false;      // By a reader that was planned sooner, as a correlated subquery is.
+  const ast::SelectStmt* repeated = nullptr;  // For NOT MATERIALIZED: each further reader binds this anew.
+  bool has_one_reader = false;                // False until all are known.
+  bool is_scanned = false;  // By a reader that was planned sooner, as a correlated subquery is.
 };
 
 // Plans the entries of a WITH clause, and lets queries name them until it is closed.

@@ -135,3 +135,15 @@ SELECT id, price, is_open FROM document WHERE price = 1 AND is_open
 SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 'e', -id FROM e) x ORDER BY id LIMIT 7
 SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 't', -id FROM t) x WHERE kind = 'd' ORDER BY id LIMIT 7
 SELECT * FROM (SELECT 'd' AS kind, id FROM document UNION ALL SELECT 't', -id FROM t) x WHERE kind = 't' ORDER BY id LIMIT 7
+
+-- NOT MATERIALIZED, and EXISTS that is compared
+WITH o AS (SELECT * FROM e), e (k) AS NOT MATERIALIZED (SELECT e.id, o.owner FROM e JOIN o USING (id)) SELECT * FROM e a JOIN e b ON a.k = b.owner, LATERAL (WITH o AS (SELECT 1) SELECT count(*) FROM e, o WHERE k < a.k + b.k) l
+WITH n AS NOT MATERIALIZED (SELECT nextval('s') AS v) SELECT a.v - b.v FROM n a, n b
+SELECT (WITH n AS NOT MATERIALIZED (SELECT e.id + u.id AS v FROM e) SELECT sum(a.v * b.v) FROM n a, n b) FROM u
+SELECT (WITH n AS NOT MATERIALIZED (SELECT id FROM e) SELECT sum(a.id * u.id + (SELECT max(id) FROM n WHERE id < a.id)) FROM n a) FROM u
+WITH n AS NOT MATERIALIZED (SELECT id, owner FROM e) UPDATE e SET owner = (SELECT sum(owner) FROM n WHERE id <= e.id) WHERE id IN (SELECT id FROM n) RETURNING *
+SELECT id FROM u WHERE EXISTS (SELECT FROM e WHERE owner = u.id) = true
+SELECT id FROM u WHERE EXISTS (SELECT FROM e WHERE owner = u.id) = false
+SELECT id FROM u WHERE EXISTS (SELECT FROM e WHERE owner = u.id) <> (1 = 2)
+SELECT id FROM u WHERE EXISTS (SELECT FROM e WHERE owner = u.id) = (id > 1)
+SELECT id FROM u WHERE EXISTS (SELECT FROM e WHERE owner = u.id) = NULL

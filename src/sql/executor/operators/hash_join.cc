@@ -75,11 +75,16 @@ class HashJoinRows final : public Rows {
     table_.reset();
     waiting_.clear();
     file_.reset();
+    unhashed_.reset();
   }
 
   bool next() override {
     if (!table_) load({});
     while (!next_of_left_row() && !next_unmatched_right_row()) {
+      if (unhashed_) {
+        load_next_piece();
+        continue;
+      }
       if (waiting_.empty()) return false;
       Pair pair = std::move(waiting_.back());
       waiting_.pop_back();
@@ -97,65 +102,82 @@ class HashJoinRows final : public Rows {
   };
 
   void load(Pair pair) {
-    const auto start_side = [&](SideRecords& side, HashPartitions::Partition& partition) {
-      pair.level == 0 ? side.start() : side.start(*file_, std::move(partition));
-    };
-    start_side(right_, pair.right);
-    std::optional<HashPartitions> right = hash_right_side(pair.level);
-    start_side(left_, pair.left);
-    if (right) divide_left_side(right->finish(), pair.level);
-    has_left_rows_ = !right;
+    pair_ = std::move(pair);
+    start_side(right_, pair_.right);
+    unhashed_ = right_.next();
+    matched_left_rows_.clear();
+    load_next_piece();
+  }
+
+  void load_next_piece() {
+    has_left_rows_ = false;
     is_answered_ = true;
     candidate_ = nullptr;
     next_unmatched_ = 0;
+    left_rows_ = 0;
+    clear_table(/*may_decline=*/true);
+    while (unhashed_ && table_->add_listed(unhashed_->key, unhashed_->payload)) unhashed_ = right_.next();
+    if (unhashed_ && pair_.level < most_levels) return divide_both_sides();
+    if (unhashed_ && table_->listed().empty()) {  // A piece has at least one row.
+      clear_table(/*may_decline=*/false);
+      table_->add_listed(unhashed_->key, unhashed_->payload);
+      unhashed_ = right_.next();
+    }
+    start_side(left_, pair_.left);
+    has_left_rows_ = true;
   }
 
-  // Nothing if it fits. Otherwise it leaves the table empty.
-  std::optional<HashPartitions> hash_right_side(size_t level) {
-    const auto clear_table = [&] {
-      table_.emplace(execution_.workspace(), /*keeps_duplicates=*/true,
-                     level < most_levels && !join_.right.key.empty(),
-                     execution_.settings().work_memory_bytes());
-    };
-    clear_table();
-    std::optional<Record> record = right_.next();
-    while (record && table_->add_listed(record->key, record->payload)) record = right_.next();
-    if (!record) return std::nullopt;
+  void start_side(SideRecords& side, const HashPartitions::Partition& partition) {
+    pair_.level == 0 ? side.start() : side.start(*file_, partition);
+  }
 
+  void clear_table(bool may_decline) {
+    table_.emplace(execution_.workspace(), /*keeps_duplicates=*/true, may_decline,
+                   execution_.settings().work_memory_bytes());
+  }
+
+  void divide_both_sides() {
     if (!file_) file_.emplace(execution_.workspace().temporary_space(), execution_.settings().user());
-    HashPartitions partitions(*file_, level);
+    HashPartitions partitions(*file_, pair_.level);
     for (const JoinTable::Entry* entry : table_->listed()) {
       check_for_interrupts();
       partitions.add({entry->key(), entry->packed()});
     }
-    clear_table();
-    for (; record; record = right_.next()) partitions.add(*record);
-    return partitions;
-  }
+    clear_table(/*may_decline=*/true);
+    for (; unhashed_; unhashed_ = right_.next()) partitions.add(*unhashed_);
+    auto right = partitions.finish();
 
-  void divide_left_side(std::array<HashPartitions::Partition, HashPartitions::count> right, size_t level) {
-    HashPartitions partitions(*file_, level);
+    start_side(left_, pair_.left);
     while (const std::optional<Record> record = left_.next()) partitions.add(*record);
     for (size_t i = 0; HashPartitions::Partition & left : partitions.finish())
-      waiting_.push_back({level + 1, std::move(left), std::move(right[i++])});
+      waiting_.push_back({pair_.level + 1, std::move(left), std::move(right[i++])});
   }
 
   bool next_of_left_row() {
     while (has_left_rows_) {
       if (next_match()) {
         is_answered_ = true;
+        if (unhashed_) matched_left_rows_[left_rows_ - 1] = true;
         if (join_.kind > JoinKind::left) candidate_ = nullptr;
         if (join_.kind != JoinKind::anti) return true;
       }
       if (!std::exchange(is_answered_, true)) return set_null(join_.right);
-      const std::optional<Record> row = left_.next();
-      has_left_rows_ = row.has_value();
-      if (!row) break;
-      last_candidate_ = table_->find(row->key);
-      candidate_ = last_candidate_ == nullptr ? nullptr : last_candidate_->next;
-      is_answered_ = join_.kind == JoinKind::inner || join_.kind == JoinKind::semi;
+      take_left_row();
     }
     return false;
+  }
+
+  void take_left_row() {
+    const std::optional<Record> row = left_.next();
+    has_left_rows_ = row.has_value();
+    if (!row) return;
+    const size_t number = left_rows_++;
+    if (unhashed_ && number == matched_left_rows_.size()) matched_left_rows_.push_back(false);
+    const bool has_matched = number < matched_left_rows_.size() && matched_left_rows_[number];
+    if (has_matched && join_.kind > JoinKind::left) return;
+    last_candidate_ = table_->find(row->key);
+    candidate_ = last_candidate_ == nullptr ? nullptr : last_candidate_->next;
+    is_answered_ = has_matched || unhashed_ || join_.kind == JoinKind::inner || join_.kind == JoinKind::semi;
   }
 
   bool next_match() {
@@ -173,7 +195,7 @@ class HashJoinRows final : public Rows {
   }
 
   bool next_unmatched_right_row() {
-    while (join_.is_full && next_unmatched_ < table_->listed().size()) {
+    while (join_.keeps_right_rows && next_unmatched_ < table_->listed().size()) {
       check_for_interrupts();
       const JoinTable::Entry& entry = *table_->listed()[next_unmatched_++];
       if (entry.is_matched) continue;
@@ -195,7 +217,11 @@ class HashJoinRows final : public Rows {
   SideRecords right_;
   Evaluation evaluate_;
   std::optional<JoinTable> table_;
+  Pair pair_;
   std::vector<Pair> waiting_;
+  std::optional<Record> unhashed_;       // The first right row of the next piece, if there is one (HJ3).
+  std::vector<bool> matched_left_rows_;  // By earlier pieces.
+  size_t left_rows_ = 0;
   bool has_left_rows_ = false;
   bool is_answered_ = true;  // Otherwise the left row is still to be given, if it finds no match.
   const JoinTable::Entry* candidate_ = nullptr;
@@ -211,7 +237,9 @@ std::unique_ptr<Rows> HashJoin::make_rows(Execution& execution) const {
 
 void HashJoin::explain(Explanation& explanation) const {
   constexpr std::array titles{"Hash Join", "Hash Left Join", "Hash Semi Join", "Hash Anti Join"};
-  explanation.step(is_full ? "Hash Full Join" : titles.at(static_cast<size_t>(kind)));
+  explanation.step(!keeps_right_rows        ? titles.at(static_cast<size_t>(kind))
+                   : kind == JoinKind::left ? "Hash Full Join"
+                                            : "Hash Right Join");
   explanation.detail("Join Filter", condition);
   explanation.input(*left.rows);
   explanation.input(*right.rows);

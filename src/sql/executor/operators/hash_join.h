@@ -1,9 +1,10 @@
-// HashJoin serves FULL JOIN, and the joins whose sides are both too large for a HashLookup.
+// HashJoin serves FULL JOIN, and the joins of many rows that a HashLookup cannot do.
 //   HJ1. It hashes the right side. If that does not fit into memory, it writes both sides to a temporary
 //   file,
 //        partitioned by the hashes of their keys, and joins each pair of partitions in the same way.
 //   HJ2. So its rows come in no order.
-//   HJ3. It fails with 53200 only if the right rows of a few keys do not fit.
+//   HJ3. If the right rows of one key do not fit, it hashes a piece of them at a time, and reads the left
+//        partition once for each piece.
 #pragma once
 
 #include <vector>
@@ -26,7 +27,8 @@ struct HashJoin final : Operator {
   Side left;
   Side right;
   JoinKind kind = JoinKind::inner;
-  bool is_full = false;  // A left join that also gives the right rows that found no match.
+  bool keeps_right_rows =
+      false;  // Those without a match. That makes an inner join a right one, and a left a full.
   const Expression* condition = nullptr;
 };
 

@@ -1,6 +1,7 @@
 #include "sql/executor/operators/hash_partitions.h"
 
 #include <bit>
+#include <utility>
 
 #include "base/codec.h"
 #include "sql/executor/operators/join_table.h"
@@ -21,7 +22,7 @@ std::array<HashPartitions::Partition, HashPartitions::count> HashPartitions::fin
   for (size_t partition = 0; partition < count; ++partition) {
     if (!buffers_[partition].empty()) write_run(partition);
   }
-  return std::move(partitions_);
+  return std::exchange(partitions_, {});
 }
 
 void HashPartitions::write_run(size_t partition) {

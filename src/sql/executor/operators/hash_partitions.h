@@ -32,6 +32,7 @@ class HashPartitions {
   HashPartitions(SpillFile& file, size_t level) : file_(file), level_(level) {}
 
   void add(const Record& record);
+  // It is empty afterwards.
   std::array<Partition, count> finish();
 
  private:

@@ -1,6 +1,7 @@
 // The statements that read and write rows.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "sql/parser/ast/expressions.h"
@@ -61,8 +62,8 @@ struct JoinRef {
 struct CommonTableExpr {
   std::string_view name;
   Identifiers columns;
-  const Stmt* statement;         // A SELECT, an INSERT, an UPDATE or a DELETE.
-  bool is_materialized = false;  // The word was written.
+  const Stmt* statement;                     // A SELECT, an INSERT, an UPDATE or a DELETE.
+  std::optional<bool> is_materialized = {};  // If MATERIALIZED or NOT MATERIALIZED was written.
 };
 
 struct WithClause {

@@ -141,15 +141,17 @@ ast::LockingClause Transformer::locking(const PgQuery__LockingClause& clause) {
           table_names(nodes(clause.locked_rels, clause.n_locked_rels))};
 }
 
-// [NOT] MATERIALIZED is only advice to PostgreSQL's planner.
 const ast::WithClause* Transformer::with(const PgQuery__WithClause* clause) {
   if (clause == nullptr) return nullptr;
   const auto entry = [&](const RawNode& node) {
     const PgQuery__CommonTableExpr& raw = *node.common_table_expr;
     reject(raw.search_clause != nullptr || raw.cycle_clause != nullptr, "SEARCH or CYCLE");
-    return ast::CommonTableExpr{text(raw.ctename), identifiers(nodes(raw.aliascolnames, raw.n_aliascolnames)),
-                                arena_.make(data_statement(*raw.ctequery, "WITH around ")),
-                                raw.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways};
+    return ast::CommonTableExpr{
+        text(raw.ctename), identifiers(nodes(raw.aliascolnames, raw.n_aliascolnames)),
+        arena_.make(data_statement(*raw.ctequery, "WITH around ")),
+        raw.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeDefault
+            ? std::nullopt
+            : std::optional(raw.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways)};
   };
   return arena_.make(
       ast::WithClause{each(nodes(clause->ctes, clause->n_ctes), entry), clause->recursive != 0});
