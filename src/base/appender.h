@@ -20,6 +20,11 @@ class Appender {
     out_.append(gathered_.data(), gathered_bytes_);
     gathered_bytes_ = 0;
   }
+  // For a function that appends to a string by itself.
+  std::string& flushed() {
+    flush();
+    return out_;
+  }
   // Of the string, once it is.
   size_t size() const { return out_.size() + gathered_bytes_; }
 

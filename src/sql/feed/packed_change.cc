@@ -8,13 +8,9 @@
 namespace spillway::sql {
 namespace {
 
-std::string text_in_utc(Type type, Value value) {
+void append_in_utc(Type type, Value value, std::string& out) {
   static const TimeZone utc;
-  constexpr size_t bytes_of_a_time = 31;
-  std::string text;
-  text.reserve(bytes_of_a_time);
-  append_text(type, value, utc, text);
-  return text;
+  append_text(type, value, utc, out);
 }
 
 void append_form_and_number(PackedForm form, uint64_t number, Appender& out) {
@@ -30,6 +26,12 @@ bool is_letter_of_a_row(char letter) { return letter == 'N' || letter == 'O' || 
 
 void append_sent_text(Bytes text, Appender& out) {
   out.put('t').put(big_endian(static_cast<uint32_t>(text.size()))).put_raw(text);
+}
+
+void append_sent_time(TypeId type, int64_t time, Appender& out) {
+  const size_t start = out.put('t').put(uint32_t{0}).size();
+  append_in_utc(type, Value::of_integer(time), out.flushed());
+  out.replace(start - sizeof(uint32_t), big_endian(static_cast<uint32_t>(out.size() - start)));
 }
 
 void append_unpacked_column(Decoder& in, Appender& out) {
@@ -49,9 +51,9 @@ void append_unpacked_column(Decoder& in, Appender& out) {
       return append_sent_text({digits.data(), digits.size()}, out);
     }
     case PackedForm::timestamp:
-      return append_sent_text(text_in_utc(TypeId::timestamp, Value::of_integer(integer)), out);
+      return append_sent_time(TypeId::timestamp, integer, out);
     case PackedForm::timestamp_tz:
-      return append_sent_text(text_in_utc(TypeId::timestamp_tz, Value::of_integer(integer)), out);
+      return append_sent_time(TypeId::timestamp_tz, integer, out);
     default:
       return in.fail();
   }
@@ -73,7 +75,9 @@ void append_packed_column(Type type, Value value, Appender& out) {
   if (type.is(TypeId::timestamp_tz))
     return append_form_and_number(PackedForm::timestamp_tz, value.integer(), out);
   if (type.is(TypeId::timestamp)) return append_form_and_number(PackedForm::timestamp, value.integer(), out);
-  append_packed_text(text_in_utc(type, value), out);
+  std::string text;
+  append_in_utc(type, value, text);
+  append_packed_text(text, out);
 }
 
 bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out) {

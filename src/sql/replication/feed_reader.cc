@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "spillway/parallel_scan.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/feed/packed_change.h"
 #include "sql/types/codecs/big_endian.h"
@@ -15,6 +16,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t feed_batch_bytes = 512 * KiB;
+constexpr size_t feed_read_ahead_bytes = 3 * feed_batch_bytes;
 constexpr size_t most_known_tables = 4096;
 
 }  // namespace
@@ -69,10 +71,23 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   return has_news ? &batch_ : nullptr;
 }
 
+// A backlog has left the cache. A batch takes only a leaf or two from each stripe, which is too few for its
+// cursor to read ahead, so they would come one after another. Taking a first part starts the fetches of a
+// range.
+void FeedReader::read_ahead() {
+  for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
+    const std::string begin = piece_key(stripe, scanned_);
+    const std::string end = piece_key(stripe, FeedPosition{raw(scanned_) + feed_read_ahead_bytes});
+    ParallelScan scan = or_fail(ParallelScan::open(*view_, tree_, {begin, end}, /*most_readers=*/1));
+    or_fail(ParallelScan::Reader(scan).next_part());
+  }
+}
+
 void FeedReader::read_segment(const FeedLog::Segment& segment, FeedPosition until) {
   // The latest, since a commit that is settled need not be durable yet.
   view_.emplace(or_fail(transaction_.view(ViewPurpose::locking)));
   tree_ = segment.tree;
+  if (raw(until) - raw(scanned_) > feed_read_ahead_bytes) read_ahead();
   struct Stripe {
     FeedPosition next;  // The end of the piece at the cursor.
     std::unique_ptr<Cursor> cursor;

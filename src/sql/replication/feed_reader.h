@@ -42,6 +42,7 @@ class FeedReader {
     uint64_t announced_in_round = 0;
   };
 
+  void read_ahead();
   void read_segment(const FeedLog::Segment& segment, FeedPosition until);
   // False if it is no first piece, and the reader has to go back to that.
   bool take_piece(FeedPosition end, Bytes value);
