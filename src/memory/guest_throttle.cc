@@ -8,8 +8,7 @@
 namespace spillway::memory {
 namespace {
 
-constexpr int ticks_of_a_trial = 2;
-constexpr int ticks_at_a_harmless_pace = 20;
+constexpr int most_fast_ticks = 20;
 constexpr double least_measurable_loss = 0.03;
 constexpr double cost_of_trials = 0.01;
 // A thousand payments a second. The log of a quiet primary swings by a large share, all by itself.
@@ -29,7 +28,7 @@ void GuestThrottle::on_tick(io::Duration elapsed, uint64_t logged_bytes, bool ha
 
   if (holds_back_) {
     slow_rate_ = take_rate();
-    ticks_left_ = is_harmless_ ? ticks_at_a_harmless_pace : ticks_of_a_trial;
+    ticks_left_ = slow_rate_ < noise_bytes_per_second ? most_fast_ticks : fast_ticks_;
   } else {
     judge(take_rate());
   }
@@ -51,8 +50,10 @@ void GuestThrottle::judge(double fast_rate) {
   std::array ascending = losses_;
   std::ranges::sort(ascending);
   const double loss = ascending[ascending.size() / 2];
-  is_harmless_ = loss < least_measurable_loss;
-  ticks_left_ = is_harmless_ ? least_slow_ticks : static_cast<int>(ticks_of_a_trial * loss / cost_of_trials);
+  const bool is_harmless = loss < least_measurable_loss;
+  // By steps, since such a verdict may be luck.
+  fast_ticks_ = is_harmless ? std::min(2 * fast_ticks_, most_fast_ticks) : ticks_of_a_trial;
+  ticks_left_ = is_harmless ? least_slow_ticks : static_cast<int>(ticks_of_a_trial * loss / cost_of_trials);
 }
 
 }  // namespace spillway::memory

@@ -20,6 +20,7 @@ class GuestThrottle {
 
  private:
   static constexpr int least_slow_ticks = 3;
+  static constexpr int ticks_of_a_trial = 2;
 
   double take_rate();
   void judge(double fast_rate);
@@ -33,7 +34,7 @@ class GuestThrottle {
   double slow_rate_ = 0;
   std::array<double, 3> losses_{};  // Of the last trials, as shares of the slow rate.
   uint64_t trials_ = 0;
-  bool is_harmless_ = false;
+  int fast_ticks_ = ticks_of_a_trial;
 };
 
 }  // namespace spillway::memory
