@@ -1,8 +1,8 @@
 #include "txn/history/hot_leaf_copier.h"
 
 #include <algorithm>
+#include <bit>
 
-#include "btree/access/node.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
 #include "log/groups.h"
@@ -80,31 +80,34 @@ void HotLeafCopier::count(const page::Record& record) {
     if (counter.heat > 0 && --counter.heat > 0) return;  // HC2.
     counter = {.leaf = record.page, .first_round = round_};
   }
-  const uint32_t steps_before = counter.heat / LeafImages::least_heat;
+  const uint32_t before = counter.heat;
   counter.heat += 1 + static_cast<uint32_t>(record.payload.size() / edit_bytes_per_heat);
-  if (counter.heat / LeafImages::least_heat == steps_before ||
+  if (counter.heat / LeafImages::least_heat == before / LeafImages::least_heat ||
       round_ - counter.first_round < rounds_of_lasting_heat) {
     return;
   }
+  // By a merge, the leaf may have gained keys that have no image, and that no record names.
+  const bool has_doubled = std::bit_width(counter.heat) > std::bit_width(before);
   Decoder edits(record.payload);
-  if (const auto edit = page::read_edit(edits); edit && images_.wants(record.root, edit->key, counter.heat))
-    wanted_[record.page] = {record.page, record.root, std::string(edit->key), counter.heat};
+  const std::optional<page::Edit> edit = page::read_edit(edits);
+  if (has_doubled ? images_.accepts(counter.heat)
+                  : edit && images_.lacks(record.root, edit->key, counter.heat))
+    wanted_[record.page] = counter.heat;
 }
 
 // The others will be wanted again if they stay hot.
 void HotLeafCopier::copy_hottest() {
-  std::vector<HotLeaf> leaves;
-  for (auto& [id, leaf] : std::exchange(wanted_, {})) leaves.push_back(std::move(leaf));
-  std::ranges::sort(leaves, std::greater(), &HotLeaf::heat);
+  std::vector<std::pair<uint32_t, PageId>> leaves;
+  for (const auto& [id, heat] : std::exchange(wanted_, {})) leaves.emplace_back(heat, id);
+  std::ranges::sort(leaves, std::greater());
   leaves.resize(std::min(leaves.size(), most_images_of_a_round));
 
   const io::Deadline deadline = io::after(longest_fetch_of_a_round);
-  for (const HotLeaf& hot : leaves) pool_.prefetch(hot.id, pool::Need::scan());
-  for (const HotLeaf& hot : leaves) {
+  for (const auto& [heat, id] : leaves) pool_.prefetch(id, pool::Need::scan());
+  for (const auto& [heat, id] : leaves) {
     io::preemption_point(/*steps=*/50).ignore();
-    const Result<pool::SharedPage> leaf = pool_.await_shared(hot.id, pool::Need::scan(), deadline);
-    if (leaf.ok() && btree::is_in_charge(**leaf, hot.root, /*level=*/0, hot.key))
-      images_.add(**leaf, hot.key, hot.heat);
+    const Result<pool::SharedPage> leaf = pool_.await_shared(id, pool::Need::scan(), deadline);
+    if (leaf.ok() && (*leaf)->is_leaf()) images_.add(**leaf, heat);
   }
   images_.flush();
 }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <vector>
 
 #include "io/environment.h"
@@ -27,12 +26,6 @@ class HotLeafCopier {
     uint32_t heat = 0;
     uint32_t first_round = 0;
   };
-  struct HotLeaf {
-    PageId id;
-    RootId root;
-    std::string key;
-    uint32_t heat;
-  };
 
   void run();
   Status count_records(Lsn from, Lsn to);
@@ -47,7 +40,7 @@ class HotLeafCopier {
 
   uint32_t round_ = 0;
   std::vector<HeatCounter> counters_;  // Empty while no snapshot is old.
-  std::map<PageId, HotLeaf> wanted_;   // In this round.
+  std::map<PageId, uint32_t> wanted_;  // In this round, with their heat.
   io::TaskGroup tasks_;
 };
 

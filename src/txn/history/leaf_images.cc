@@ -29,16 +29,22 @@ const LeafImages::Image* LeafImages::Set::find(RootId root, Bytes key, bool just
   return start.first == root && has_key ? &image : nullptr;
 }
 
-bool LeafImages::Set::wants(RootId root, Bytes key, uint32_t heat) const {
-  return !has_failed && heat >= uint64_t{least_heat} << (index_bytes / MiB) && find(root, key) == nullptr;
+bool LeafImages::Set::accepts(uint32_t heat) const {
+  return !has_failed && heat >= uint64_t{least_heat} << (index_bytes / MiB);
 }
 
-page::KeySpan LeafImages::Set::gap_around(RootId root, Bytes key) const {
-  page::KeySpan gap;
-  auto neighbour = index.upper_bound({root, std::string(key)});
-  if (neighbour != index.end() && neighbour->first.first == root) gap.upper = neighbour->first.second;
-  if (neighbour != index.begin() && (--neighbour)->first.first == root) gap.lower = neighbour->second.upper;
-  return gap;
+std::vector<page::KeySpan> LeafImages::Set::gaps_in(RootId root, page::KeySpan keys) const {
+  std::vector<page::KeySpan> gaps;
+  auto next = index.upper_bound({root, std::string(keys.lower)});
+  if (find(root, keys.lower) != nullptr) --next;
+  for (; next != index.end() && next->first.first == root && keys.is_below_upper(next->first.second);
+       ++next) {
+    if (keys.lower < next->first.second) gaps.push_back({keys.lower, next->first.second});
+    if (next->second.upper.empty()) return gaps;
+    keys.lower = next->second.upper;
+  }
+  if (!keys.is_empty()) gaps.push_back(keys);
+  return gaps;
 }
 
 std::unique_ptr<page::Page> LeafImages::find(const btree::LeafQuery& query) const {
@@ -57,6 +63,7 @@ std::unique_ptr<page::Page> LeafImages::find(const btree::LeafQuery& query) cons
     held.unlock();
     auto leaf = std::make_unique_for_overwrite<page::Page>();
     if (!set->file.read(offset, bytes).ok() || !leaf->read_image(bytes).ok()) break;  // LI3.
+    reads_.add();
     return leaf;
   }
   return nullptr;
@@ -77,22 +84,29 @@ void LeafImages::follow(Snapshots& snapshots, Lsn old, Lsn end_of_log, CacheSpac
   sets_.swap(kept);
 }
 
-bool LeafImages::wants(RootId root, Bytes key, uint32_t heat) const {
-  return std::ranges::any_of(sets_, [&](const auto& set) { return set->wants(root, key, heat); });
+bool LeafImages::accepts(uint32_t heat) const {
+  return std::ranges::any_of(sets_, [&](const auto& set) { return set->accepts(heat); });
 }
 
-void LeafImages::add(const page::Page& leaf, Bytes key, uint32_t heat) {
-  CHECK(leaf.is_leaf() && !leaf.is_slice() && leaf.fences().contains(key));
+bool LeafImages::lacks(RootId root, Bytes key, uint32_t heat) const {
+  return std::ranges::any_of(
+      sets_, [&](const auto& set) { return set->accepts(heat) && set->find(root, key) == nullptr; });
+}
+
+void LeafImages::add(const page::Page& leaf, uint32_t heat) {
+  CHECK(leaf.is_leaf() && !leaf.is_slice());
   for (const std::shared_ptr<Set>& set : sets_) {
-    if (creation_of_tree(leaf) > set->begin || !set->wants(leaf.root(), key, heat)) continue;
-    const page::KeySpan keys = leaf.fences().intersection(set->gap_around(leaf.root(), key));
+    if (creation_of_tree(leaf) > set->begin || !set->accepts(heat)) continue;
+    const std::vector<page::KeySpan> gaps = set->gaps_in(leaf.root(), leaf.fences());
     const size_t start = set->unwritten.size();
-    leaf.write_image(set->unwritten);
-    set->index_bytes += bytes_around_an_image + keys.lower.size() + keys.upper.size();
-    Image image{std::string(keys.upper), leaf.lsn(), set->written_bytes + start,
-                set->unwritten.size() - start};
-    const std::lock_guard held(latch_);
-    set->index.emplace(std::pair(leaf.root(), std::string(keys.lower)), std::move(image));
+    if (!gaps.empty()) leaf.write_image(set->unwritten);
+    for (const page::KeySpan& keys : gaps) {
+      set->index_bytes += bytes_around_an_image + keys.lower.size() + keys.upper.size();
+      Image image{std::string(keys.upper), leaf.lsn(), set->written_bytes + start,
+                  set->unwritten.size() - start};
+      const std::lock_guard held(latch_);
+      set->index.emplace(std::pair(leaf.root(), std::string(keys.lower)), std::move(image));
+    }
   }
 }
 
@@ -106,11 +120,15 @@ void LeafImages::flush() {
   }
 }
 
-uint64_t LeafImages::file_bytes() const {
-  const std::shared_lock held(latch_);
+void LeafImages::report(MetricsVisitor& visitor) const {
+  std::shared_lock held(latch_);
   uint64_t bytes = 0;
   for (const std::shared_ptr<Set>& set : sets_) bytes += set->written_bytes;
-  return bytes;
+  held.unlock();
+  visitor.gauge("history_image_bytes", "Copies of hot leaves kept on disk for old snapshots",
+                static_cast<double>(bytes));
+  visitor.counter("history_image_reads_total", "Reads that went back from a copy of a hot leaf",
+                  reads_.value());
 }
 
 }  // namespace spillway::txn

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "base/metrics.h"
 #include "btree/access/history.h"
 #include "page/page.h"
 #include "txn/history/cache_file.h"
@@ -33,12 +34,14 @@ class LeafImages {
   // A leaf's heat is about how many records a reader would have to undo. A set asks for twice as much with
   // each megabyte of its index, which thus grows only with the logarithm of the log.
   static constexpr uint32_t least_heat = 64;
-  bool wants(RootId root, Bytes key, uint32_t heat) const;
-  // For the sets that want it. It does not suspend. Readers find the image after the next flush().
-  void add(const page::Page& leaf, Bytes key, uint32_t heat);
+  bool accepts(uint32_t heat) const;
+  bool lacks(RootId root, Bytes key, uint32_t heat) const;
+  // For the sets that lack any of its keys. It does not suspend. Readers find the image after the next
+  // flush().
+  void add(const page::Page& leaf, uint32_t heat);
   void flush();
 
-  uint64_t file_bytes() const;
+  void report(MetricsVisitor& visitor) const;
 
  private:
   struct Image {
@@ -53,8 +56,8 @@ class LeafImages {
 
     Set(Lsn its_begin, CacheSpace& space) : begin(its_begin), file(space) {}
     const Image* find(RootId root, Bytes key, bool just_before_key = false) const;
-    bool wants(RootId root, Bytes key, uint32_t heat) const;
-    page::KeySpan gap_around(RootId root, Bytes key) const;
+    bool accepts(uint32_t heat) const;
+    std::vector<page::KeySpan> gaps_in(RootId root, page::KeySpan keys) const;
 
     const Lsn begin;
     CacheFile file;
@@ -69,6 +72,7 @@ class LeafImages {
   // Guards the list, and each set's index and written_bytes. The task that changes them may read without it.
   mutable Latch latch_;
   std::vector<std::shared_ptr<Set>> sets_;  // Oldest first.
+  mutable Counter reads_;
 };
 
 }  // namespace spillway::txn

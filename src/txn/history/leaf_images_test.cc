@@ -71,6 +71,27 @@ TEST_F(HotLeaves, CostAnOldSnapshotNoMoreHoweverOftenTheyChange) {
   });
 }
 
+TEST_F(HotLeaves, OfAQueueCostNoMoreHoweverManyRowsPassThrough) {
+  tell_with_a_short_tail([&] {
+    const TreeId tree = commit_new_tree();
+    commit_rows(numbered_rows(0, row_count), tree);
+    Client auditor = client();
+    EXPECT_EQ(auditor.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+    for (uint64_t head = 0; head < 10'000; ++head) {
+      Client writer = client();
+      ASSERT_OK(writer.start().erase(tree, key_of(head)));
+      ASSERT_OK(writer.put_all(numbered_rows(head + row_count, 1), tree));
+      ASSERT_OK(writer.commit());
+      ASSERT_OK(io::sleep_for(2ms));
+    }
+
+    machine().disk().set_delay({1ms, 1ms});
+    const io::Instant start = io::now();
+    EXPECT_EQ(auditor.rows(tree), numbered_rows(0, row_count));
+    EXPECT_LT(io::now() - start, 4s);
+  });
+}
+
 TEST_F(HotLeaves, ShowEachSnapshotItsRowsThroughSplitsAndMerges) {
   tell_with_a_short_tail([&] {
     const TreeId tree = commit_new_tree();

@@ -178,8 +178,7 @@ void SpilledHistory::report(MetricsVisitor& visitor) const {
   const Lsn begin = begin_;
   visitor.gauge("history_file_bytes", "Log kept on disk for old snapshots",
                 static_cast<double>(std::max(end_.load(), begin) - begin));
-  visitor.gauge("history_image_bytes", "Copies of hot leaves kept on disk for old snapshots",
-                static_cast<double>(leaf_images_.file_bytes()));
+  leaf_images_.report(visitor);
   visitor.counter("snapshots_too_old_total", "Reads that failed because their history was gone",
                   too_old_.value());
 }
