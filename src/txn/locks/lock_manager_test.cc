@@ -266,6 +266,34 @@ TEST_F(Locks, AnExclusiveRequestGetsPastOverlappingReportsAndHardlyDelaysPayment
   });
 }
 
+TEST_F(Locks, QueriesThatAreALittleLongerThanAClosureCostPaymentsNone) {
+  run([&](io::TaskGroup& others) {
+    Traffic queries(table_, others, 8, TreeMode::read, 70ms);
+    Traffic payments(table_, others, 4, TreeMode::write, 3ms);
+    ASSERT_OK(io::sleep_for(1s));
+    const io::Instant start = io::now();
+    EXPECT_OK(alice_.lock_tree(TreeMode::exclusive));
+    EXPECT_LT(io::now() - start, 100ms);
+    alice_.release();
+    queries.is_over = payments.is_over = true;
+    others.join();
+    EXPECT_LT(payments.longest_wait, 10ms);
+  });
+}
+
+TEST_F(Locks, SuchQueriesWaitOnlyBrieflyIfTheRequestHasToWaitLong) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(bob_.lock_tree(TreeMode::read));
+    Traffic queries(table_, others, 8, TreeMode::read, 70ms);
+    ASSERT_OK(io::sleep_for(1s));
+    alice_.interrupt.begin_statement({.lock_timeout = 5s});
+    EXPECT_FALSE(alice_.lock_tree(TreeMode::exclusive).ok());
+    queries.is_over = true;
+    others.join();
+    EXPECT_LT(queries.longest_wait, 110ms);
+  });
+}
+
 TEST_F(Locks, AnExclusiveRequestDoesNotStarveAmongLongTransactionsOfEverNewClients) {
   run([&](io::TaskGroup& others) {
     std::deque<Client> clients;

@@ -77,6 +77,7 @@ struct alignas(cache_line_bytes) Locker {
   // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   RowHolds rows;
   absl::InlinedVector<TreeHold, 4> trees;  // Changed, or read by others, only under `latch`.
+  io::Instant holds_trees_since;           // Likewise.
   uint32_t tree_holds_taken = 0;
   Latch latch;
   // These belong to TreeLocks (TL4).

@@ -20,6 +20,7 @@ constexpr int attempts_for_each_closure = 4;
 constexpr io::Duration slow_hold = 60ms;
 // For how long the slow are kept out. It doubles with every attempt that fails.
 constexpr io::Duration first_ban = 1s;
+constexpr io::Duration brief_ban = first_closure + slow_hold;  // TL9.
 // Holders whose clients have been silent for so long may be so for hours.
 constexpr io::Duration idle_hold = 2s;
 constexpr int most_doublings = 16;
@@ -52,6 +53,7 @@ io::Duration doubled(io::Duration first, int times) { return first * (1 << std::
 
 // The caller holds the locker's latch.
 void note_hold(Locker& locker, TreeLock& lock, TreeMode mode) {
+  if (locker.trees.empty()) locker.holds_trees_since = io::recent_time();
   locker.trees.push_back({&lock, mode, ++locker.tree_holds_taken});
 }
 
@@ -230,26 +232,41 @@ class TreeLocks::StrongRequest {
 
   void open() {
     claim().stage = Stage::open;
+    lift(briefly_banned_);
+    brief_bans_end_ = io::after(brief_ban);
     admit_waiters(lock_);
   }
 
   void bear_with_holders() {
     const io::Instant now = io::now();
-    if (now >= bans_end_ || (!banned_.empty() && are_holders_idle(now))) lift_bans();
+    if (now >= bans_end_ || (!banned_.empty() && are_holders_idle(now))) lift(banned_);
+    if (claim().stage == Stage::open) update_brief_bans(now);
     if (now < stage_end_) return;
     if (claim().stage == Stage::closed) {
       open();
       stage_end_ = attempts_ > 1 ? now + slow_hold : io::no_deadline;
-      return;
+      return update_brief_bans(now);
     }
-    for (const Holder& holder : holders_) {  // TL4.
-      holder.locker->banned_by = &locker_;
-      holder.locker->banned_from = &lock_;
-      banned_.push_back(holder.locker);
-    }
+    lift(briefly_banned_);
+    for (const Holder& holder : holders_) ban(*holder.locker, banned_);  // TL4.
     last_busy_ = now;
     bans_end_ = now + doubled(first_ban, attempts_ - 1);
     stage_end_ = io::no_deadline;
+  }
+
+  void update_brief_bans(io::Instant now) {  // TL9.
+    if (now >= brief_bans_end_) return lift(briefly_banned_);
+    for (const Holder& holder : holders_) {
+      const std::lock_guard guard(holder.locker->latch);
+      if (holder.locker->banned_from == nullptr && now - holder.locker->holds_trees_since > first_closure)
+        ban(*holder.locker, briefly_banned_);
+    }
+  }
+
+  void ban(Locker& slow, std::vector<Locker*>& bans) {
+    slow.banned_by = &locker_;
+    slow.banned_from = &lock_;
+    bans.push_back(&slow);
   }
 
   // Counting the changes also shows a statement that began and ended between two looks.
@@ -265,8 +282,13 @@ class TreeLocks::StrongRequest {
   }
 
   void lift_bans() {
-    if (banned_.empty()) return;
-    for (Locker* locker : std::exchange(banned_, {})) {
+    lift(banned_);
+    lift(briefly_banned_);
+  }
+
+  void lift(std::vector<Locker*>& bans) {
+    if (bans.empty()) return;
+    for (Locker* locker : std::exchange(bans, {})) {
       if (locker->banned_from == &lock_) locker->banned_from = nullptr;
     }
     admit_waiters(lock_);
@@ -280,11 +302,13 @@ class TreeLocks::StrongRequest {
 
   std::vector<Holder> holders_;  // Those of the last closure who are still there.
   std::vector<Locker*> banned_;
+  std::vector<Locker*> briefly_banned_;
   int attempts_ = 0;
   uint64_t idle_changes_ = 0;
   io::Instant last_busy_;  // Of any holder, while there are bans.
   io::Deadline stage_end_ = io::no_deadline;
   io::Deadline bans_end_ = io::no_deadline;
+  io::Instant brief_bans_end_;
   io::Deadline next_look_ = io::no_deadline;
 };
 

@@ -19,6 +19,10 @@
 //        keeps its place and its bans. Otherwise the next batch would get in, and be waited for in its turn.
 //   TL8. Of two holders whose strong requests would wait for each other's holds, the second fails at once.
 //        Neither queues behind the other (TL2), so thousands of them would each keep looking at all holders.
+//   TL9. Queries of 70 ms are too short for a ban (TL4), yet would spoil one closure after another. So
+//   whoever
+//        has held the tree for longer than a first closure may not come back for the next attempt, if that
+//        begins within 100 ms.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
