@@ -44,6 +44,23 @@ The main job at scale 2048, with 400 MiB of remote memory for 0.8 GiB of data, a
 - It also counted returns as a share, which cannot exceed one, and so never opened for a drifting set: 16.7 reads. It now takes the odds.
 - With a mark for every candidate, a loop over more pages than there are slots got next to none of them parked. Half now leave one.
 
+## A load pushed the hot set out
+
+The policy judges only pages from storage. New pages always go to their homes, and each turned the node's clock, so one load replaced everything. A node now keeps new pages on probation
+until they are used again, much as S3-FIFO does. Once those exceed an eighth of it, they go first. The primary could not decide that, since it sends a page before anything is known of its use.
+
+These are the reads from storage for 20,000 lookups in a hot table of 76 MiB, with 128 MiB of remote memory, in one run each:
+
+| After | One clock | With probation |
+|---|---|---|
+| A scan of 400 MB | 15 | 8 |
+| A lookup in each page of that table | 1 | 3 |
+| Building an index on it | 2,334 | 941 |
+| Loading 200 MB | 9,654 | 117 |
+| The same beside 3,000 lookups a second | 7,291 | 0 |
+
+The price is paid by a transaction that is larger than that eighth, which probably reads its own pages back from storage. During the last load, of 20 MB a statement, storage served 11,261 pages in place of 5,395.
+
 ## Cold data and the census
 
 A refill began only after a census had walked the whole directory. That now stops after a million pages if it has found 16,384 strays, and
@@ -51,5 +68,5 @@ does not walk at all if every node is full.
 
 ## What remains
 
-A miss still brings 16 KiB from storage, and new pages are always sent to their homes.
+A miss still brings 16 KiB from storage.
 The directory has [an entry of its own](bounded-directory.md).

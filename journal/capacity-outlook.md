@@ -10,3 +10,16 @@ or when a disk would be full.
 | Over what time is growth measured? | Up to a day, from end to end | The last hour. A ledger that drops a partition each night would seem to grow all day |
 
 The estimate takes remote memory for an LRU cache, and ignores what the local cache holds. Below a gigabyte it is coarse, since it moves in steps of 4 MiB.
+
+## A queue that the primary cannot see
+
+[The ageing ledger](partitions.md#the-ageing-ledger-at-full-rate) fell 12 s behind while no transaction took more than 108 ms. The queue was in the client.
+
+| Say Degraded when | Judgement |
+|---|---|
+| Nearly all connections are busy | Every load that runs flat out would be Degraded, and an upgrade waits for Healthy. Not built |
+| Commits take more than some milliseconds | Here they took under 4 ms, which is normal between zones. Not built |
+| Twice as many transactions wait as usual, and the commits that are missing from the usual rate add up to a second | Built. It is an estimate of the clients' queue, and shrinks as they catch up |
+| Many transactions wait, and the host withholds an eighth of the processor time | Built too. The third rule alone stayed silent in a full run, whose load began on a starved machine and so had no usual rate |
+
+The last rule is tested only on the figures of that run. Neither notices a load that has been too much from its start on a machine that is in order.

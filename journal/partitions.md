@@ -35,7 +35,35 @@ reported as the cancelling of the others.
 
 A profile showed no further fetches, but misses of the processor's cache: on each partition's writer, bounds, tree and root. The table's own writer now checks and encodes
 the row if all partitions are alike, and the search of the bounds has no branches. The gain was too small for a busy machine to show. The median of the pairs of runs was 87% before
-(four pairs, 82% to 91%) and 86% afterwards (eight pairs, 54% to 110%). So the aim of 90% is not shown. A connection also keeps only 64 trees at hand, and looking up the others was 1.2% of the profile.
+(four pairs, 82% to 91%) and 86% afterwards (eight pairs, 54% to 110%).
+
+The largest item was then finding the tree. A connection kept 64 of them, so nearly every payment missed in a cold table, took the catalog's latch, and wrote a count of
+references that all workers share. Now each worker has a cache with counts of its own, and a connection keeps eight trees.
+
+| Share of a plain transaction's CPU time | Plain | 400 partitions, before | Now |
+|---|---|---|---|
+| Finding the tree | 0.0% | 2.6% | 0.9% |
+| Searching inner nodes and leaves, with 400 cold roots | 2.1% | 3.4% | not changed |
+| Routing, and the partition's writer and scan | 0.3% | 2.5% | not changed |
+
+These are single profiles, and the last was taken on a crowded machine. On 32 quiet cores at scale 1024, four pairs of runs then gave 89.7%, 92.6%, 96.8% and 101.8% of the plain rate,
+which was 202,000 to 247,000 a second. We have no such runs from before the change, so much of the step from 86% may be the quieter machine and the larger scale.
+At scale 4096 the 400 roots take two fifths of the local cache.
+
+A wrong guess was that partitioned statements suffer for not running as flat lists. `Insertion::run` takes 0.13% where the list took 0.12%.
+
+## What payments feel when a partition comes or goes
+
+Foreign keys, a second index, a default partition and the order of a payment's statements made no clear difference. Planning anew for 400 partitions takes 1.5 to 4 ms.
+But queries of 60 to 90 ms did. They outlast a closure of 40 ms, and a ban took 100 ms, so the closures failed back to back until they doubled.
+A session whose transaction is older than a closure now sits out the next attempt, if that begins within 100 ms (TL9).
+
+| Beside four such sessions and 5,000 payments a second | Before | Now |
+|---|---|---|
+| The statement, ms | 401 to 729 | 54 to 86 |
+| The longest payment, ms | 68 to 276 | 7 to 14 |
+
+Simply banning sooner was not built. On a busy machine a payment can take 40 ms too, and would then be kept out for 2 s.
 
 ## The ageing ledger at full rate
 
@@ -49,5 +77,23 @@ the row if all partitions are alike, and the search of the bounds has no branche
 | The most in the memory nodes, MiB | 991 | 991 | 892 |
 | The most in the primary, MiB | 356 | 359 | 361 |
 
-Why the first 400 s fell behind is not known. It is not age, since it ended while the ledger grew older. The host withheld 1,624 s of processor time during the run, but we did not record when.
-`status` said Healthy throughout.
+The host withheld 1,624 s of processor time during that run, but we did not record when. So the benchmark now says for each day where transactions waited, and what was withheld.
+A second run of 42 days, on a fresh machine of the same size, began in the same way:
+
+| Days | 0 to 2 | 3 to 5 | 6 to 14 | 15 to 41 |
+|---|---|---|---|---|
+| Cores that the host withheld | 7.7 to 8.2 | 6.1, 3.4, 0.4 | 0.1 to 1.2 | 0 to 0.3 |
+| A day's rate, in thousands | 79 to 84 | 107, 161, 209 | 117 to 120 | 119 to 121 |
+| A day's p99, from when a transaction was due | 3.3 to 9.5 s | 7.3 to 11.7 s | 5 to 33 ms | 3 to 5 ms |
+| The longest transaction, from when it was sent, ms | 108 | 55 | 42 | 33 |
+| Transactions that waited for the log, on average | 236 | 194 to 243 | 100 to 146 | 81 to 105 |
+| For pages | 158 to 179 | 155 to 174 | 33 to 58 | 24 to 30 |
+
+The rate follows the host. Our suspects were all innocent: no commit was throttled, storage served about one page a second, two transactions at most waited for locks on average, and the worst days
+came before the first export or drop. No transaction was slow either. But 512 connections carry 120,000 a second only while each takes under 4.3 ms, and the rest queued in pgbench.
+From day 10 on, the largest size in each five days was 3,514 to 3,561 MiB on the disks, 866 to 869 in the memory nodes and 337 to 341 in the primary.
+
+A smaller run on a shared disk fell 3.7 s behind in the same manner, when the log's syncs took up to 18 ms for a few seconds while the stores wrote next to nothing.
+
+`status` said Healthy in all three runs, which [has been changed](capacity-outlook.md#a-queue-that-the-primary-cannot-see). We do not know why both hosts were short of cores just at the start.
+The primary spins on 15 cores at this load. Not spinning while time is withheld might help, and was not tried, since we cannot make a host do that.
