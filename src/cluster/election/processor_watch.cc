@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "io/random.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/virtual_clock.h"
 
 namespace spillway::cluster {
@@ -91,7 +92,11 @@ std::optional<double> ProcessorWatch::watch() {
 double ProcessorWatch::hold_trial() {
   for (size_t index = 0; index < workers_.size() && !io::clock_is_virtual(); ++index) {
     tasks_.spawn_on(index, [end = io::after(observation_time)] {
-      while (io::now() < end && !io::is_cancelled()) io::yield();
+      // It queues behind long work and short work in turn. As either alone, it would take that one's share.
+      while (io::now() < end && !io::is_cancelled()) {
+        const io::BackgroundScope behind_long_work;
+        io::yield();
+      }
     });
   }
   return observe().running;
