@@ -74,7 +74,12 @@ void Transfers::start(const Route& route, std::vector<PageId> ids) {
 }
 
 Result<io::Address> Transfers::reserve_source(const Batch& batch) {
-  const auto may_go = [&] { return !is_windowed(batch.route) || batches_in_window_ < window_.batches(); };
+  const auto may_go = [&] {
+    // One walk finds both kinds. After a node has crashed and returned, its lost pages would otherwise queue
+    // behind those that only move back from its substitutes.
+    const bool holds_up_lost_pages = !batch.route.twin && tasks_.size() > batches_in_window_;
+    return !is_windowed(batch.route) || holds_up_lost_pages || batches_in_window_ < window_.batches();
+  };
   // Unbounded: each step of a batch has a deadline.
   RETURN_IF_ERROR(window_opened_.wait_until(io::no_deadline, may_go));
   // Unbounded: each order that holds a source has a deadline.
