@@ -135,21 +135,21 @@ TEST(Refill, PagesThatChangeWhileTheyAreUnderWayNeedNoSecondTransfer) {
 
 class MoveUnderLoad : public testing::TestWithParam<uint64_t> {};
 
-// The links are slow, so that many pages change, leave the cache and are missed again while they are under
-// way.
+// W5. The pages are held up on their way, so that many change, leave the cache and are missed again
+// meanwhile.
 TEST_P(MoveUnderLoad, ANodeLeavesAndReturnsAndStorageIsNeverAsked) {
-  SimulatedPool::run({.seed = GetParam(), .pages = 120}, [](SimulatedPool& rig) {
+  SimulatedPool::run({.seed = GetParam(), .pages = 120, .memory_nodes = 2}, [](SimulatedPool& rig) {
     ASSERT_OK(rig.wait_until_balanced());
-    rig.simulation().network().set_delay({1ms, 3ms});
-    io::TaskGroup crowd(rig.primary());
-    for (int group = 0; group < 2; ++group) crowd.spawn([&] { EXPECT_OK(rig.work_for(2s).status()); });
-    for (const bool draining : {true, false, true, false}) {
+    for (const bool draining : {true, false}) {
       rig.members()[0].draining = draining;
       rig.announce_members();
+      wait_until_awaited(rig, draining ? 1 : 0);
+      rig.simulation().network().cut("memory-0", "memory-1");
+      ASSERT_OK(rig.work_for(400ms));
+      rig.simulation().network().heal();
       ASSERT_OK(work_until_balanced(rig));
       EXPECT_EQ(rig.pages_on(0) == 0, draining);
     }
-    crowd.join();
     EXPECT_EQ(rig.storage().pages_read(), 0);
   });
 }
