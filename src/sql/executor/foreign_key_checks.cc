@@ -199,7 +199,8 @@ bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key)
   const auto find = [&] { return or_fail(latest().get(reference.parent_index.tree, parent_key, found_)); };
   if (reference.parent_index.is_primary()) {
     shares_.acquire(reference.parent, parent_key, RowLockMode::key_share);
-    return or_fail(latest().get(reference.parent_index.tree, parent_key, found_, 0, &mere_existence));
+    std::string unused;  // A new block is in the processor's cache, and the session's own is not.
+    return or_fail(latest().get(reference.parent_index.tree, parent_key, unused, 0, &mere_existence));
   }
   for (std::string held; find(); held = found_) {
     if (found_ == held) return true;

@@ -2,13 +2,18 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <mutex>
+#include <ranges>
 
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
 namespace {
+
+// So many are searched one by one, and only further ones are in the hash set.
+constexpr size_t unhashed_holds = 4;
 
 bool is_remover(RowLockMode mode) { return mode == RowLockMode::update; }
 
@@ -21,7 +26,10 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
               .owner = this};
   const bool leaves_hold = mode != RowLockMode::no_key_update;  // RS2.
   if (leaves_hold) {
-    if (held_.contains(identity_of(wanted))) return nullptr;
+    const uint64_t identity = identity_of(wanted);
+    const auto is_same = [&](const Hold& hold) { return identity_of(hold) == identity; };
+    if (std::ranges::any_of(holds_ | std::views::take(unhashed_holds), is_same)) return nullptr;
+    if (holds_.size() > unhashed_holds && held_.contains(identity)) return nullptr;
     wanted.covers_shard = holds_.size() >= max_named_rows;
     if (wanted.covers_shard && held_.contains(identity_of(wanted))) return nullptr;
     if (!presence_) presence_ = std::make_shared<const ExternalLock>();
@@ -35,7 +43,7 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
   const bool writes = mode >= RowLockMode::no_key_update;
   if (Holder holder = find_conflict(writes ? shard.sharers : shard.removers, wanted)) return holder;
   if (!leaves_hold) return nullptr;
-  held_.insert(identity_of(wanted));
+  if (holds_.size() >= unhashed_holds) held_.insert(identity_of(wanted));
   (is_remover(mode) ? shard.removers : shard.sharers).push_back(holds_.emplace_back(wanted));
   return nullptr;
 }
@@ -73,7 +81,7 @@ void RowShares::keep_first(size_t count) {
     const std::lock_guard latched(shard.latch);
     (is_remover(hold.mode) ? shard.removers : shard.sharers).erase(hold);
   }
-  if (count == 0) held_.clear();
+  if (count == 0 && !held_.empty()) held_.clear();
 }
 
 void RowShares::end() {

@@ -16,6 +16,7 @@ namespace spillway::txn {
 namespace {
 
 constexpr size_t idle_scans_kept = 2;
+constexpr uint64_t lookups_without_cache = 2;
 constexpr size_t usual_fetched_keys = 8;
 constexpr size_t keys_of_a_limited_batch = 48;
 constexpr int most_waits_for_hints = 8;
@@ -102,6 +103,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   view->reader_ = this;
   view->step_ = context_.writes().step();
   view->references_ = 1;
+  view->lookups_ = 0;
   view->is_live_ = true;
   live_views_.push_back(view);
   has_begun_reading_ = true;
@@ -219,14 +221,18 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   const Bytes stored_key = make_row_key(key, stored_key_);
   const RowName name = context_.locks().name_of(tree_id, key);
   const PageId leaf = context_.take_leaf_hint(name);
-  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, &past_rows()));
+  // Most views end after a lookup or two, and the cache would only cost them its cold memory.
+  const bool outlasts_view = view.position_ == snapshot_ || view.position_ == fixed_position_;
+  PastRows* const past = outlasts_view || ++view.lookups_ > lookups_without_cache ? &past_rows() : nullptr;
+  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, past));
   context_.leaf_hints().note_read(name, found.leaf);
   depend_on_row(*tree, stored_key, found, value, used);
   if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
     reads->add_key(stack.base(), stored_key);
   }
   if (found.exists)
-    RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline(), &past_rows(), unwanted));
+    RETURN_IF_ERROR(stack.unpack(key_of_row(stored_key), value, context_.deadline(),
+                                 is_long(value) ? &past_rows() : nullptr, unwanted));
   return found.exists;
 }
 

@@ -38,6 +38,7 @@ class ReadView {
   uint32_t references_ = 0;
   bool is_live_ = false;
   bool records_reads_ = true;
+  mutable uint64_t lookups_ = 0;
 };
 
 class Reader {
