@@ -1,3 +1,4 @@
+#include "io/tasks/priority.h"
 #include "txn/testing/story.h"
 
 namespace spillway::txn {
@@ -31,6 +32,25 @@ TEST_F(Isolations, ALockedReadWaitsAndThenSeesTheLatestVersion) {
     ASSERT_OK(holder.commit());
     join_others();
     EXPECT_EQ(changed, "2");
+  });
+}
+
+TEST_F(Isolations, AHolderWithAQueueBehindItIsHurriedButNotForEver) {
+  tell([&] {
+    Client holder = client();
+    const auto is_next_round_trip_hurried = [&] {
+      holder.begin_statement();
+      holder.note_idle();
+      return io::is_hurried();
+    };
+    ASSERT_OK(holder.start().put(first_tree, "hot", "1"));
+    EXPECT_FALSE(is_next_round_trip_hurried());
+    meanwhile([&] { EXPECT_OK(client().start().put(first_tree, "hot", "2")); });
+    int hurried = 0;
+    for (int round_trip = 0; round_trip < 100; ++round_trip) hurried += is_next_round_trip_hurried() ? 1 : 0;
+    EXPECT_EQ(hurried, 64);
+    ASSERT_OK(holder.commit());
+    join_others();
   });
 }
 

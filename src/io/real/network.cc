@@ -15,6 +15,7 @@
 #include "io/real/multishot.h"
 #include "io/real/resolver.h"
 #include "io/real/ring.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
 namespace spillway::io {
@@ -77,6 +78,7 @@ class TcpSocket final : public Socket {
   }
 
   Status write(Bytes bytes, Deadline deadline) override {
+    if (is_hurried() && try_write(bytes)) return {};  // TP4.
     note_sending();
     while (!bytes.empty()) {
       const int result = try_while_peer_lives(deadline, [&](Deadline until) {

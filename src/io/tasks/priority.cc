@@ -11,11 +11,21 @@ bool is_long_work() {
   return task != nullptr && task->is_very_long_work() && !task->has_lent_priority();
 }
 
+void set_hurried(bool is_hurried) {
+  if (Task* task = Worker::running_task()) task->is_hurried = is_hurried;
+}
+
+bool is_hurried() {
+  const Task* task = Worker::running_task();
+  return task != nullptr && task->is_hurried;
+}
+
 UnitOfWork::UnitOfWork(std::function<void()> preload) : preload_(std::move(preload)) {
   Task* task = Worker::running_task();
   if (task == nullptr) return;
   CHECK(task->unit_of_work == nullptr);
   task->unit_of_work = this;
+  task->is_hurried = false;
   task->forget_cpu_time();
 }
 

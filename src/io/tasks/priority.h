@@ -1,9 +1,12 @@
 // A task's priority follows from the CPU time that it has used, so nobody has to set one (K8 in
-// io/tasks/worker.h). This file says what that time is counted over, and has the two exceptions.
+// io/tasks/worker.h). This file says what that time is counted over, and has the exceptions.
 //   TP1. Ordinarily the count begins again at each wait. Inside a UnitOfWork it goes on, so a scan that
 //        misses every few pages sinks just like a computation that never waits.
 //   TP2. Inside a BackgroundScope a task is long work from the start, and stays so when it wakes.
 //   TP3. While a task has been lent priority it is short work, whatever it has used.
+//   TP4. A hurried task goes before the others that are ready when it wakes, and what it writes to a socket
+//   leaves
+//        before the turn ends.
 // On an ordinary thread none of this has any effect.
 #pragma once
 
@@ -18,6 +21,11 @@ namespace spillway::io {
 // Whether the running task has computed for some 10 ms, or is in the background. Its fetches and the pages
 // that it uses should then give way too.
 bool is_long_work();
+
+// For a task that is about to wait for its peer while others wait for it (TP4). Its next UnitOfWork ends
+// that.
+void set_hurried(bool is_hurried);
+bool is_hurried();
 
 // What one request of a client takes, from its arrival to its answer. Units do not nest.
 class UnitOfWork {

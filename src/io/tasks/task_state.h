@@ -53,6 +53,7 @@ struct Task : GroupMembership {
   const UnitOfWork* unit_of_work = nullptr;
   uint32_t slices_used = 0;
   bool is_in_background = false;
+  bool is_hurried = false;
   bool is_expected_in_batch = false;
   Duration used_of_slice{};
   std::shared_ptr<InheritedPriority> inherited_priority;

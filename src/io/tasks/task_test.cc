@@ -9,6 +9,7 @@
 
 #include "base/memory_account.h"
 #include "base/testing/status_matchers.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/sync.h"
 #include "io/testing/any_environment.h"
 
@@ -77,6 +78,27 @@ TEST(Turns, UrgentWakesRunFirstAndTheEndOfTheTurnLast) {
     urgent.wake(Urgency::urgent);
     group.join();
     EXPECT_THAT(order, ElementsAre("urgent", "normal", "sender"));
+  });
+}
+
+TEST(Turns, AHurriedTaskRunsFirstUntilItsNextUnitOfWork) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    std::vector<int> order;
+    std::vector<Wakeup> wakeups(3);
+    TaskGroup group(simulation.environment());
+    for (const int number : {0, 1, 2}) {
+      group.spawn([&, number] {
+        set_hurried(number > 0);
+        if (number == 2) const UnitOfWork next;
+        EXPECT_OK(wakeups[number].wait(no_deadline));
+        order.push_back(number);
+      });
+    }
+    yield();
+    for (Wakeup& wakeup : wakeups) wakeup.wake();
+    group.join();
+    EXPECT_THAT(order, ElementsAre(1, 0, 2));
   });
 }
 

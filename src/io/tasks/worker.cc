@@ -231,7 +231,7 @@ void Worker::enqueue(Task& task) {
   preload_object(task);
   if (task.is_in_background && !task.has_lent_priority()) [[unlikely]] {
     very_long_work_.push_back(task);  // TP2.
-  } else if (task.urgency == Urgency::urgent) {
+  } else if (task.urgency == Urgency::urgent || task.is_hurried) {
     ready_.push_front(task);
   } else {
     ready_.push_back(task);

@@ -123,7 +123,9 @@ void Transaction::begin_statement(const StatementLimits& limits) {
   session_->context().locker().set_idle(false);
 }
 void Transaction::note_idle() {
-  session_->context().locker().set_idle(true);
+  txn::Locker& locker = session_->context().locker();
+  if (!locker.is_idle()) io::set_hurried(locker.take_hurried_round_trip());
+  locker.set_idle(true);
   session_->reader().leave_batch_place();
 }
 

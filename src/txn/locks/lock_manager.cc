@@ -49,6 +49,8 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   rows_.release(locker, mark.rows);
   trees_.release(locker, mark.trees);
   if (mark.trees != 0) return;
+  locker.hurried_round_trips = 0;
+  locker.is_in_demand.store(false, std::memory_order_relaxed);
   locker.has_turned_away.store(false, std::memory_order_relaxed);
   if (locker.priority != nullptr) locker.priority->give_back();
 }

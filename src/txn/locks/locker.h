@@ -72,13 +72,25 @@ struct alignas(cache_line_bytes) Locker {
     const uint32_t count = idle_changes.load(std::memory_order_relaxed);
     if (means_idle(count) != is_idle) idle_changes.store(count + 1, std::memory_order_relaxed);
   }
+  bool is_idle() const { return means_idle(idle_changes.load(std::memory_order_relaxed)); }
   static bool means_idle(uint32_t changes) { return changes % 2 == 1; }
+
+  // Those who have queued for its rows wait through each of its round trips (journal/short-statements.md).
+  // Without a bound, a few endless transactions could keep a worker from all its other clients.
+  bool take_hurried_round_trip() {
+    constexpr uint32_t most_round_trips = 64;
+    if (!is_in_demand.load(std::memory_order_relaxed) || hurried_round_trips == most_round_trips)
+      return false;
+    ++hurried_round_trips;
+    return true;
+  }
 
   // Both in the order in which they were taken, so that a savepoint is a pair of sizes.
   RowHolds rows;
   absl::InlinedVector<TreeHold, 4> trees;  // Changed, or read by others, only under `latch`.
   io::Instant holds_trees_since;           // Likewise.
   uint32_t tree_holds_taken = 0;
+  uint32_t hurried_round_trips = 0;  // In this transaction.
   Latch latch;
   // These belong to TreeLocks (TL4).
   std::atomic<const TreeLock*> banned_from = nullptr;
@@ -93,7 +105,8 @@ struct alignas(cache_line_bytes) Locker {
 
   std::atomic<size_t> worker = 0;  // Or `asleep`, while it waits for a lock. Only a hint for spinners.
   std::atomic<bool> is_in_commit_batch = false;  // Likewise.
-  io::Wakeup wakeup;                             // Only says "look again".
+  std::atomic<bool> is_in_demand = false;  // Somebody has queued for a row of its transaction. Also a hint.
+  io::Wakeup wakeup;                       // Only says "look again".
 
   // For reports. Whoever may call LockWaits::wait() sets `wanted` first. Others read it only during a long
   // wait.

@@ -27,6 +27,10 @@ void rouse(Locker* locker) {
   if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
 }
 
+void note_queue_behind(Locker* holder) {
+  if (holder != nullptr) holder->is_in_demand.store(true, std::memory_order_relaxed);
+}
+
 }  // namespace
 
 RowHold* RowLocks::Bucket::hold_of(RowName name) const {
@@ -62,6 +66,7 @@ void RowLocks::Bucket::unlink(const RowHold& hold) {
 void RowLocks::Bucket::enqueue(Sleeper& sleeper) {
   sleeper.ticket = sleepers.empty() ? 0 : sleepers.last()->ticket + 1;
   sleepers.push_back(sleeper);
+  note_queue_behind(holder_of(sleeper.hold->name));
   sleeper.is_near = sleeper.ticket - sleepers.first()->ticket < ready_sleepers;
 }
 
@@ -69,6 +74,7 @@ void RowLocks::Bucket::grant(Sleeper& sleeper) {
   CHECK(!sleeper.granted && first_sleeper(sleeper.hold->name) == &sleeper);  // Q1.
   sleepers.erase(sleeper);
   link(*sleeper.hold);
+  if (first_sleeper(sleeper.hold->name) != nullptr) note_queue_behind(sleeper.hold->owner);
   sleeper.granted = true;
   if (sleeper.ticket % grants_between_notices == 0) tell_those_near();
 }
@@ -131,7 +137,10 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
 Locker* RowLocks::try_acquire(Bucket& bucket, RowHold& hold) {
   const std::lock_guard guard(bucket.latch);
   if (Locker* holder = bucket.holder_of(hold.name)) return holder;
-  if (Sleeper* first = bucket.first_sleeper(hold.name)) ++first->overtakes;
+  if (Sleeper* first = bucket.first_sleeper(hold.name)) {
+    ++first->overtakes;
+    note_queue_behind(hold.owner);
+  }
   bucket.link(hold);
   return nullptr;
 }
@@ -167,7 +176,7 @@ bool RowLocks::spin(Bucket& bucket, RowHold& hold) {
     if (std::exchange(seen, releases) != releases) {
       const Locker* holder = try_acquire(bucket, hold);
       if (holder == nullptr) return true;
-      if (!holder->may_be_running()) return false;
+      if (!holder->may_be_running() || holder->is_idle()) return false;
       note_demand_on(*holder);
     }
     relax_processor();
