@@ -22,4 +22,4 @@ The estimate takes remote memory for an LRU cache, and ignores what the local ca
 | Twice as many transactions wait as usual, and the commits that are missing from the usual rate add up to a second | Built. It is an estimate of the clients' queue, and shrinks as they catch up |
 | Many transactions wait, and the host withholds an eighth of the processor time | Built too. The third rule alone stayed silent in a full run, whose load began on a starved machine and so had no usual rate |
 
-The last rule is tested only on the figures of that run. Neither notices a load that has been too much from its start on a machine that is in order.
+The last rule was tried on the figures of that run, and on a cluster with a made-up `/proc/stat`, but not on a starved host. Neither notices a load that has been too much from its start on a machine that is in order.

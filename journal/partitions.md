@@ -63,6 +63,7 @@ A session whose transaction is older than a closure now sits out the next attemp
 | The statement, ms | 401 to 729 | 54 to 86 |
 | The longest payment, ms | 68 to 276 | 7 to 14 |
 
+Those runs shared crowded cores, where one payment took 87 ms even without such queries. On six cores of their own, none took over 6 ms during 40 statements of all these kinds.
 Simply banning sooner was not built. On a busy machine a payment can take 40 ms too, and would then be kept out for 2 s.
 
 ## The ageing ledger at full rate
