@@ -8,6 +8,9 @@ target_link_libraries(pool_bench PRIVATE bench_processes spillway_pool)
 add_executable(directory_bench directory/main.cc)
 target_link_libraries(directory_bench PRIVATE bench_processes spillway_pool)
 
+add_executable(memory_node_bench memory_node/main.cc)
+target_link_libraries(memory_node_bench PRIVATE spillway_memory)
+
 add_executable(storage_bench storage/main.cc storage/node_process.cc storage/redo_load.cc)
 target_link_libraries(storage_bench PRIVATE bench_processes)
 
