@@ -1,5 +1,6 @@
-// What an operation costs a memory node, without its sockets. Each kind of leaf gets the requests that batches
-// of payments make: fetches of random rows, and the redo for those rows a few thousand operations later.
+// What an operation costs a memory node, without its sockets. Each kind of leaf gets the requests that
+// batches of payments make: fetches of random rows, and the redo for those rows a few thousand operations
+// later.
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <deque>

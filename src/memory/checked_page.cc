@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <utility>
 
 #include "base/preload.h"
 #include "page/apply.h"
@@ -16,6 +17,11 @@ namespace {
 
 bool keeps_size(const page::Edit& edit) {
   return page::shape_of(edit.kind).is_patch() && edit.before.size() == edit.after.size();
+}
+
+bool is_one_key(page::KeySpan keys) {
+  return keys.upper.size() == keys.lower.size() + 1 && keys.upper.back() == '\0' &&
+         page::compare_keys(keys.upper.substr(0, keys.lower.size()), keys.lower) == 0;
 }
 
 template <typename Visit>
@@ -33,13 +39,14 @@ void for_each_bit(__uint128_t bits, Visit visit) {
 // empty if it meets damage.
 class CheckedPage::Inspection {
  public:
-  explicit Inspection(const CheckedPage& copy) : copy_(copy), page_(copy.page_) {}
+  Inspection(const CheckedPage& copy, Guess guess) : copy_(copy), page_(copy.page_), guess_(guess) {}
 
   std::optional<Page::Indexes> entries_in(page::KeySpan keys) {
     const std::optional<Page::Position> position = search(keys.lower);
     if (!position) return std::nullopt;
+    const size_t limit = is_one_key(keys) ? position->index + (position->found ? 1 : 0) : page_.size();
     size_t end = position->index;
-    for (; end < page_.size(); ++end) {
+    for (; end < limit; ++end) {
       if (!check_key(end)) return std::nullopt;
       if (!keys.is_below_upper(page_.key(end))) break;
       if (!check(copy_.blocks_of_entry(end))) return std::nullopt;
@@ -47,58 +54,55 @@ class CheckedPage::Inspection {
     return Page::Indexes{position->index, end};
   }
 
-  // Checks what apply() will read and write, and returns the latter. Should this ever miss a write, the page
+  // Checks what the edit will read and write, and notes the latter. Should this ever miss a write, the page
   // is taken for damaged.
-  Blocks check_for(const page::Record& record) {
-    const std::optional<page::Edit> edit = only_key_changed_by(record);
-    if (!edit) return check(all_blocks) ? all_blocks : 0;
-    const std::optional<Page::Position> position = search(edit->key);
-    if (!position) return 0;
+  std::optional<Page::Position> prepare_for(const page::Edit& edit) {
+    const std::optional<Page::Position> position = search(edit.key);
+    if (!position) return std::nullopt;
     const auto [index, found] = *position;
-    Blocks written = header_block | (found ? copy_.blocks_of_entry(index) : 0);
-    if (!keeps_size(*edit)) written |= copy_.blocks_of_slots(index, page_.size() + 1);
-    if (!keeps_size(*edit) && page::shape_of(edit->kind).key_remains) {
-      const size_t cell_bytes =
-          edit->key.size() + edit->after.size() + (found ? page_.value(index).size() : 0);
+    const Bytes value = found ? page_.value(index) : Bytes();
+    if (keeps_size(edit)) {
+      written_ |= copy_.blocks_of(value.substr(std::min(edit.offset, value.size()), edit.before.size()));
+      return check(written_) ? position : std::nullopt;
+    }
+    written_ |= copy_.blocks_of_slots(index, page_.size() + 1);
+    if (page::shape_of(edit.kind).key_remains) {
+      const size_t cell_bytes = edit.key.size() + edit.after.size() + value.size();
       const Bytes gap = page_.gap();
       const bool may_compact = Page::slot_bytes + cell_bytes > gap.size();
-      written |= may_compact ? all_blocks : copy_.blocks_of(gap.substr(gap.size() - cell_bytes));
-      // An insert looks at the last key before it searches.
-      if (page_.size() > 0 && !check_key(page_.size() - 1)) return 0;
+      written_ |= may_compact ? all_blocks : copy_.blocks_of(gap.substr(gap.size() - cell_bytes));
     }
-    return check(written) ? written : 0;
+    return check(written_ | copy_.blocks_of(value)) ? position : std::nullopt;
   }
+
+  bool prepare_to_write(Blocks blocks) { return check(written_ |= blocks); }
+  Blocks written() const { return written_; }
 
  private:
-  // The patches of one key stay within it. Edits of several keys are rare, and spread the cost.
-  static std::optional<page::Edit> only_key_changed_by(const page::Record& record) {
-    if (!page::holds_edits(record.kind)) return std::nullopt;
-    Decoder in(record.payload);
-    const std::optional<page::Edit> edit = page::read_edit(in);
-    while (edit && !in.at_end()) {
-      const std::optional<page::Edit> next = page::read_edit(in);
-      if (!next || next->key != edit->key || !keeps_size(*edit) || !keeps_size(*next)) return std::nullopt;
-    }
-    return edit;
+  // A search may pass over damaged keys. It has compared the key with those on both sides of where it ended,
+  // so if these are sound, it has ended in the right place all the same.
+  std::optional<Page::Position> search(Bytes key) {
+    const std::optional<Page::Indexes> candidates = candidates_for(key);
+    if (!candidates) return std::nullopt;
+    const Page::Position position = page_.search(key, *candidates);
+    const auto [index, found] = position;
+    Blocks compared = index < candidates->end ? copy_.blocks_of(page_.key(index)) : 0;
+    if (!found && index > candidates->first) compared |= copy_.blocks_of(page_.key(index - 1));
+    return check(compared) ? std::optional(position) : std::nullopt;
   }
 
-  // A search may pass over damaged slots and keys. If the keys on both sides of where it ended are sound, and
-  // the key lies between them, then it has ended in the right place all the same.
-  std::optional<Page::Position> search(Bytes key) {
+  // Likewise, two sound slots confirm a guess, however that was made. The candidates' own slots are checked
+  // too.
+  std::optional<Page::Indexes> candidates_for(Bytes key) {
     if (!check(header_block)) return std::nullopt;
-    const page::KeySpan fences = page_.fences();
-    if (!check(copy_.blocks_of(fences.lower) | copy_.blocks_of(fences.upper))) return std::nullopt;
-    const auto [first, end] = page_.candidates_for(key);
-    if (!check(copy_.blocks_of_slots(first, end))) return std::nullopt;
-    const Page::Position position = page_.search(key, {first, end});
-    const size_t index = position.index;
-    if (index > 0 && (!check_key(index - 1) || page::compare_keys(page_.key(index - 1), key) >= 0)) {
+    const auto [lower, upper] = page_.fences();
+    const Page::Indexes guess = guess_ ? *std::exchange(guess_, std::nullopt) : page_.candidates_for(key);
+    if (!check(copy_.blocks_of({lower.data(), lower.size() + upper.size()}) |
+               copy_.blocks_of_slots_around(guess)))
       return std::nullopt;
-    }
-    if (index == page_.size()) return position;
-    if (!check_key(index)) return std::nullopt;
-    const int order = page::compare_keys(page_.key(index), key);
-    return (position.found ? order == 0 : order > 0) ? std::optional(position) : std::nullopt;
+    if (page_.are_candidates_for(key, guess)) return guess;
+    if (!check(copy_.blocks_of_slots(0, page_.size()))) return std::nullopt;
+    return page_.candidates_for(key);
   }
 
   bool check_key(size_t index) {
@@ -113,7 +117,9 @@ class CheckedPage::Inspection {
 
   const CheckedPage& copy_;
   const Page& page_;
+  Guess guess_;  // For the first search.
   Blocks checked_ = 0;
+  Blocks written_ = 0;
 };
 
 bool CheckedPage::assign(Bytes sealed_page) {
@@ -135,10 +141,14 @@ bool CheckedPage::format(const page::Record& record) {
   return true;
 }
 
-bool CheckedPage::apply(const page::Record& record) {
-  const Blocks written = Inspection(*this).check_for(record);
-  if (written == 0 || !page::apply(record, page_).ok()) return false;
-  update_checksums(written);
+bool CheckedPage::apply(const page::Record& record, Guess guess) {
+  Inspection inspection(*this, guess);
+  const auto search = [&](const page::Edit& edit, const Page&) { return inspection.prepare_for(edit); };
+  if (!inspection.prepare_to_write(page::holds_edits(record.kind) ? header_block : all_blocks) ||
+      !page::apply(record, page_, search).ok()) {
+    return false;
+  }
+  update_checksums(inspection.written());
   return true;
 }
 
@@ -165,9 +175,20 @@ bool CheckedPage::write_image(std::string& out) const {
   return true;
 }
 
-bool CheckedPage::write_slice(page::KeySpan keys, std::string& out) {
-  const std::optional<Page::Indexes> entries = Inspection(*this).entries_in(keys);
+bool CheckedPage::write_slice(page::KeySpan keys, std::string& out, Guess guess) {
+  const std::optional<Page::Indexes> entries = Inspection(*this, guess).entries_in(keys);
   return entries && (page_.write_slice_image(keys, *entries, out) || write_whole(out));
+}
+
+CheckedPage::Access CheckedPage::Access::of(page::KeySpan slice) {
+  return {.key = slice.lower, .reads_on = !is_one_key(slice)};
+}
+
+CheckedPage::Access CheckedPage::Access::of(const page::Edit& edit) {
+  if (keeps_size(edit)) return {.key = edit.key, .value_bytes = edit.offset + edit.before.size()};
+  return {.key = edit.key,
+          .added_bytes = page::shape_of(edit.kind).key_remains ? edit.key.size() + edit.after.size() : 0,
+          .moves_slots = true};
 }
 
 void CheckedPage::preload_header() const {
@@ -176,7 +197,6 @@ void CheckedPage::preload_header() const {
   for (size_t offset = system_page_bytes; offset < page::page_bytes; offset += system_page_bytes)
     preload_shared(page_.data() + offset);
   preload_shared(&checksums_.front());
-  preload_shared(&checksums_.back());
   for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes) {
     preload_shared(page_.data() + offset);
     preload_shared(page_.data() + page::page_bytes - 1 - offset);
@@ -196,26 +216,35 @@ bool CheckedPage::preload_slots(Bytes key) const {
   return true;
 }
 
-void CheckedPage::preload_entries(Bytes key, bool is_for_insert) const {
+CheckedPage::Guess CheckedPage::preload_entries(const Access& access) const {
   constexpr size_t most_candidates = 6;
-  const Page::Indexes candidates = page_.candidates_for(key);
-  const size_t first = candidates.first - std::min<size_t>(candidates.first, 1);
-  const size_t end = std::min({candidates.end + 1, first + most_candidates, page_.size()});
-  Blocks blocks = blocks_of_slots(first, end);
-  for (size_t i = first; i < end; ++i) {
-    blocks |= i >= candidates.first && i < candidates.end ? blocks_of_entry(i) : blocks_of(page_.key(i));
+  const Page::Indexes candidates = page_.candidates_for(access.key);
+  const size_t count = candidates.end - std::min(candidates.first, candidates.end);
+  Blocks blocks = blocks_of_slots_around(candidates);
+  if (count > most_candidates) {
+    // Where the search takes its first two steps.
+    for (const size_t step : {count / 4, count / 2, (count / 2 + 1 + count) / 2})
+      blocks |= blocks_of(page_.key(candidates.first + step));
+  } else {
+    for (size_t i = candidates.first; i < candidates.end; ++i)
+      blocks |= blocks_of_entry(i, access.value_bytes);
   }
-  if (is_for_insert && page_.size() > 0) {
+  if (access.moves_slots) {
     const Bytes gap = page_.gap();
-    blocks |= blocks_of(gap.substr(gap.size() - std::min(gap.size(), block_bytes))) |
-              blocks_of(page_.key(page_.size() - 1));
+    blocks |= blocks_of_slots(candidates.first, page_.size() + 1) |
+              blocks_of(gap.substr(gap.size() - std::min(gap.size(), access.added_bytes)));
+  }
+  if (access.reads_on) {
+    const size_t end = std::min(candidates.first + most_candidates, page_.size());
+    for (size_t i = candidates.end; i < end; ++i) blocks |= blocks_of(page_.key(i));
   }
   for_each_bit(blocks, [this](size_t block) {
-    preload_shared(&checksums_[block]);
+    preload_shared(&checksums_[place_of_checksum(block)]);
     for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes) {
       preload_shared(page_.data() + block * block_bytes + offset);
     }
   });
+  return candidates;
 }
 
 CheckedPage::Blocks CheckedPage::blocks_of(Bytes part) const {
@@ -232,9 +261,14 @@ CheckedPage::Blocks CheckedPage::blocks_of_slots(size_t first, size_t end) const
       {page_.data() + Page::header_bytes + first * Page::slot_bytes, (end - first) * Page::slot_bytes});
 }
 
-CheckedPage::Blocks CheckedPage::blocks_of_entry(size_t index) const {
+CheckedPage::Blocks CheckedPage::blocks_of_slots_around(Page::Indexes entries) const {
+  return blocks_of_slots(entries.first - std::min<size_t>(entries.first, 1),
+                         std::min(entries.end + 1, page_.size()));
+}
+
+CheckedPage::Blocks CheckedPage::blocks_of_entry(size_t index, size_t value_bytes) const {
   const auto [key, value] = page_.entry(index);
-  return blocks_of({key.data(), key.size() + value.size()});
+  return blocks_of({key.data(), key.size() + std::min(value.size(), value_bytes)});
 }
 
 // For blocks this short, a call of the CRC's library costs several times as much.
@@ -244,12 +278,14 @@ uint32_t CheckedPage::checksum_of(size_t block) const {
 
 bool CheckedPage::is_intact(Blocks blocks) const {
   uint32_t differences = 0;
-  for_each_bit(blocks, [&](size_t block) { differences |= checksums_[block] ^ checksum_of(block); });
+  for_each_bit(blocks, [&](size_t block) {
+    differences |= checksums_[place_of_checksum(block)] ^ checksum_of(block);
+  });
   return differences == 0;
 }
 
 void CheckedPage::update_checksums(Blocks blocks) {
-  for_each_bit(blocks, [this](size_t block) { checksums_[block] = checksum_of(block); });
+  for_each_bit(blocks, [this](size_t block) { checksums_[place_of_checksum(block)] = checksum_of(block); });
 }
 
 }  // namespace spillway::memory

@@ -18,25 +18,39 @@ namespace spillway::memory {
 
 class alignas(cache_line_bytes) CheckedPage {
  public:
+  // What an operation will touch, as far as its first key tells.
+  struct Access {
+    static Access of(page::KeySpan slice);
+    static Access of(const page::Edit& edit);
+
+    Bytes key;
+    size_t value_bytes = page::max_entry_bytes;  // How far it reads the key's value.
+    size_t added_bytes = 0;
+    bool moves_slots = false;
+    bool reads_on = false;  // To further keys.
+  };
+  // The candidates for that key. A guess that is wrong or out of date costs only time.
+  using Guess = std::optional<page::Page::Indexes>;
+
   // These make a page of anything.
   [[nodiscard]] bool assign(Bytes sealed_page);
   [[nodiscard]] bool assign_image(PageId id, Bytes image);
   [[nodiscard]] bool format(const page::Record& record);
 
-  [[nodiscard]] bool apply(const page::Record& record);
+  [[nodiscard]] bool apply(const page::Record& record, Guess guess = {});
 
   // Nothing if the header is damaged.
   std::optional<Lsn> version() const;
   // These append to `out`. Where there is no such slice, the whole page is given.
   [[nodiscard]] bool write_whole(std::string& out);
   [[nodiscard]] bool write_image(std::string& out) const;
-  [[nodiscard]] bool write_slice(page::KeySpan keys, std::string& out);
+  [[nodiscard]] bool write_slice(page::KeySpan keys, std::string& out, Guess guess = {});
 
   // For many operations in step. Each starts loading what the next one reads, and the last what an operation
   // on that key does. They may be called only in this order, and the last only if the second returned true.
   void preload_header() const;
   bool preload_slots(Bytes key) const;
-  void preload_entries(Bytes key, bool is_for_insert) const;
+  Guess preload_entries(const Access& access) const;
 
  private:
   class Inspection;
@@ -50,8 +64,11 @@ class alignas(cache_line_bytes) CheckedPage {
   // None if it is not all inside the page.
   Blocks blocks_of(Bytes part) const;
   Blocks blocks_of_slots(size_t first, size_t end) const;
-  Blocks blocks_of_entry(size_t index) const;
+  Blocks blocks_of_slots_around(page::Page::Indexes entries) const;  // With one more on each side.
+  Blocks blocks_of_entry(size_t index, size_t value_bytes = page::max_entry_bytes) const;
 
+  // That of the fences, at the page's end, shares a cache line with those of the header and the first slots.
+  static size_t place_of_checksum(size_t block) { return (block + 1) % block_count; }
   uint32_t checksum_of(size_t block) const;
   bool is_intact(Blocks blocks) const;
   void update_checksums(Blocks blocks);

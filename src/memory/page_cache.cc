@@ -26,7 +26,7 @@ PageCache::PageCache(size_t capacity_pages)
 CheckedPage* PageCache::find(PageId id) {
   const auto found = index_.find(id);
   if (found == index_.end()) return nullptr;
-  found->second->used_lately = true;
+  was_used_lately_[index_of(*found->second)] = true;
   probation_.note_use(index_of(*found->second));
   return &found->second->page;
 }
@@ -57,7 +57,7 @@ PageCache::Slot& PageCache::insert(PageId id) {
   probation_.remove(index_of(taken));
   is_in_use_[index_of(taken)] = true;
   taken.owner = id;
-  taken.used_lately = false;
+  was_used_lately_[index_of(taken)] = false;
   index_.emplace(id, &taken);
   return taken;
 }
@@ -107,7 +107,6 @@ std::span<char> PageCache::take_memory_to_populate() {
 const CheckedPage* PageCache::prefetch_page(PageId id) const {
   const auto found = index_.find(id);
   if (found == index_.end()) return nullptr;
-  __builtin_prefetch(found->second);
   found->second->page.preload_header();
   return &found->second->page;
 }
@@ -120,11 +119,16 @@ PageCache::Slot& PageCache::take_slot() {
   }
   if (touched_slots() < capacity_) {
     is_in_use_.push_back(false);
+    was_used_lately_.push_back(false);
     return slot(touched_slots() - 1);
   }
   while (true) {
-    Slot& candidate = slot(std::exchange(hand_, (hand_ + 1) % capacity_));
-    if (std::exchange(candidate.used_lately, false)) continue;
+    const size_t index = std::exchange(hand_, (hand_ + 1) % capacity_);
+    if (was_used_lately_[index]) {
+      was_used_lately_[index] = false;
+      continue;
+    }
+    Slot& candidate = slot(index);
     index_.erase(candidate.owner);
     ++evictions_;
     return candidate;

@@ -56,7 +56,6 @@ class PageCache {
  private:
   struct Slot {
     PageId owner;
-    bool used_lately;
     CheckedPage page;
   };
 
@@ -68,7 +67,8 @@ class PageCache {
   const size_t capacity_;
   LazyMemory memory_;
   absl::flat_hash_map<PageId, Slot*> index_;
-  std::vector<bool> is_in_use_;  // Of each slot that has ever been touched.
+  std::vector<bool> is_in_use_;        // Of each slot that has ever been touched.
+  std::vector<bool> was_used_lately_;  // Likewise. In the slot it would cost each use another cache line.
   std::deque<Slot*> free_slots_;
   std::deque<Slot*> released_slots_;
   size_t populated_bytes_ = 0;

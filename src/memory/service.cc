@@ -11,16 +11,12 @@ namespace {
 
 constexpr size_t operations_at_once = 16;
 
-struct FirstKey {
-  Bytes key;
-  bool is_inserted = false;
-};
+using Access = CheckedPage::Access;
 
-// Of a slice, or of those that a record changes.
-std::optional<FirstKey> first_key_of(const Operation& operation) {
+std::optional<Access> access_of(const Operation& operation) {
   if (operation.action == Action::fetch) {
     const std::optional<page::KeySpan> keys = read_keys(operation.body);
-    return keys ? std::optional(FirstKey{keys->lower}) : std::nullopt;
+    return keys ? std::optional(Access::of(*keys)) : std::nullopt;
   }
   if (operation.action != Action::apply) return std::nullopt;
   Decoder body(operation.body);
@@ -28,14 +24,14 @@ std::optional<FirstKey> first_key_of(const Operation& operation) {
   if (!record || !page::holds_edits(record->kind)) return std::nullopt;
   Decoder edits(record->payload);
   const std::optional<page::Edit> edit = page::read_edit(edits);
-  return edit ? std::optional(FirstKey{edit->key, !page::shape_of(edit->kind).key_existed}) : std::nullopt;
+  return edit ? std::optional(Access::of(*edit)) : std::nullopt;
 }
 
 Outcome done_if(bool succeeded) { return succeeded ? Outcome::done : Outcome::damaged; }
 
-Outcome fetch(CheckedPage& copy, const Operation& operation, std::string& copies) {
+Outcome fetch(CheckedPage& copy, const Operation& operation, CheckedPage::Guess guess, std::string& copies) {
   const std::optional<page::KeySpan> keys = read_keys(operation.body);
-  return done_if(keys ? copy.write_slice(*keys, copies) : copy.write_whole(copies));
+  return done_if(keys ? copy.write_slice(*keys, copies, guess) : copy.write_whole(copies));
 }
 
 }  // namespace
@@ -74,10 +70,10 @@ Status Service::serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId 
   RETURN_IF_ERROR(check_epoch(epoch));
   if (timeline != point_.timeline) return error(Code::fenced, "a primary of another history has come since");
   RETURN_IF_ERROR(decode(request));
-  answer_all(reply, [&](const Operation& operation) {
+  answer_all(reply, [&](const Operation& operation, Guess guess) {
     if (operation.action == Action::park || operation.action == Action::apply)
       note_version(operation.version);
-    const Outcome outcome = perform(operation, reply.copies);
+    const Outcome outcome = perform(operation, guess, reply.copies);
     if (outcome == Outcome::damaged) cache_.erase(operation.page);
     return outcome;
   });
@@ -88,9 +84,10 @@ Status Service::serve_guest(Bytes request, Reply& reply, log::TimelineId timelin
   RETURN_IF_ERROR(decode(request));
   if (std::ranges::any_of(operations_, [](const Operation& each) { return each.action != Action::fetch; }))
     return error(Code::not_permitted, "a guest may only fetch");
-  answer_all(reply, [&](const Operation& operation) {
+  answer_all(reply, [&](const Operation& operation, Guess guess) {
     CheckedPage* const copy = timeline == point_.timeline ? cache_.peek(operation.page) : nullptr;  // S6.
-    return copy != nullptr && copy->version() ? fetch(*copy, operation, reply.copies) : Outcome::absent;
+    return copy != nullptr && copy->version() ? fetch(*copy, operation, guess, reply.copies)
+                                              : Outcome::absent;
   });
   return {};
 }
@@ -103,10 +100,11 @@ void Service::answer_all(Reply& reply, Perform perform_one) {
   for (size_t first = 0; first < operations_.size(); first += operations_at_once) {
     const auto some =
         std::span(operations_).subspan(first, std::min(operations_at_once, operations_.size() - first));
-    prefetch(some);
+    std::array<Guess, operations_at_once> guesses;
+    prefetch(some, guesses);
     for (const Operation& operation : some) {
       const size_t copies_before = reply.copies.size();
-      const Outcome outcome = perform_one(operation);
+      const Outcome outcome = perform_one(operation, guesses[&operation - some.data()]);
       ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
       const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
       Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
@@ -130,20 +128,21 @@ Status Service::decode(Bytes request) {
 }
 
 // Every page is cold, so an operation by itself would spend most of its time waiting for memory.
-void Service::prefetch(std::span<const Operation> operations) const {
+void Service::prefetch(std::span<const Operation> operations, std::span<Guess> guesses) const {
   std::array<const CheckedPage*, operations_at_once> copies{};
   for (size_t i = 0; i < operations.size(); ++i) copies[i] = cache_.prefetch_page(operations[i].page);
-  std::array<std::optional<FirstKey>, operations_at_once> keys;
-  for (size_t i = 0; i < operations.size(); ++i) keys[i] = first_key_of(operations[i]);
+  std::array<std::optional<Access>, operations_at_once> accesses;
+  for (size_t i = 0; i < operations.size(); ++i) accesses[i] = access_of(operations[i]);
   for (size_t i = 0; i < operations.size(); ++i) {
-    if (!keys[i] || (copies[i] != nullptr && !copies[i]->preload_slots(keys[i]->key))) copies[i] = nullptr;
+    if (!accesses[i] || (copies[i] != nullptr && !copies[i]->preload_slots(accesses[i]->key)))
+      copies[i] = nullptr;
   }
   for (size_t i = 0; i < operations.size(); ++i) {
-    if (copies[i] != nullptr) copies[i]->preload_entries(keys[i]->key, keys[i]->is_inserted);
+    if (copies[i] != nullptr) guesses[i] = copies[i]->preload_entries(*accesses[i]);
   }
 }
 
-Outcome Service::perform(const Operation& operation, std::string& copies) {
+Outcome Service::perform(const Operation& operation, Guess guess, std::string& copies) {
   if (operation.action == Action::list) return list(operation, copies);
   CheckedPage* const copy = operation.is_for_scan ? cache_.peek(operation.page) : cache_.find(operation.page);
   if (copy == nullptr) return perform_without_copy(operation, copies);
@@ -157,12 +156,12 @@ Outcome Service::perform(const Operation& operation, std::string& copies) {
         cache_.erase(operation.page);  // The redo that it lacks would have come before this request.
         return Outcome::other_version;
       }
-      return operation.action == Action::fetch ? fetch(*copy, operation, copies) : Outcome::done;
+      return operation.action == Action::fetch ? fetch(*copy, operation, guess, copies) : Outcome::done;
     case Action::await:
       return *held >= operation.version ? Outcome::done : await(operation);
     case Action::apply:
       // A store may be ahead of the forwarded redo, and so may the copy that it has delivered.
-      return *held >= operation.version ? Outcome::other_version : apply(copy, operation);
+      return *held >= operation.version ? Outcome::other_version : apply(copy, operation, guess);
     case Action::park:
       return *held > operation.version ? Outcome::other_version : done_if(copy->assign(operation.body));
     case Action::drop:
@@ -189,7 +188,7 @@ Outcome Service::perform_without_copy(const Operation& operation, std::string& c
     case Action::await:
       return await(operation);
     case Action::apply:
-      if (announced == nullptr) return apply(nullptr, operation);
+      if (announced == nullptr) return apply(nullptr, operation, Guess());
       return awaited_.keep_redo(operation) ? Outcome::done : Outcome::absent;
     case Action::park:
       awaited_.erase(operation.page);
@@ -228,7 +227,7 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   std::string no_copies;
   Decoder redo(*kept_redo);
   while (const std::optional<Operation> operation = read_operation(redo)) {
-    if (perform(*operation, no_copies) == Outcome::damaged) cache_.erase(id);
+    if (perform(*operation, Guess(), no_copies) == Outcome::damaged) cache_.erase(id);
   }
 }
 
@@ -238,14 +237,14 @@ bool Service::write_image(PageId id, std::string& out) {
   return copy != nullptr && copy->write_image(out);
 }
 
-Outcome Service::apply(CheckedPage* copy, const Operation& operation) {
+Outcome Service::apply(CheckedPage* copy, const Operation& operation, Guess guess) {
   Decoder in(operation.body);
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
   if (page::replaces_page(record->kind)) {
     return done_if(cache_.find_or_create(operation.page).format(*record));
   }
-  return copy != nullptr ? done_if(copy->apply(*record)) : Outcome::absent;
+  return copy != nullptr ? done_if(copy->apply(*record, guess)) : Outcome::absent;
 }
 
 void Service::report(MetricsVisitor& visitor) const {

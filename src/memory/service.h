@@ -53,17 +53,19 @@ class Service {
   void report(MetricsVisitor& visitor) const;
 
  private:
+  using Guess = CheckedPage::Guess;
+
   Status check_epoch(Epoch epoch);
   void note_version(Lsn version) { point_.position = std::max(point_.position, version + 1); }
   Status decode(Bytes request);
-  void prefetch(std::span<const Operation> operations) const;
+  void prefetch(std::span<const Operation> operations, std::span<Guess> guesses) const;
   template <typename Perform>
   void answer_all(Reply& reply, Perform perform_one);
-  Outcome perform(const Operation& operation, std::string& copies);
+  Outcome perform(const Operation& operation, Guess guess, std::string& copies);
   Outcome perform_without_copy(const Operation& operation, std::string& copies);
   Outcome await(const Operation& operation);
   Outcome list(const Operation& operation, std::string& copies) const;
-  Outcome apply(CheckedPage* copy, const Operation& operation);
+  Outcome apply(CheckedPage* copy, const Operation& operation, Guess guess);
 
   const Incarnation incarnation_;
   Epoch newest_epoch_{};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/status.h"
 #include "page/page.h"
 #include "page/redo.h"
@@ -15,6 +17,11 @@ namespace spillway::page {
 //   A4. A slice passes over the edits outside its fences. It counts the room that they take, and not the room
 //       that they may free.
 Status apply(const Record& record, Page& page);
+
+// The same for a caller who must look at the page before each edit, and finds the edit's key in doing so. If
+// it gives no position, the record fails as in A2.
+using EditSearch = absl::FunctionRef<std::optional<Page::Position>(const Edit&, const Page&)>;
+Status apply(const Record& record, Page& page, EditSearch search);
 
 // For those who must get past a durable record whether it applies or not. The page takes the record's
 // version in any case. If apply() would fail, that error is returned, and the page is quarantined (G5)

@@ -43,7 +43,8 @@ struct KeySpan {
 
   KeySpan intersection(const KeySpan& other) const {
     const bool other_ends_first = !other.upper.empty() && is_below_upper(other.upper);
-    return {std::max(lower, other.lower), other_ends_first ? other.upper : upper};
+    return {compare_keys(lower, other.lower) < 0 ? other.lower : lower,
+            other_ends_first ? other.upper : upper};
   }
 
   bool operator==(const KeySpan&) const = default;

@@ -91,6 +91,14 @@ Page::Indexes Page::candidates_for(Bytes key) const {
   return {first, count_heads_below(head + 1U)};
 }
 
+bool Page::are_candidates_for(Bytes key, Indexes entries) const {
+  const Bytes prefix = fences().lower.substr(0, header_.prefix_size);
+  const auto [first, end] = entries;
+  const uint16_t head = head_of(key);
+  return first <= end && end <= size() && compare_keys(key.substr(0, prefix.size()), prefix) == 0 &&
+         (first == 0 || slots_[first - 1].head < head) && (end == size() || slots_[end].head > head);
+}
+
 void Page::preload_slots(Bytes key) const {
   const Indexes near = guess_slots(head_of(key));
   if (near.end - near.first > 4 * slots_in_line) return preload_shared(&slots_[size() / 2]);
@@ -179,6 +187,7 @@ bool Page::is_well_formed() const {
 }
 
 bool Page::has_overlapping_cells() const {
+  if (size() < 2) return false;
   std::array<uint64_t, page_bytes / 64> taken{};  // A bit for each byte.
   uint64_t overlap = 0;
   for (size_t i = 0; i < size(); ++i) {

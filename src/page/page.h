@@ -139,6 +139,9 @@ class alignas(8) Page {
   Indexes entries_in(KeySpan keys) const;
   // The entries whose keys search() would have to look at. It reads only the fences and the slots.
   Indexes candidates_for(Bytes key) const;
+  // Whether all entries before those are less than the key, and all after them greater. It reads the fences,
+  // and the slot on each side. It may say no although they are.
+  bool are_candidates_for(Bytes key, Indexes entries) const;
   // The header says where the fences are, so reading one and then the other would wait for memory twice.
   void prefetch_fences() const { __builtin_prefetch(data() + page_bytes - 1); }
   // Starts loading the slots that candidates_for() will read.
