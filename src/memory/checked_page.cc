@@ -192,10 +192,6 @@ CheckedPage::Access CheckedPage::Access::of(const page::Edit& edit) {
 }
 
 void CheckedPage::preload_header() const {
-  // Its entries may lie in any of the system's pages, and the processor can look all of those up at once.
-  constexpr size_t system_page_bytes = 4096;
-  for (size_t offset = system_page_bytes; offset < page::page_bytes; offset += system_page_bytes)
-    preload_shared(page_.data() + offset);
   preload_shared(&checksums_.front());
   for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes) {
     preload_shared(page_.data() + offset);
