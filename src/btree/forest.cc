@@ -5,15 +5,19 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/page_reads.h"
 #include "btree/access/node.h"
 #include "btree/access/split_keys.h"
 #include "btree/batch_writer.h"
 #include "btree/short_batch.h"
 #include "btree/structure/lifecycle.h"
 #include "btree/verifier.h"
+#include "pool/misses/uncached_rows.h"
 
 namespace spillway::btree {
 namespace {
+
+constexpr uint64_t most_log_behind_an_uncached_row = 8 * MiB;
 
 constexpr size_t max_plain_leaves = 4;
 
@@ -83,6 +87,26 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
                        [&](const page::Edit& edit) { is_undone &= undo(edit, lookup.found, value); }, gaps));
   if (!is_undone) return contradicts_log(root);
   return lookup;
+}
+
+std::optional<Lookup> Forest::get(pool::UncachedRow& row, Lsn position, std::string& value) {
+  if (!row.has_come()) return std::nullopt;
+  const std::optional<pool::LeafState> leaf =
+      parts_->workshop.pool.state_of(row.leaf, {row.root, row.version + 1});
+  if (!leaf) return std::nullopt;
+  if (const Lsn since = std::min(position, row.version + 1); leaf->version >= since) [[unlikely]] {  // UR1.
+    // An old snapshot has better ways through a long history.
+    if (since + most_log_behind_an_uncached_row < leaf->version) return std::nullopt;
+    bool is_edited = false;
+    const auto note = [&](const page::Edit&) { is_edited = true; };
+    TailHistory recent(parts_->workshop.tail);
+    if (!for_each_edit_of_key(recent, since, leaf->version, row.key, note, nullptr).ok() || is_edited)
+      return std::nullopt;
+  }
+  PageReads& reads = PageReads::current();
+  ++(std::exchange(row.is_counted, true) ? reads.local_hits : reads.remote_reads);
+  if (row.value) value = *row.value;
+  return Lookup{row.value.has_value(), row.leaf, leaf->version, row.leaf_free_bytes};
 }
 
 Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline) {

@@ -21,7 +21,8 @@
 
 namespace spillway::pool {
 class BufferPool;
-}
+struct UncachedRow;
+}  // namespace spillway::pool
 
 namespace spillway::btree {
 
@@ -75,6 +76,9 @@ class Forest {
 
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                      PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
+  // The same from a row that came past the cache. Nothing if that is not the key's state at the position, or
+  // if only the leaf could tell.
+  std::optional<Lookup> get(pool::UncachedRow& row, Lsn position, std::string& value);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline);
   // The record of the latest such change, or no_lsn.
   Result<Lsn> last_change_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,

@@ -51,6 +51,7 @@ struct BufferPool::Parts {
         shared{directory, frames, evictor, versions, listings, remote, tail, storage, counters},
         blind_writes(directory, leeways, digests, tail),
         screen(directory, digests, tail, options.holds_trees),
+        bypass({directory, leeways, blind_writes, screen, evictor, remote, tail, counters}),
         standbys_fetches(options.role == PoolRole::primary ? nullptr : std::make_unique<OpenFetches>()),
         primarys_nodes(options.role != PoolRole::guest_standby
                            ? nullptr
@@ -88,11 +89,17 @@ struct BufferPool::Parts {
 
   // Only misses know of the primary's nodes, so nothing is ever parked, forwarded or refilled there.
   Loader::Parts parts_for_misses() {
-    return {directory,   frames,
-            evictor,     versions,
-            listings,    primarys_nodes ? *primarys_nodes : remote,
-            shared.tail, shared.storage,
-            counters,    standbys_fetches.get()};
+    return {directory,
+            frames,
+            evictor,
+            versions,
+            listings,
+            primarys_nodes ? *primarys_nodes : remote,
+            shared.tail,
+            shared.storage,
+            counters,
+            standbys_fetches.get(),
+            standbys_fetches ? nullptr : &bypass};
   }
 
   const uint64_t cache_bytes;
@@ -114,6 +121,7 @@ struct BufferPool::Parts {
   const Loader::Parts shared;
   BlindWrites blind_writes;
   Screen screen;
+  CacheBypass bypass;
   const std::unique_ptr<OpenFetches> standbys_fetches;
   const std::unique_ptr<memory::RemoteTier> primarys_nodes;
   Loader loader;
@@ -375,6 +383,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("local_hits_total", "Pages found in the local cache", counters.local_hits);
   count("remote_reads_total", "Misses served by memory nodes", counters.remote_reads);
   count("slice_reads_total", "Slices that came from memory nodes", counters.slice_reads);
+  count("uncached_reads_total", "Slices that went straight to a batch, past the local cache",
+        counters.uncached_reads);
   count("storage_reads_total", "Misses read from storage", counters.storage_reads);
   count("raced_reads_total", "Fetches from a late memory node that were raced against storage",
         counters.raced_reads);

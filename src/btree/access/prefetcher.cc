@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/page_reads.h"
+#include "pool/misses/uncached_rows.h"
 
 namespace spillway::btree {
 
@@ -26,19 +27,20 @@ Prefetcher::Outcome Prefetcher::fetch_key(RootId root, Bytes key) {
 
 void Prefetcher::fetch_keys(std::span<KeyFetch> keys) { join_batch({.keys = keys}); }
 
-void Prefetcher::await_keys(std::span<KeyFetch> keys, io::Deadline deadline) {
-  pool::Arrivals arrivals;
+void Prefetcher::await_keys(std::span<KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows) {
+  pool::Arrivals arrivals(rows);
   join_batch({.keys = keys, .arrivals = &arrivals});
   arrivals.wait(deadline).ignore();  // H2.
 }
 
-void Prefetcher::await_rest(std::span<const KeyFetch> keys, io::Deadline deadline) {
+void Prefetcher::await_rest(std::span<const KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows) {
   constexpr int most_rounds = 2;
   std::vector<pool::PageFetch> fetches;
   fetches.reserve(keys.size());
   for (const KeyFetch& wanted : keys) {
-    if (wanted.is_missing && wanted.leaf != no_hint)
-      fetches.push_back({wanted.leaf, pool::Need::key(wanted.key)});
+    if (!wanted.is_missing || wanted.leaf == no_hint) continue;
+    const pool::UncachedRow* const row = rows != nullptr ? rows->find(wanted.leaf, wanted.key) : nullptr;
+    if (row == nullptr || !row->has_come()) fetches.push_back({wanted.leaf, pool::Need::key(wanted.key)});
   }
   for (int round = 0; round < most_rounds && !fetches.empty(); ++round) {
     pool::Arrivals arrivals;
@@ -96,11 +98,18 @@ void Prefetcher::fetch_in_step(Wishes& wishes) {
   descend_in_step(pool_, navigator_, descents);
 
   absl::InlinedVector<pool::PageFetch, max_descents_in_step> fetches;
+  // Any more rows that came past the cache would cost more than their page.
+  constexpr size_t most_slices_of_a_leaf = 5;
+  PageId whole_leaf = no_hint;
   for (size_t i = 0; i < wishes.size(); ++i) {
     const auto& [root, key, found, inner_nodes_read] = descents[i];
-    fetches.push_back({found.page, found.is_leaf ? pool::Need::key(key) : pool::Need::whole(),
-                       found.is_leaf ? pool::Sighting{root, as_of} : pool::Sighting{},
-                       wishes[i].request->arrivals});
+    const bool is_alone = i + most_slices_of_a_leaf >= wishes.size() ||
+                          descents[i + most_slices_of_a_leaf].found.page != found.page ||
+                          wishes[i + most_slices_of_a_leaf].request != wishes[i].request;
+    if (!is_alone) whole_leaf = found.page;
+    fetches.push_back(
+        {found.page, found.is_leaf && found.page != whole_leaf ? pool::Need::key(key) : pool::Need::whole(),
+         found.is_leaf ? pool::Sighting{root, as_of} : pool::Sighting{}, wishes[i].request->arrivals});
     wishes[i].wanted->leaf = found.is_leaf ? found.page : no_hint;
     wishes[i].request->inner_nodes_read += inner_nodes_read;
   }

@@ -42,11 +42,12 @@ class Prefetcher {
   Outcome fetch_key(RootId root, Bytes key);
   // The same for many keys, together with those of the worker's other tasks (io/tasks/turn_batch.h).
   void fetch_keys(std::span<KeyFetch> keys);
-  // The same, and then it sleeps once, until their pages have come or are late.
-  void await_keys(std::span<KeyFetch> keys, io::Deadline deadline);
+  // The same, and then it sleeps once, until their pages have come or are late. With `rows`, keys may come
+  // past the cache.
+  void await_keys(std::span<KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows = nullptr);
   // A slice brings only the first key that anybody wanted of its leaf. After await_keys(), this asks for the
   // others together. Each would otherwise wait alone.
-  void await_rest(std::span<const KeyFetch> keys, io::Deadline deadline);
+  void await_rest(std::span<const KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows);
   // The latest value of the key, if that leaf comes in time and has it.
   bool glimpse_value(PageId leaf, Bytes key, std::string& value, io::Deadline deadline);
   Outcome fetch_start(RootId root, page::KeySpan keys, Order order);

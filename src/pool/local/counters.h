@@ -9,6 +9,7 @@ namespace spillway::pool {
 struct Counters {
   Counter local_hits;
   Counter remote_reads;
+  Counter uncached_reads;
   Counter slice_reads;
   Counter storage_reads;
   Counter raced_reads;

@@ -17,15 +17,20 @@
 namespace spillway::pool {
 
 class ArrivalTable;
+class UncachedRows;
 
 enum class ArrivalTicket : uint16_t { none = 0 };
 
 class Arrivals {
  public:
   Arrivals() = default;
+  // Fetches of single keys may then go there, past the cache. It may be null.
+  explicit Arrivals(UncachedRows* rows) : uncached_rows_(rows) {}
   Arrivals(const Arrivals&) = delete;
   Arrivals& operator=(const Arrivals&) = delete;
   ~Arrivals();
+
+  UncachedRows* uncached_rows() const { return uncached_rows_; }
 
   void expect() { ++awaited_; }
   void arrive() {
@@ -40,6 +45,7 @@ class Arrivals {
 
   io::Wakeup has_all_;
   ArrivalTable* table_ = nullptr;
+  UncachedRows* const uncached_rows_ = nullptr;
   uint32_t awaited_ = 0;
   ArrivalTicket ticket_ = ArrivalTicket::none;
 };

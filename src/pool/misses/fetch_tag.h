@@ -19,7 +19,8 @@ struct FetchTag {
   // The tree whose parent gave the fetch's keys to this version of the page, if a descent has seen that.
   RootId sighted_in = no_root;
   uint16_t worker = any_worker;  // Which is to install the copy.
-  ArrivalTicket ticket = ArrivalTicket::none;
+  ArrivalTicket ticket : 15 = ArrivalTicket::none;
+  bool bypasses_cache : 1 = false;
 };
 
 }  // namespace spillway::pool

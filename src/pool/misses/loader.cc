@@ -57,6 +57,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       counters_(parts.counters),
       screen_(screen),
       standbys_fetches_(parts.standbys_fetches),
+      bypass_(parts.bypass),
       demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       unknown_reads_ahead_(environment, max_background_learners,
@@ -221,8 +222,14 @@ void Loader::prefetch(std::span<PageFetch> fetches) {
       remote_.preload_further(directory_[fetch.id].holder.load(std::memory_order_relaxed));
   }
   for (PageFetch& fetch : fetches) {
-    if (fetch.is_missing) prefetch_if_missing(fetch);
+    if (fetch.is_missing && !try_to_bypass_cache(fetch)) prefetch_if_missing(fetch);
   }
+}
+
+bool Loader::try_to_bypass_cache(PageFetch& fetch) {
+  if (fetch.arrivals == nullptr || fetch.arrivals->uncached_rows() == nullptr || bypass_ == nullptr)
+    return false;
+  return bypass_->try_fetch(fetch, [&](RootId tree) { return tag_for_this_worker(tree, fetch.arrivals); });
 }
 
 void Loader::prefetch_if_missing(PageFetch& fetch) {

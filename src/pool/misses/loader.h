@@ -22,6 +22,7 @@
 #include "page/page_source.h"
 #include "pool/eviction/evictor.h"
 #include "pool/local/guards.h"
+#include "pool/misses/cache_bypass.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/install.h"
 #include "pool/misses/listing.h"
@@ -49,6 +50,7 @@ class Loader {
     page::PageSource& storage;
     Counters& counters;
     OpenFetches* standbys_fetches = nullptr;  // Null on a primary.
+    CacheBypass* bypass = nullptr;            // Null on a standby.
   };
 
   Loader(io::Environment& environment, const Parts& parts, const Screen& screen);
@@ -79,6 +81,7 @@ class Loader {
   bool load_freed(PageId id);
   Status await_frame(PinnedPage& pinned, io::Deadline deadline);
   Status let_the_forwarder_keep_up(io::Deadline deadline);
+  bool try_to_bypass_cache(PageFetch& fetch);
   void prefetch_if_missing(PageFetch& fetch);
   void learn_and_read_ahead(PageId id, io::Instant queued_at);
   FetchTag tag_for_this_worker(RootId sighted_in, Arrivals* arrivals);
@@ -110,6 +113,7 @@ class Loader {
   Counters& counters_;
   const Screen& screen_;
   OpenFetches* const standbys_fetches_;
+  CacheBypass* const bypass_;
   Waiters waiters_;
   std::vector<ArrivalTable> arrival_tables_;  // One for each worker.
   std::atomic<io::Instant> storage_answered_at_{};

@@ -120,8 +120,13 @@ void Receiver::take_answers(std::span<const FetchAnswer> answers) {
     if (const Arrivals* const arrivals = arrivals_of(answer)) preload_object(*arrivals);
   }
   for (const FetchAnswer& answer : answers) {
-    if (!answer.copy.empty()) take_copy(answer);
-    if (Arrivals* const arrivals = arrivals_of(answer)) arrivals->arrive();
+    const bool bypasses_cache = FetchTag::of(answer.fetch).bypasses_cache;
+    if (!answer.copy.empty() && !bypasses_cache) take_copy(answer);
+    Arrivals* const arrivals = arrivals_of(answer);
+    if (arrivals == nullptr) continue;
+    if (bypasses_cache && arrivals->uncached_rows() != nullptr)
+      parts_.bypass->take(answer, *arrivals->uncached_rows());
+    arrivals->arrive();
   }
 }
 

@@ -28,6 +28,8 @@ class KeyBatch {
   // Both empty the batch, and tell whether a page was missing. The second waits for those pages.
   bool start_fetches() { return pass_on(&Transaction::prefetch); }
   bool fetch() { return pass_on(&Transaction::fetch); }
+  // In place of fetch(), if the statement will write most of these keys.
+  bool fetch_to_change() { return pass_on(&Transaction::fetch_to_change); }
 
  private:
   bool pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>));

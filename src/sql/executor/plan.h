@@ -58,8 +58,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<Assumption> assumptions;              // Of a variant.
   std::vector<Type> parameter_types;
   size_t slots = 0;
-  std::vector<TreeId> tables;            // To be locked before it runs.
-  std::vector<TreeId> written_tables;    // Those of them whose rows it may change or lock.
+  std::vector<TreeId> tables;          // To be locked before it runs.
+  std::vector<TreeId> written_tables;  // Those of them whose rows it may change or lock.
+  std::vector<uint32_t> changed_rows;  // The first slots of the rows that it scans to update or delete them.
   std::vector<const StoredView*> views;  // To be locked too.
   std::vector<Requirement> requirements;
   mutable Approvals approvals;

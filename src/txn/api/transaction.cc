@@ -219,6 +219,11 @@ bool Transaction::fetch(std::span<const TreeKey> keys) {
   return session_->reader().prefetch(keys, txn::Reader::Arrival::await);
 }
 
+bool Transaction::fetch_to_change(std::span<const TreeKey> keys) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return session_->reader().prefetch(keys, txn::Reader::Arrival::await_to_change);
+}
+
 bool Transaction::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
   const auto refusal = MemoryRefusal::forbidden();
   return session_->reader().prefetch_scan(tree, range, direction);

@@ -87,9 +87,10 @@ std::vector<const Draft*> WriteSet::spilled_drafts_with_locks() const {
 
 // The leaves of a payment are still there when it commits. A transaction that will spill has no use for
 // priors.
-bool WriteSet::wants_old_values() const {
-  return !empty() && raw(step_) - raw(drafts().front().first_step) >= steps_of_a_short_transaction &&
-         memory_bytes() <= limit_bytes_ / 2;
+bool WriteSet::wants_old_values(bool lacks_leaf) const {
+  const bool is_long =
+      !empty() && raw(step_) - raw(drafts().front().first_step) >= steps_of_a_short_transaction;
+  return (is_long || lacks_leaf) && memory_bytes() <= limit_bytes_ / 2;
 }
 
 const btree::Prior* WriteSet::keep(const btree::Prior& prior) {

@@ -48,7 +48,7 @@ class WriteSet {
   // The hint and the prior, which is copied, count only for the first write of a key.
   void write(Tree& tree, Bytes stored_key, Bytes payload, Tag tag, PageId leaf_hint = btree::no_hint,
              const btree::Prior* prior = nullptr);
-  bool wants_old_values() const;  // As priors.
+  bool wants_old_values(bool lacks_leaf) const;  // As priors.
   void note_reused_key(Tree& tree, Bytes stored_key);
   void note_lock(Tree& tree, Bytes stored_key) { note(tree, Draft::Kind::locks, stored_key); }
   // Null if there are none.

@@ -10,6 +10,7 @@
 #include "btree/access/prefetcher.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
+#include "pool/misses/uncached_rows.h"
 #include "txn/reads/scan.h"
 
 namespace spillway::txn {
@@ -224,7 +225,8 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
   // Most views end after a lookup or two, and the cache would only cost them its cold memory.
   const bool outlasts_view = view.position_ == snapshot_ || view.position_ == fixed_position_;
   PastRows* const past = outlasts_view || ++view.lookups_ > lookups_without_cache ? &past_rows() : nullptr;
-  ASSIGN_OR_RETURN(const Found found, stack.find(stored_key, value, context_.deadline(), leaf, past));
+  ASSIGN_OR_RETURN(const Found found,
+                   stack.find(stored_key, value, context_.deadline(), leaf, past, uncached_rows()));
   context_.leaf_hints().note_read(name, found.leaf);
   depend_on_row(*tree, stored_key, found, value, used);
   if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
@@ -359,10 +361,16 @@ bool Reader::prefetch(TreeId tree, Bytes key) {
 
 // A descent stops at the first inner page that is missing. Left at that, each key would later fetch the rest
 // of its way alone.
-bool Reader::await_leaves(std::span<btree::KeyFetch> keys) {
+bool Reader::await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival) {
+  // A short commit is quickest with its leaves at hand.
+  const bool bypasses_cache =
+      arrival == Arrival::await_to_change && keys.size() > btree::ShortBatch::max_mutations;
+  if (bypasses_cache && !uncached_rows_) uncached_rows_ = std::make_unique<pool::UncachedRows>();
+  if (bypasses_cache) uncached_rows_->begin_list();
   const auto await = [&] {
     const io::ExpectedInBatch about_to_commit(keys.size() <= usual_fetched_keys);
-    context_.prefetcher().await_keys(keys, io::recent_time() + longest_wait_for_hints);
+    context_.prefetcher().await_keys(keys, io::recent_time() + longest_wait_for_hints,
+                                     bypasses_cache ? uncached_rows() : nullptr);
   };
   const auto has_stopped = [](const btree::KeyFetch& key) {
     return key.is_missing && key.leaf == btree::no_hint;
@@ -380,7 +388,7 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys) {
     await();
   }
   if (was_missing && keys.size() > usual_fetched_keys)
-    context_.prefetcher().await_rest(keys, io::recent_time() + longest_wait_for_hints);
+    context_.prefetcher().await_rest(keys, io::recent_time() + longest_wait_for_hints, uncached_rows());
   return was_missing;
 }
 
@@ -394,16 +402,16 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   const auto is_for_writing = [](const TreeHold& hold) { return hold.mode == TreeMode::write; };
   if (io::is_long_work()) {
     batch_place_.leave();
-  } else if (keys.size() >= keys_of_a_limited_batch && arrival == Arrival::await && !context_.has_locked() &&
+  } else if (keys.size() >= keys_of_a_limited_batch && arrival != Arrival::leave && !context_.has_locked() &&
              std::ranges::any_of(context_.locker().trees, is_for_writing)) {
     batch_place_.enter(context_.engine().batch_limiter(), context_.interrupt());
   }
-  bool was_missing = fetch_leaves_of(keys, arrival);
   // One alone has nothing to overlap with.
   const auto leads_on = [](const TreeKey& key) { return key.leads_to.has_value(); };
-  if (arrival == Arrival::await && std::ranges::count_if(keys, leads_on) > 1)
-    was_missing |= fetch_keys_led_to(keys);
-  return was_missing;
+  if (arrival == Arrival::leave || std::ranges::count_if(keys, leads_on) <= 1)
+    return fetch_leaves_of(keys, arrival);
+  const bool was_missing = fetch_leaves_of(keys, Arrival::await);
+  return fetch_keys_led_to(keys) || was_missing;
 }
 
 // The values serve only as hints, so they are read as they are now, and not waited for long.
@@ -453,9 +461,9 @@ bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
 
   const std::span<btree::KeyFetch> all(fetches.data(), fetches.size());
   if (arrival == Arrival::leave) context_.prefetcher().fetch_keys(all);
-  const bool was_missing =
-      arrival == Arrival::leave ? std::ranges::any_of(all, &btree::KeyFetch::is_missing) : await_leaves(all);
-  if (was_missing && all.size() > usual_fetched_keys && arrival == Arrival::await) {
+  const bool was_missing = arrival == Arrival::leave ? std::ranges::any_of(all, &btree::KeyFetch::is_missing)
+                                                     : await_leaves(all, arrival);
+  if (was_missing && all.size() > usual_fetched_keys && arrival != Arrival::leave) {
     if (!fetched_keys_) fetched_keys_ = std::make_unique<FetchedKeys>();
     fetched_keys_->assign(all, {stored_keys.data(), next_key});
   }
@@ -463,7 +471,7 @@ bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
     context_.locks().preload(name);
     if (fetches[position].leaf != btree::no_hint) context_.leaf_hints().add(name, fetches[position].leaf);
   }
-  if (arrival == Arrival::await && keys.size() <= usual_fetched_keys) {
+  if (arrival != Arrival::leave && keys.size() <= usual_fetched_keys) {
     // A hot leaf and its latch have been written by other cores meanwhile.
     for (const btree::KeyFetch& fetch : fetches) context_.pool().preload_state_of(fetch.leaf);
     for (const btree::KeyFetch& fetch : fetches) context_.pool().preload_page(fetch.leaf);
@@ -473,7 +481,8 @@ bool Reader::fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival) {
 
 void Reader::fetch_again_from(Bytes stored_key) {
   if (fetched_keys_)
-    context_.prefetcher().await_rest(fetched_keys_->from(stored_key), io::now() + longest_wait_for_hints);
+    context_.prefetcher().await_rest(fetched_keys_->from(stored_key), io::now() + longest_wait_for_hints,
+                                     uncached_rows());
 }
 
 bool Reader::prefetch_scan(TreeId tree, const KeyRange& range, Direction direction) {
@@ -505,6 +514,7 @@ void Reader::end_transaction() {
   }
   erased_keys_.reset();
   fetched_keys_.reset();
+  uncached_rows_.reset();
   batch_place_.leave();
   past_layouts_.clear();
   snapshot_.reset();

@@ -64,6 +64,7 @@ class Reader {
 
   Context& context() { return context_; }
   PastRows& past_rows() { return caches().past_rows; }
+  pool::UncachedRows* uncached_rows() { return uncached_rows_.get(); }  // Null if there are none.
   // Call it before the writes after `step` are undone, and their locks released.
   void note_reads_of_copies_after(Step step);
   ChangedKeys& changed_keys() { return caches().changed_keys; }
@@ -109,7 +110,7 @@ class Reader {
   void release(Scan* scan);
   void release_buffers();
   bool prefetch(TreeId tree, Bytes key);
-  enum class Arrival : uint8_t { leave, await };
+  enum class Arrival : uint8_t { leave, await, await_to_change };
   bool prefetch(std::span<const TreeKey> keys, Arrival arrival);
   // Before a wait for another transaction, or for the client.
   void leave_batch_place() { batch_place_.leave(); }
@@ -155,7 +156,7 @@ class Reader {
                                    const ValueProjection* used);
   bool fetch_keys_led_to(std::span<const TreeKey> keys);
   bool fetch_leaves_of(std::span<const TreeKey> keys, Arrival arrival);
-  bool await_leaves(std::span<btree::KeyFetch> keys);
+  bool await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival);
   // The leaf that it gives is the base's.
   template <typename Fetch>
   btree::Prefetcher::Outcome prefetch_in_each_part(TreeId tree, Fetch fetch);
@@ -173,6 +174,7 @@ class Reader {
   std::unique_ptr<Caches> caches_;
   bool has_used_caches_ = false;
   BatchLimiter::Place batch_place_;
+  std::unique_ptr<pool::UncachedRows> uncached_rows_;
   class FetchedKeys;
   std::unique_ptr<FetchedKeys> fetched_keys_;
   std::unique_ptr<ChangedKeys> erased_keys_;  // Since the view that was asked last. Few transactions need it.

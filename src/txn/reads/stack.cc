@@ -1,6 +1,7 @@
 #include "txn/reads/stack.h"
 
 #include "btree/access/prefetcher.h"
+#include "pool/misses/uncached_rows.h"
 
 namespace spillway::txn {
 
@@ -21,7 +22,7 @@ void Stack::add_committed(const Layout& layout, Lsn position) {
 }
 
 Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
-                          PageId leaf_hint, PastRows* past) const {
+                          PageId leaf_hint, PastRows* past, pool::UncachedRows* uncached) const {
   if (draft_ != nullptr) {
     const DraftRow* const row = draft_->rows.find(stored_key);
     if (const Version* version = row == nullptr ? nullptr : row->as_of(step_)) {
@@ -33,17 +34,22 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   for (const Part& part : parts_) {
     if (part.is_own && !draft_->may_have_spilled(stored_key)) continue;
     const PageId hint = part.root == base_ ? leaf_hint : btree::no_hint;
-    ASSIGN_OR_RETURN(
-        const btree::Lookup lookup,
-        past != nullptr && !part.is_own
-            ? past->get(part.root, stored_key, position_, stored_value, deadline, hint)
-            : forest_->get(part.root, stored_key, position_of(part), stored_value, deadline, hint));
-    if (!part.is_own) {
-      found.depends_on = std::max(found.depends_on, std::min(lookup.leaf_version, position_));
-      found.leaf = lookup.leaf;
-      found.leaf_free_bytes = lookup.leaf_free_bytes;
+    pool::UncachedRow* const row = uncached != nullptr ? uncached->find(hint, stored_key) : nullptr;
+    std::optional<btree::Lookup> lookup;
+    if (row != nullptr && row->root == part.root) lookup = forest_->get(*row, position_, stored_value);
+    found.is_uncached = lookup.has_value();
+    if (!lookup) {
+      ASSIGN_OR_RETURN(
+          lookup, past != nullptr && !part.is_own
+                      ? past->get(part.root, stored_key, position_, stored_value, deadline, hint)
+                      : forest_->get(part.root, stored_key, position_of(part), stored_value, deadline, hint));
     }
-    if (lookup.found) {
+    if (!part.is_own) {
+      found.depends_on = std::max(found.depends_on, std::min(lookup->leaf_version, position_));
+      found.leaf = lookup->leaf;
+      found.leaf_free_bytes = lookup->leaf_free_bytes;
+    }
+    if (lookup->found) {
       found.exists = tag_of(stored_value) != Tag::erased;
       found.is_own = part.is_own;
       break;

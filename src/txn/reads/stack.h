@@ -12,11 +12,16 @@
 #include "txn/reads/past_rows.h"
 #include "txn/trees/catalog.h"
 
+namespace spillway::pool {
+class UncachedRows;
+}
+
 namespace spillway::txn {
 
 struct Found {
   bool exists = false;
   bool is_own = false;           // The transaction itself has written or erased the key.
+  bool is_uncached = false;      // It was read without its leaf.
   Lsn depends_on = no_lsn;       // The answer holds only if the log is durable this far.
   PageId leaf = btree::no_hint;  // Of the lowest tree that was read.
   size_t leaf_free_bytes = SIZE_MAX;
@@ -46,7 +51,8 @@ class Stack {
 
   // The hint is about the base. With `past`, the committed rows are read through that.
   Result<Found> find(Bytes stored_key, std::string& stored_value, io::Deadline deadline,
-                     PageId leaf_hint = btree::no_hint, PastRows* past = nullptr) const;
+                     PageId leaf_hint = btree::no_hint, PastRows* past = nullptr,
+                     pool::UncachedRows* uncached = nullptr) const;
 
   // Turns a row's stored value into its value, in place. Chunks change only with their row, so they
   // depend on no more of the log than it does.

@@ -76,11 +76,12 @@ Stack Writer::latest_stack() const {
 }
 
 Status Writer::read_row(const Stack& stack, std::string& stored_value) {
-  ASSIGN_OR_RETURN(row_.found,
-                   stack.find(row_.stored_key, stored_value, context_.deadline(), row_.found.leaf));
+  ASSIGN_OR_RETURN(row_.found, stack.find(row_.stored_key, stored_value, context_.deadline(), row_.found.leaf,
+                                          /*past=*/nullptr, reader_.uncached_rows()));
   row_.stored_value.clear();
   if (row_.found.exists &&
-      (is_long(stored_value) || (!row_.found.is_own && context_.writes().wants_old_values())))
+      (is_long(stored_value) ||
+       (!row_.found.is_own && context_.writes().wants_old_values(row_.found.is_uncached))))
     row_.stored_value = stored_value;
   return {};
 }
@@ -202,8 +203,9 @@ Result<bool> Writer::has_changed_since_snapshot() {
 Result<bool> Writer::exists_in_snapshot(std::string& scratch) {
   ASSIGN_OR_RETURN(const Stack stack,
                    reader_.stack_at(*row_.tree, reader_.transaction_snapshot(), latest_step));
-  ASSIGN_OR_RETURN(const Found found, stack.find(row_.stored_key, scratch, context_.deadline(),
-                                                 row_.found.leaf, &reader_.past_rows()));
+  ASSIGN_OR_RETURN(const Found found,
+                   stack.find(row_.stored_key, scratch, context_.deadline(), row_.found.leaf,
+                              &reader_.past_rows(), reader_.uncached_rows()));
   row_.found.leaf = found.leaf;
   context_.gate().depend_on(found.depends_on);
   if (!found.is_own) note_read(stack);

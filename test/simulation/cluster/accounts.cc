@@ -26,6 +26,17 @@ Status add_to_balance(Teller& teller, Row account, int64_t amount) {
   return teller.put(account, balance.amount + amount);
 }
 
+// Some of these accounts, in no order, so that their rows come past the cache.
+void fetch_as_a_batch(Teller& teller, uint32_t first, uint32_t end) {
+  std::array<std::string, 40> names;
+  std::vector<TreeKey> keys;
+  for (std::string& name : names) {
+    name = teller.books().key_of(first + teller.random().below(end - first));
+    keys.push_back({teller.books().trees[Table::accounts], name});
+  }
+  teller.call("a fetch", [&] { return teller.transaction().fetch_to_change(keys); });
+}
+
 // Mostly a new one. Otherwise the payment repeats a recent one, as a client does that has had no answer.
 Row choose_receipt(Teller& teller) {
   uint32_t& issued = teller.books().receipts_issued;
@@ -124,6 +135,7 @@ Status charge_fees(Teller& teller) {
   const uint32_t collector = random.below(accounts - 1);
   const uint32_t end = std::min<uint32_t>(accounts, collector + 2 + random.below(accounts / 2));
   RETURN_IF_ERROR(teller.begin({.isolation = any_isolation(random)}));
+  if (random.chance(0.5)) fetch_as_a_batch(teller, collector, end);
   RETURN_IF_ERROR(add_to_balance(teller, {Table::accounts, collector}, end - collector - 1));
   for (uint32_t number = collector + 1; number < end; ++number) {
     RETURN_IF_ERROR(add_to_balance(teller, {Table::accounts, number}, -1));

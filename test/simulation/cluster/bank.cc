@@ -14,10 +14,10 @@ using namespace std::chrono_literals;
 
 // Of the primary. They show which of its paths the runs have taken.
 constexpr std::array tallied_metrics = {
-    "started_warm",       "write_set_spills_total",   "overlays_folded_total",    "spilled_lock_waits_total",
-    "deadlocks_total",    "commits_refused_total",    "node_splits_total",        "node_merges_total",
-    "history_file_bytes", "bulk_waits_total",         "short_batches_total",      "batched_commits_total",
-    "blind_writes_total", "versions_forgotten_total", "history_image_reads_total"};
+    "started_warm",       "write_set_spills_total",   "overlays_folded_total", "spilled_lock_waits_total",
+    "deadlocks_total",    "commits_refused_total",    "node_splits_total",     "node_merges_total",
+    "history_file_bytes", "bulk_waits_total",         "short_batches_total",   "batched_commits_total",
+    "blind_writes_total", "versions_forgotten_total", "uncached_reads_total",  "history_image_reads_total"};
 
 Status transact(Teller& teller, const Status& outcome) {
   teller.end(outcome);

@@ -146,7 +146,7 @@ class LookaheadRows final : public Rows {
       unpack_slots(row.slots, plan_.slots, execution_.frame());
       add_hint_to(keys);
     }
-    keys.fetch();
+    keys.fetch_to_change();
   }
 
   void add_hint_to(KeyBatch& keys) {

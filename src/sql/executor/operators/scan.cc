@@ -97,7 +97,8 @@ class Entries {
     } else if (opened_ % lookahead == 0 && end - opened_ > 1) {
       KeyBatch keys(execution_.transaction());
       for (size_t i = opened_; i < end; ++i) keys.add(tree_, ranges_.prefix(in_scan_order(i)));
-      keys.fetch();
+      std::ranges::count(execution_.plan().changed_rows, scan_.slots.first) > 0 ? keys.fetch_to_change()
+                                                                                : keys.fetch();
     }
   }
 

@@ -1,0 +1,42 @@
+#include "pool/misses/uncached_rows.h"
+
+namespace spillway::pool {
+
+void UncachedRows::begin_list() {
+  if (lists_[newest_].count == 0) return;
+  List& list = lists_[newest_ ^= 1];
+  list.slots = {};
+  list.count = 0;
+  list.memory.reset();
+}
+
+UncachedRow*& UncachedRows::slot_for(List& list, PageId leaf, Bytes key) {
+  for (size_t place = raw(leaf) * 0x9e3779b97f4a7c15 >> 56;; ++place) {
+    UncachedRow*& slot = list.slots[place % list.slots.size()];
+    if (slot == nullptr || (slot->leaf == leaf && page::compare_keys(slot->key, key) == 0)) return slot;
+  }
+}
+
+UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
+  List& list = lists_[newest_];
+  if (list.count == most_rows_of_a_list) return nullptr;
+  ++list.count;
+  const ChargedTo owner(account_);
+  return slot_for(list, leaf, key) =
+             new (list.memory.allocate(sizeof(UncachedRow))) UncachedRow{leaf, root, list.memory.copy(key)};
+}
+
+UncachedRow* UncachedRows::find(PageId leaf, Bytes key) {
+  UncachedRow* const row = slot_for(lists_[newest_], leaf, key);
+  return row != nullptr ? row : slot_for(lists_[newest_ ^ 1], leaf, key);
+}
+
+void UncachedRows::fill(UncachedRow& row, const page::Page& slice) {
+  const ChargedTo owner(account_);
+  const std::optional<Bytes> value = slice.find(row.key);
+  row.value = value ? std::optional(lists_[newest_].memory.copy(*value)) : std::nullopt;
+  row.version = slice.lsn();
+  row.leaf_free_bytes = slice.free_bytes();
+}
+
+}  // namespace spillway::pool

@@ -1,0 +1,57 @@
+// UncachedRows holds rows that one task has fetched past the cache (pool/misses/cache_bypass.h). Only tasks
+// of its worker may call it.
+//   UR1. A row is what its leaf held for the key at one version. Nobody keeps it current, so its reader must
+//        compare that version with the leaf's (R2).
+//   UR2. It keeps the rows of the last two lists, since a statement may begin a list before it has changed
+//        all rows of the one before.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bump_allocator.h"
+#include "base/ids.h"
+#include "page/page.h"
+
+namespace spillway::pool {
+
+struct UncachedRow {
+  bool has_come() const { return version != no_lsn; }
+
+  PageId leaf;
+  RootId root;
+  Bytes key;
+  Lsn version = no_lsn;
+  std::optional<Bytes> value = {};
+  size_t leaf_free_bytes = 0;
+  bool is_counted = false;  // In PageReads.
+};
+
+class UncachedRows {
+ public:
+  static constexpr size_t most_rows_of_a_list = 128;
+
+  // Rows that were found before do not outlast this.
+  void begin_list();
+  // Null if the list is full.
+  UncachedRow* add(PageId leaf, RootId root, Bytes key);
+  UncachedRow* find(PageId leaf, Bytes key);
+  void fill(UncachedRow& row, const page::Page& slice);
+
+ private:
+  // A hash table with linear probing.
+  struct List {
+    std::array<UncachedRow*, 2 * most_rows_of_a_list> slots{};
+    size_t count = 0;
+    BumpAllocator memory{16 * KiB};
+  };
+
+  static UncachedRow*& slot_for(List& list, PageId leaf, Bytes key);
+
+  // The rows are added and filled by other tasks.
+  MemoryAccount* const account_ = MemoryContext::current().account;
+  std::array<List, 2> lists_;
+  size_t newest_ = 0;
+};
+
+}  // namespace spillway::pool
