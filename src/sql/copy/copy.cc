@@ -34,7 +34,7 @@ class CopyFrom final : public Command {
     inserter_.begin_statement(execution);
     execution.client().begin_copy_in(types_.size(), is_binary(format_));
     Load load{.decoder = CopyDecoder::create(format_),
-              .entries = {execution, table_, EntryQueue::Expected::several},
+              .entries = {execution, table_, EntryQueue::Expected::many},
               .values = std::vector<Value>(types_.size()),
               .column = types_.size()};
     const Encoding* encoding = is_binary(format_) ? nullptr : encoding_of(format_, execution);
@@ -80,13 +80,16 @@ class CopyFrom final : public Command {
     }
   }
 
-  void saying_where(const Load& load, absl::FunctionRef<void()> step) const {
+  void saying_where(Load& load, absl::FunctionRef<void()> step) const {
     try {
-      step();
+      load.entries.fill(step);
     } catch (SqlError& error) {
-      const uint64_t line = load.is_inserting ? load.entries.position() : load.decoder->line_number();
+      const bool has_collided = load.entries.has_collided();
+      const uint64_t line =
+          load.is_inserting || has_collided ? load.entries.position() : load.decoder->line_number();
       error.context = fmt::format("COPY {}, line {}", table_.name, line);
-      if (load.column < types_.size()) error.context += ", column " + format_.columns[load.column].name;
+      if (load.column < types_.size() && !has_collided)
+        error.context += ", column " + format_.columns[load.column].name;
       throw;
     }
   }

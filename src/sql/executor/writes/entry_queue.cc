@@ -1,28 +1,32 @@
 #include "sql/executor/writes/entry_queue.h"
 
+#include <algorithm>
+
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_batch.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/violations.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
-constexpr size_t max_waiting_bytes = 128 * KiB;
+constexpr size_t max_waiting_bytes = 768 * KiB;
 
 }  // namespace
 
 void EntryQueue::submit(const Entry& entry) {
-  is_cold_ |= ++submitted_ > lookahead;
+  is_cold_ |= ++submitted_ > lookahead || expected_ == Expected::many;
   if (!is_cold_ && entry.can_conflict && expected_ == Expected::several) {
     is_cold_ = execution_.transaction().prefetch(entry.index->tree, entry.key);
   }
   if (!is_cold_ || (waiting_.empty() && !entry.can_conflict)) return write(entry);
-  waiting_.push_back({copy(entry), position_});
-  lookups_ += entry.can_conflict ? 1 : 0;
-  if (lookups_ == lookahead || copies_.reserved_bytes() > max_waiting_bytes) flush();
+  auto own = std::ranges::find(waiting_, entry.index, &IndexEntries::index);
+  if (own == waiting_.end()) own = waiting_.insert(own, {entry.index});
+  own->entries.push_back(copies_.make(Waiting{copy(entry), position_, submitted_}));
+  if (copies_.reserved_bytes() > max_waiting_bytes) flush();
 }
 
 void EntryQueue::add_fresh(const Index& index, Bytes key, Bytes value, const ValueLayout* layout) {
@@ -30,22 +34,70 @@ void EntryQueue::add_fresh(const Index& index, Bytes key, Bytes value, const Val
   or_fail(execution_.transaction().add_fresh(index.tree, key, value, layout));
 }
 
+void EntryQueue::fill(absl::FunctionRef<void()> make_entries) {
+  std::unique_ptr<SqlError> failure;
+  try {
+    return make_entries();
+  } catch (SqlError& error) {
+    if (waiting_.empty()) throw;
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  flush();
+  throw SqlError(std::move(*failure));
+}
+
 void EntryQueue::flush() {
   if (waiting_.empty()) return;
-  KeyBatch keys(execution_.transaction());
-  for (const Waiting& each : waiting_) {
-    if (each.entry.can_conflict) keys.add(each.entry.index->tree, each.entry.key);
-  }
-  is_cold_ = std::exchange(lookups_, 0) > 1 && keys.fetch();
-
+  const std::vector<Waiting*> sorted = take_sorted();
   const uint64_t current = position_;
-  for (const Waiting& each : waiting_) {
+  const Waiting* collided = nullptr;
+  is_cold_ = false;
+  for (size_t next = 0, fetched = 0; next < sorted.size(); ++next) {
+    check_for_interrupts();
+    if (next == fetched) fetched += fetch_first(std::span(sorted).subspan(next));
+    const Waiting& each = *sorted[next];
     position_ = each.position;
-    write(each.entry);
+    if ((collided == nullptr || each.number < collided->number) && !try_write(each.entry)) collided = &each;
+  }
+  if (collided != nullptr) {
+    has_collided_ = true;
+    position_ = collided->position;
+    fail_unique(execution_, *collided->entry.table, *collided->entry.index, collided->entry.row);
   }
   position_ = current;
-  waiting_.clear();
   copies_.reset();
+}
+
+std::vector<EntryQueue::Waiting*> EntryQueue::take_sorted() {
+  std::vector<IndexEntries> indexes = std::exchange(waiting_, {});
+  std::ranges::sort(indexes, {}, [](const IndexEntries& each) {
+    return std::pair(!each.index->is_primary(), each.index->tree);
+  });
+  const auto precedes = [](const Waiting* left, const Waiting* right) {
+    const int order = left->entry.key.compare(right->entry.key);
+    return order != 0 ? order < 0 : left->number < right->number;
+  };
+  std::vector<Waiting*> sorted;
+  for (auto& [index, entries] : indexes) {
+    if (!std::ranges::is_sorted(entries, precedes)) std::ranges::sort(entries, precedes);
+    sorted.insert(sorted.end(), entries.begin(), entries.end());
+  }
+  return sorted;
+}
+
+// Returns how many of them that was for.
+size_t EntryQueue::fetch_first(std::span<Waiting* const> entries) {
+  KeyBatch keys(execution_.transaction());
+  size_t count = 0;
+  size_t lookups = 0;
+  for (; count < entries.size() && lookups < lookahead; ++count) {
+    const Entry& entry = entries[count]->entry;
+    if (!entry.can_conflict) continue;
+    keys.add(entry.index->tree, entry.key);
+    ++lookups;
+  }
+  is_cold_ |= lookups > 1 && keys.fetch_to_change();
+  return count;
 }
 
 // Of the row, only the index's columns stay readable. They are what an error shows.
@@ -66,20 +118,29 @@ EntryQueue::Entry EntryQueue::copy(const Entry& entry) {
 }
 
 void EntryQueue::write(const Entry& entry) {
+  if (!try_write(entry)) fail_unique(execution_, *entry.table, *entry.index, entry.row);
+}
+
+// False if its key is taken.
+bool EntryQueue::try_write(const Entry& entry) {
   Transaction& transaction = execution_.transaction();
   const auto& [table, index, key, value, row, can_conflict, layout] = entry;
-  if (row == nullptr) return or_fail(transaction.erase_derived(index->tree, key, value));
-  if (!can_conflict) return or_fail(transaction.add_derived(index->tree, key, value));
+  if (!can_conflict) {
+    or_fail(row == nullptr ? transaction.erase_derived(index->tree, key, value)
+                           : transaction.add_derived(index->tree, key, value));
+    return true;
+  }
   // Whoever has changed the other columns of the row in our way holds no lock on its entry, and may yet
   // delete it. Each further round needs another row to have taken the key during the wait.
   std::string row_key;
   std::string* const owner = index->is_primary() ? nullptr : &row_key;
   std::optional<std::string> awaited;
   while (or_fail(transaction.insert(index->tree, key, value, owner, layout)) != InsertOutcome::inserted) {
-    if (owner == nullptr || row_key == awaited) fail_unique(execution_, *table, *index, row);
+    if (owner == nullptr || row_key == awaited) return false;
     or_fail(transaction.await_writer(table->tree, row_key));
     awaited = row_key;
   }
+  return true;
 }
 
 }  // namespace spillway::sql

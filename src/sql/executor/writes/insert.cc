@@ -13,6 +13,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t tries_before_suspicion = 100;
+constexpr size_t rows_of_a_batch = 16;
 
 // Where a row may conflict with another: in the statement's table, or in the row's partition of it.
 struct ConflictSite {
@@ -152,20 +153,24 @@ Completion Insertion::run(Execution& execution, RowSink& sink) const {
     ++count;
   };
 
-  if (parts_.query) {
-    const std::unique_ptr<Rows> results = parts_.query->open(execution);
-    for (results->start(); results->next();) insert(parts_.rows.front());
-  } else {
-    for (size_t row = 0; row < parts_.rows.size(); ++row) {
-      if (parts_.on_conflict) prefetch_arbiter(execution, evaluation, row);
-      insert(parts_.rows[row]);
+  entries.fill([&] {
+    if (parts_.query) {
+      const std::unique_ptr<Rows> results = parts_.query->open(execution);
+      for (results->start(); results->next();) insert(parts_.rows.front());
+    } else {
+      for (size_t row = 0; row < parts_.rows.size(); ++row) {
+        if (parts_.on_conflict) prefetch_arbiter(execution, evaluation, row);
+        insert(parts_.rows[row]);
+      }
     }
-  }
+  });
   entries.flush();
   return {"INSERT 0", count};
 }
 
 EntryQueue::Expected Insertion::expected_entries() const {
+  if (!parts_.on_conflict && (parts_.query || parts_.rows.size() >= rows_of_a_batch))
+    return EntryQueue::Expected::many;
   if (parts_.is_hinted) return EntryQueue::Expected::fetched;
   const bool is_one = !parts_.query && parts_.rows.size() == 1 && parts_.writer.table().indexes.size() == 1;
   return is_one ? EntryQueue::Expected::one : EntryQueue::Expected::several;

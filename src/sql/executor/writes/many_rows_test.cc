@@ -29,6 +29,39 @@ TEST(SortedKeys, BatchesThatNameRowsInOppositeOrdersDoNotDeadlock) {
   });
 }
 
+TEST(SortedKeys, InsertsOfTheSameKeysInOppositeOrdersDoNotDeadlock) {
+  with_engine([](TestEngine& engine) {
+    TestSession holder(engine);
+    TestSession first(engine);
+    TestSession second(engine);
+    holder.must(accounts);
+    holder.must("BEGIN; INSERT INTO account VALUES (-2)");
+    first.start_blocked("INSERT INTO account SELECT unnest(ARRAY[-3, -2, -1])");
+    second.start_blocked("INSERT INTO account SELECT unnest(ARRAY[-1, -2, -3])");
+    holder.must("ROLLBACK");
+    EXPECT_EQ(first.finish(), "INSERT 0 3");
+    EXPECT_THAT(second.finish(), testing::HasSubstr("23505"));
+  });
+}
+
+TEST(SortedKeys, AnInsertStillFailsForItsFirstBadRow) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must(accounts);
+    sql.must("CREATE UNIQUE INDEX ON account (rank)");
+    const auto insert = [](std::string_view ids, std::string_view ranks) {
+      return fmt::format(
+          "INSERT INTO account SELECT i, 1 / i, r FROM unnest(ARRAY[{}], ARRAY[{}]) AS b (i, r)", ids, ranks);
+    };
+    EXPECT_THAT(sql(insert("-1, 9, 3", "-1, -2, -3")), testing::HasSubstr("23505"));
+    EXPECT_THAT(sql.last_error().detail, testing::HasSubstr("(id)=(9)"));
+    EXPECT_THAT(sql(insert("-1, -2, 3", "-1, -1, -3")), testing::HasSubstr("23505"));
+    EXPECT_THAT(sql.last_error().detail, testing::HasSubstr("(rank)=(-1)"));
+    EXPECT_THAT(sql(insert("9, 0", "-1, -2")), testing::HasSubstr("23505"));
+    EXPECT_THAT(sql(insert("0, 9", "-1, -2")), testing::HasSubstr("22012"));
+  });
+}
+
 TEST(SortedKeys, AJoinInTheInputGoesOnWhereItWasAfterEachSortedPart) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
