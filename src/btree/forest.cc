@@ -90,6 +90,7 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
 }
 
 std::optional<Lookup> Forest::get(pool::UncachedRow& row, Lsn position, std::string& value) {
+  row.preload_successors();
   if (!row.has_come()) return std::nullopt;
   const std::optional<pool::LeafState> leaf =
       parts_->workshop.pool.state_of(row.leaf, {row.root, row.version + 1});

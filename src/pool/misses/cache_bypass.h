@@ -34,6 +34,7 @@ class CacheBypass {
 
   // For one key, whose Arrivals has UncachedRows. False if the fetch has to go through the cache.
   bool try_fetch(PageFetch& fetch, absl::FunctionRef<FetchTag(RootId sighted_in)> make_tag);
+  void preload_for(PageId leaf) const { parts_.leeways.preload(leaf); }
   void take(const FetchAnswer& answer, UncachedRows& rows);
 
  private:

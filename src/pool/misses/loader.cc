@@ -213,6 +213,7 @@ void Loader::prefetch(std::span<PageFetch> fetches) {
     fetch.is_missing = !seen.is_resident() || seen.may_be_slice();
     if (!fetch.is_missing) continue;
     remote_.preload(entry.holder.load(std::memory_order_relaxed));
+    if (may_bypass_cache(fetch)) bypass_->preload_for(fetch.id);
     if (!seen.is_resident()) continue;
     preload(&Frame::of(*seen.page()), usual_small_frame_bytes);
     remote_.preload_home_of(fetch.id);  // The slice may have to leave.
@@ -222,14 +223,14 @@ void Loader::prefetch(std::span<PageFetch> fetches) {
       remote_.preload_further(directory_[fetch.id].holder.load(std::memory_order_relaxed));
   }
   for (PageFetch& fetch : fetches) {
-    if (fetch.is_missing && !try_to_bypass_cache(fetch)) prefetch_if_missing(fetch);
+    const auto make_tag = [&](RootId tree) { return tag_for_this_worker(tree, fetch.arrivals); };
+    if (fetch.is_missing && !(may_bypass_cache(fetch) && bypass_->try_fetch(fetch, make_tag)))
+      prefetch_if_missing(fetch);
   }
 }
 
-bool Loader::try_to_bypass_cache(PageFetch& fetch) {
-  if (fetch.arrivals == nullptr || fetch.arrivals->uncached_rows() == nullptr || bypass_ == nullptr)
-    return false;
-  return bypass_->try_fetch(fetch, [&](RootId tree) { return tag_for_this_worker(tree, fetch.arrivals); });
+bool Loader::may_bypass_cache(const PageFetch& fetch) const {
+  return fetch.arrivals != nullptr && fetch.arrivals->uncached_rows() != nullptr && bypass_ != nullptr;
 }
 
 void Loader::prefetch_if_missing(PageFetch& fetch) {

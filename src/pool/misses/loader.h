@@ -81,7 +81,7 @@ class Loader {
   bool load_freed(PageId id);
   Status await_frame(PinnedPage& pinned, io::Deadline deadline);
   Status let_the_forwarder_keep_up(io::Deadline deadline);
-  bool try_to_bypass_cache(PageFetch& fetch);
+  bool may_bypass_cache(const PageFetch& fetch) const;
   void prefetch_if_missing(PageFetch& fetch);
   void learn_and_read_ahead(PageId id, io::Instant queued_at);
   FetchTag tag_for_this_worker(RootId sighted_in, Arrivals* arrivals);

@@ -117,7 +117,12 @@ void Receiver::take_answers(std::span<const FetchAnswer> answers) {
   };
   for (const FetchAnswer& answer : answers) {
     preload_object(parts_.directory[answer.fetch.page]);
-    if (const Arrivals* const arrivals = arrivals_of(answer)) preload_object(*arrivals);
+    const Arrivals* const arrivals = arrivals_of(answer);
+    if (arrivals == nullptr) continue;
+    preload_object(*arrivals);
+    if (!FetchTag::of(answer.fetch).bypasses_cache || arrivals->uncached_rows() == nullptr) continue;
+    arrivals->uncached_rows()->preload_row_in(answer.fetch.page);
+    parts_.bypass->preload_for(answer.fetch.page);
   }
   for (const FetchAnswer& answer : answers) {
     const bool bypasses_cache = FetchTag::of(answer.fetch).bypasses_cache;

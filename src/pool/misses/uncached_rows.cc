@@ -7,11 +7,12 @@ void UncachedRows::begin_list() {
   List& list = lists_[newest_ ^= 1];
   list.slots = {};
   list.count = 0;
+  list.last = nullptr;
   list.memory.reset();
 }
 
 UncachedRow*& UncachedRows::slot_for(List& list, PageId leaf, Bytes key) {
-  for (size_t place = raw(leaf) * 0x9e3779b97f4a7c15 >> 56;; ++place) {
+  for (size_t place = first_slot_of(leaf);; ++place) {
     UncachedRow*& slot = list.slots[place % list.slots.size()];
     if (slot == nullptr || (slot->leaf == leaf && page::compare_keys(slot->key, key) == 0)) return slot;
   }
@@ -22,8 +23,10 @@ UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
   if (list.count == most_rows_of_a_list) return nullptr;
   ++list.count;
   const ChargedTo owner(account_);
-  return slot_for(list, leaf, key) =
-             new (list.memory.allocate(sizeof(UncachedRow))) UncachedRow{leaf, root, list.memory.copy(key)};
+  auto* const row =
+      new (list.memory.allocate(sizeof(UncachedRow))) UncachedRow{leaf, root, list.memory.copy(key)};
+  if (UncachedRow* const previous = std::exchange(list.last, row)) previous->next = row;
+  return slot_for(list, leaf, key) = row;
 }
 
 UncachedRow* UncachedRows::find(PageId leaf, Bytes key) {
@@ -35,6 +38,7 @@ void UncachedRows::fill(UncachedRow& row, const page::Page& slice) {
   const ChargedTo owner(account_);
   const std::optional<Bytes> value = slice.find(row.key);
   row.value = value ? std::optional(lists_[newest_].memory.copy(*value)) : std::nullopt;
+  if (value) lists_[newest_].memory.preload(2 * value->size());
   row.version = slice.lsn();
   row.leaf_free_bytes = slice.free_bytes();
 }

@@ -17,6 +17,14 @@ namespace spillway::pool {
 
 struct UncachedRow {
   bool has_come() const { return version != no_lsn; }
+  // Rows are mostly read in the order in which they were asked for.
+  void preload_successors() const {
+    if (next == nullptr) return;
+    if (next->value) preload(next->value->data(), next->value->size());
+    preload(next->next, usual_bytes);
+  }
+
+  static constexpr size_t usual_bytes = 2 * cache_line_bytes;  // With its key, which follows it.
 
   PageId leaf;
   RootId root;
@@ -24,6 +32,7 @@ struct UncachedRow {
   Lsn version = no_lsn;
   std::optional<Bytes> value = {};
   size_t leaf_free_bytes = 0;
+  const UncachedRow* next = nullptr;
   bool is_counted = false;  // In PageReads.
 };
 
@@ -36,6 +45,9 @@ class UncachedRows {
   // Null if the list is full.
   UncachedRow* add(PageId leaf, RootId root, Bytes key);
   UncachedRow* find(PageId leaf, Bytes key);
+  void preload_row_in(PageId leaf) const {
+    preload(lists_[newest_].slots[first_slot_of(leaf)], UncachedRow::usual_bytes);
+  }
   void fill(UncachedRow& row, const page::Page& slice);
 
  private:
@@ -43,9 +55,13 @@ class UncachedRows {
   struct List {
     std::array<UncachedRow*, 2 * most_rows_of_a_list> slots{};
     size_t count = 0;
+    UncachedRow* last = nullptr;
     BumpAllocator memory{16 * KiB};
   };
 
+  static size_t first_slot_of(PageId leaf) {
+    return (raw(leaf) * 0x9e3779b97f4a7c15 >> 56) % (2 * most_rows_of_a_list);
+  }
   static UncachedRow*& slot_for(List& list, PageId leaf, Bytes key);
 
   // The rows are added and filled by other tasks.
