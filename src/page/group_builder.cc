@@ -25,10 +25,16 @@ void append_fields(std::string& to, const auto&... fields) {
   ((out = put_field(out, fields)), ...);
 }
 
-// Both compare a word at a time, since an update usually leaves hundreds of bytes as they were.
+constexpr size_t stride_bytes = 32;
+
+bool are_strides_equal(const char* a, const char* b) { return std::memcmp(a, b, stride_bytes) == 0; }
+
+// Both compare many bytes at a time, since an update usually leaves hundreds of bytes as they were.
 size_t common_prefix_size(Bytes a, Bytes b) {
   const size_t limit = std::min(a.size(), b.size());
   size_t size = 0;
+  while (size + stride_bytes <= limit && are_strides_equal(a.data() + size, b.data() + size))
+    size += stride_bytes;
   while (size + 8 <= limit && load<uint64_t>(a.data() + size) == load<uint64_t>(b.data() + size)) size += 8;
   while (size < limit && a[size] == b[size]) ++size;
   return size;
@@ -39,6 +45,9 @@ size_t common_suffix_size(Bytes a, Bytes b) {
   const char* const a_end = a.data() + a.size();
   const char* const b_end = b.data() + b.size();
   size_t size = 0;
+  while (size + stride_bytes <= limit &&
+         are_strides_equal(a_end - size - stride_bytes, b_end - size - stride_bytes))
+    size += stride_bytes;
   while (size + 8 <= limit && load<uint64_t>(a_end - size - 8) == load<uint64_t>(b_end - size - 8)) size += 8;
   while (size < limit && *(a_end - size - 1) == *(b_end - size - 1)) ++size;
   return size;

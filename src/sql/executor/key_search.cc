@@ -155,10 +155,11 @@ void KeyRanges::compute_prefixes(std::span<const KeyPart> parts, EvaluationConte
 }
 
 void KeyRanges::sort_prefixes() {
-  std::ranges::sort(prefixes_, [](const std::string& left, const std::string& right) {
+  const auto precedes = [](const std::string& left, const std::string& right) {
     check_for_interrupts();
     return left < right;
-  });
+  };
+  if (!std::ranges::is_sorted(prefixes_, precedes)) std::ranges::sort(prefixes_, precedes);
   prefixes_.erase(std::unique(prefixes_.begin(), prefixes_.end()), prefixes_.end());
 }
 

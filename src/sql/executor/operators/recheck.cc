@@ -54,7 +54,7 @@ bool ScannedVersions::differ_for(const Expression& expression, const Value* fram
 }
 
 bool ScannedVersions::reads_changed_ctid(const Expression& expression) const {
-  return reads_column(expression, [&](Slot slot) { return std::ranges::count(changed_keys_, slot) > 0; });
+  return reads_column(expression, [&](Slot slot) { return is_changed_ctid(slot); });
 }
 
 Recheck::Recheck(const Expression* condition, std::vector<const Expression*> lateral_inputs)
@@ -64,7 +64,13 @@ Recheck::Recheck(const Expression* condition, std::vector<const Expression*> lat
 
 void Recheck::add(const Expression& condition) {
   if (condition.kind != ExpressionKind::logical_and) {
-    return conjuncts_.push_back({&condition, semi_join_in(condition)});
+    std::vector<Slot> columns;
+    sql::visit(condition, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column && std::ranges::count(columns, node.index) == 0)
+        columns.push_back(node.index);
+      return true;
+    });
+    return conjuncts_.push_back({&condition, semi_join_in(condition), std::move(columns)});
   }
   for (const Expression* part : condition.arguments) add(*part);
 }
@@ -78,8 +84,8 @@ bool Recheck::passes(Evaluation& evaluation, const ScannedVersions& scanned) con
                 "a column that a LATERAL item or an outer join has read was changed"));  // RK2.
   }
   const char* doubt = nullptr;
-  for (const auto& [condition, semi_join] : conjuncts_) {
-    if (scanned.reads_changed_ctid(*condition)) {  // RK3.
+  for (const auto& [condition, semi_join, columns] : conjuncts_) {
+    if (std::ranges::any_of(columns, [&](Slot slot) { return scanned.is_changed_ctid(slot); })) {  // RK3.
       if (seeks_old_version(*condition, scanned)) return false;
       doubt = "a row whose ctid the condition reads was changed";
     } else if (semi_join == nullptr || !has_changed(semi_join)) {

@@ -14,6 +14,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -35,6 +36,7 @@ class ScannedVersions {
 
   // Whether the expression reads a kept column that has another value in the frame.
   bool differ_for(const Expression& expression, const Value* frame) const;
+  bool is_changed_ctid(Slot slot) const { return std::ranges::count(changed_keys_, slot) > 0; }
   bool reads_changed_ctid(const Expression& expression) const;
 
  private:
@@ -54,6 +56,7 @@ class Recheck {
   struct Conjunct {
     const Expression* condition;
     const Expression* semi_join;  // The condition itself, what it negates, or null.
+    std::vector<Slot> columns;  // That it reads. It may hold a long list, and is judged under the row's lock.
   };
 
   void add(const Expression& condition);
