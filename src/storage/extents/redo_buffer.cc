@@ -33,9 +33,12 @@ void RedoBuffer::add(Slot slot, const page::Record& record, Lsn version) {
             .size = static_cast<uint32_t>(prefix.bytes().size() + record.payload.size()),
             .replaces_page = replaces_page};
   if (!chains_.empty()) extend(chains_[slot], link, stream_bytes_);
-  append(bytes_of(link));
-  append(prefix.bytes());
-  append(record.payload);
+  if (const size_t bytes = sizeof link + link.size; bytes <= room_in_chunk()) [[likely]] {
+    end_ = copy_bytes(copy_bytes(copy_bytes(end_, bytes_of(link)), prefix.bytes()), record.payload);
+    stream_bytes_ += bytes;
+  } else {
+    for (const Bytes part : {bytes_of(link), prefix.bytes(), record.payload}) append(part);
+  }
   if (stream_bytes_ > stream_bytes_per_index_byte * sizeof(Chain) * layout_.extent_pages) build_index();
 }
 
@@ -207,6 +210,7 @@ void RedoBuffer::append(Bytes bytes) {
   while (!bytes.empty()) {
     if (room_in_chunk() == 0) {
       end_ = chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>())->data();
+      preload(end_, 4 * cache_line_bytes);  // The flusher, on another core, has read it last.
       count(chunk_bytes + sizeof chunks_.back());
     }
     const Bytes part = bytes.substr(0, room_in_chunk());

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "base/preload.h"
 #include "io/tasks/clock.h"
 #include "storage/extents/page_history.h"
 #include "storage/placement/layout.h"
@@ -48,8 +49,7 @@ class RedoBuffer {
   }
   void prefetch_end(Slot slot) const {
     if (!chains_.empty()) __builtin_prefetch(&chains_[slot]);
-    if (room_in_chunk() > 0) __builtin_prefetch(end_);
-    if (room_in_chunk() > cache_line_bytes) __builtin_prefetch(end_ + cache_line_bytes);
+    preload(end_, std::min(room_in_chunk(), 3 * cache_line_bytes));
   }
   // These two know nothing while there is no index.
   size_t chain_bytes(Slot slot) const { return chains_.empty() ? 0 : chains_[slot].bytes; }
