@@ -52,8 +52,8 @@ def test_left_joins_that_hash_their_left_side_or_a_whole_right_side(twins):
         for on in ["l.k = r.k", "l.id = r.k AND l.n > 99 AND r.word <> 'w1'", "l.k = r.n WHERE r.id IS NULL"]:
             check(twins, "Hash Right Join", f"SELECT {TOTALS}, count(r) FROM s l LEFT JOIN t r ON {on}")
         for join in ["JOIN", "LEFT JOIN", "RIGHT JOIN"]:
-            check(twins, "Hash Left Join", f"SELECT {TOTALS}, count(x.id) FROM t l "
-                                           f"LEFT JOIN (s r {join} s x ON x.id = r.k) ON coalesce(r.id, 7) + x.id = l.k")
+            check(twins, "Hash Cond: ((", f"SELECT {TOTALS}, count(x.id) FROM t l "
+                                          f"LEFT JOIN (s r {join} s x ON x.id = r.k) ON coalesce(r.id, 7) + x.id = l.k")
 
 
 @pytest.mark.slow

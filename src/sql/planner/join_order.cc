@@ -179,7 +179,7 @@ class JoinSearch {
     offer(join(prefix, hashed, each, approach.finds_one_row));
   }
 
-  // For what a HashLookup cannot do: a table that is too large for it, or a left join that is best not hashed
+  // For a table that is too large for a HashLookup, or a left join that is best not hashed
   // relation by relation. With few outer rows, a wrong estimate of them would make it a cliff.
   std::optional<Prefix> join_in_bulk(const Prefix& prefix, const JoinPart& part) {
     constexpr double fewest_outer_rows = 5000;
@@ -198,8 +198,8 @@ class JoinSearch {
       std::tie(bulk->right, alone) = right_side_alone(part, bulk->tests.on_input);
       matches = estimate_right_side(step, /*starts_once=*/false).rows;
       bulk->hashes_outer_rows = 2 * starts < alone.rows;
-      if (!bulk->hashes_outer_rows && alone.rows <= most_hashed_rows && part.right->parts.size() == 1)
-        return std::nullopt;
+      bulk->is_lookup = !bulk->hashes_outer_rows && alone.rows <= most_hashed_rows;
+      if (bulk->is_lookup && part.right->parts.size() == 1) return std::nullopt;
     } else {
       const Approach& approach = approach_to(part, prefix.joined);
       if (approach.hashed_rows <= most_hashed_rows) return std::nullopt;

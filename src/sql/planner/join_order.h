@@ -56,6 +56,7 @@ struct BulkJoin {
   std::shared_ptr<const JoinGraph> right =
       {};                          // Of a left join, with only the conditions that name nothing else.
   bool hashes_outer_rows = false;  // Only for a left join, whose sides cannot change places otherwise.
+  bool is_lookup = false;          // The right side fits into a HashLookup, which helpers can share.
 };
 
 // For a semi join that leads under a LIMIT: the order in which it can drop duplicates as they come.

@@ -35,7 +35,7 @@ class JoinBuilder {
     RelationSet members = 0;
     for (const JoinStep& step : *steps) {
       const JoinPart& part = *step.part;
-      if (step.bulk) {
+      if (step.bulk && !step.bulk->is_lookup) {
         join_in_bulk(joined, std::exchange(members, members | part.members), graph, step);
         continue;
       }
@@ -45,7 +45,8 @@ class JoinBuilder {
       const RowRequest of_part = request_for(step, members, part.right ? Expressions() : tests, request);
       const std::optional<Hashing> hashing =
           part.right ? std::nullopt : choose_hashing(step, of_part, inner_starts.is_once, from_, planner_);
-      Joined inner = part.right                     ? build(*part.right, of_part, inner_starts)
+      Joined inner = step.bulk                      ? hash_right_side(step, inner_starts)
+                     : part.right                   ? build(*part.right, of_part, inner_starts)
                      : (part.needs & ~members) != 0 ? read_distinct(step, of_part)
                      : !hashing                     ? look_up(*part.relation, of_part, inner_starts.is_once)
                                                     : read_through_hash(step, of_part, *hashing);
@@ -99,7 +100,7 @@ class JoinBuilder {
   [[gnu::noinline]] void join_in_bulk(Joined& outer, RelationSet outer_members, const JoinGraph& graph,
                                       const JoinStep& step) {
     const JoinPart& part = *step.part;
-    const auto& [tests, right, hashes_outer_rows] = *step.bulk;
+    const auto& [tests, right, hashes_outer_rows, is_lookup] = *step.bulk;
     auto join = std::make_unique<HashJoin>();
     join->left = {std::move(outer.root), from_.used_slots(outer_members)};
     join->right = {
@@ -128,13 +129,26 @@ class JoinBuilder {
   [[gnu::noinline]] Joined read_through_hash(const JoinStep& step, const RowRequest& request,
                                              Hashing hashing) {
     const Relation& relation = *step.part->relation;
+    const HashedTests tests(*step.part, request.conditions, from_, hashing.lasts_for_statement);
+    OperatorPointer input = look_up(relation, {tests.on_input}, /*starts_once=*/true).root;
+    return hash_lookup(*step.part, tests, hashing, std::move(input),
+                       hashing.lookups_before ? look_up(relation, request, /*starts_once=*/false) : Joined());
+  }
+
+  [[gnu::noinline]] Joined hash_right_side(const JoinStep& step, Starts starts) {
+    OperatorPointer input = build(*step.bulk->right, {}, {}).root;
+    return hash_lookup(*step.part, step.bulk->tests, {.lasts_for_statement = false, .lookups_before = 0},
+                       std::move(input), {build(*step.part->right, {}, starts).root});
+  }
+
+  Joined hash_lookup(const JoinPart& part, const HashedTests& tests, Hashing hashing, OperatorPointer input,
+                     Joined fallback) {
     auto lookup = std::make_unique<HashLookup>();
     lookup->lasts_for_statement = hashing.lasts_for_statement;
-    const HashedTests tests(*step.part, request.conditions, from_, lookup->lasts_for_statement);
-    lookup->input = look_up(relation, {tests.on_input}, /*starts_once=*/true).root;
+    lookup->input = std::move(input);
     lookup->filter = planner_.all_of(tests.on_matches);
-    lookup->keeps_duplicates = step.part->kind == JoinKind::inner || !tests.on_matches.empty();
-    if (lookup->keeps_duplicates) lookup->slots = from_.used_slots(step.part->members);
+    lookup->keeps_duplicates = part.kind <= JoinKind::left || !tests.on_matches.empty();
+    if (lookup->keeps_duplicates) lookup->slots = from_.used_slots(part.members);
     Conditions hashed;
     for (const auto& [test, side] : tests.equalities) {
       const KeyField field{.type = test->argument(side).type, .nullable = false};
@@ -147,7 +161,6 @@ class JoinBuilder {
 
     Joined rows;
     if (hashing.lookups_before) {
-      Joined fallback = look_up(relation, request, /*starts_once=*/false);
       lookup->fallback = HashLookup::Fallback{std::move(fallback.root),
                                               static_cast<uint64_t>(std::min(*hashing.lookups_before, 1e18))};
       rows = {.has_one_row = fallback.has_one_row, .entries = std::move(fallback.entries)};
