@@ -54,8 +54,9 @@ ATTACKS = {
                                    "FROM generate_series(1, 9000)")),
     "parse trees": (16, lambda: query(f"SELECT 1 IN ({listed('1', 200_000)})")),
     "many statements": (30, lambda: query("END;" * 500_000)),
-    "hash tables": (16, lambda: query("SELECT count(*) FROM generate_series(1, 100000000) m "
-                                      "JOIN generate_series(1, 100000000) n ON m::text = n::text")),
+    # The subqueries hide the sizes, for which the planner would choose a join that spills.
+    "hash tables": (16, lambda: query("SELECT count(*) FROM generate_series(1, (SELECT 100000000)) m "
+                                      "JOIN generate_series(1, (SELECT 100000000)) n ON m::text = n::text")),
     "large values": (30, lambda: query("SELECT " + listed("length(upper(repeat('x', 30000000 + n)))", 9) + " FROM generate_series(1, 1) n")),
     "wide results": (30, lambda: query(f"SELECT {listed('body', 1000)} FROM document")),
     "wide sort keys": (30, lambda: query(f"SELECT 1 FROM {listed('document d{}', 24)} ORDER BY {listed('d{}.body', 24)}")),
@@ -150,10 +151,14 @@ def test_only_the_greedy_user_is_refused(bank, name):
     eventually(lambda: bank.metrics(primary["name"])["spillway_memory_budget_used_bytes"] < 24 * MIB)
 
 
-def test_groupings_that_together_exceed_the_memory_spill_and_are_answered(bank):
+@pytest.mark.parametrize("text", [
+    "SELECT count(DISTINCT repeat('x', 200) || n) FROM generate_series(1, 200000) n",
+    "SELECT count(*) FROM generate_series(1, 200000) m FULL JOIN generate_series(1, 200000) n "
+    "ON repeat('x', 400) || m = repeat('x', 400) || n"], ids=["distinct", "join"])
+def test_groupings_that_together_exceed_the_memory_spill_and_are_answered(bank, text):
     def count_distinct(_):
         with psycopg.connect(dsn_of(bank, "analyst")) as connection:
-            return connection.execute("SELECT count(DISTINCT repeat('x', 200) || n) FROM generate_series(1, 200000) n").fetchone()
+            return connection.execute(text).fetchone()
 
     pid = bank.primary()["pid"]
     Path(f"/proc/{pid}/clear_refs").write_text("5")
