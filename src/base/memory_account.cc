@@ -139,9 +139,10 @@ void MemoryAccount::unwatch_block(uintptr_t address, size_t bytes) {
   watched_change_bytes_ -= with_rounding(bytes);
 }
 
-bool MemoryAccount::holds_much() const {
-  return used_bytes() > much_for_a_connection_bytes ||
-         (user_->rank_ == MemoryRank::reader && user_->used_bytes() > much_for_a_reader_bytes);
+bool MemoryAccount::holds_much(size_t lasting_bytes) const {
+  const size_t of_reader = user_->rank_ == MemoryRank::reader ? user_->used_bytes() : 0;
+  if (of_reader > much_for_a_reader_bytes / 2) lasting_bytes = 0;  // A reader may leave only so much behind.
+  return used_bytes() > lasting_bytes + much_for_a_connection_bytes || of_reader > much_for_a_reader_bytes;
 }
 
 // Thousands of connections could otherwise fill new pages with their grace, keep one block in each, and begin

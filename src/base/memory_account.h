@@ -89,8 +89,9 @@ class alignas(cache_line_bytes) MemoryAccount {
   // For an allocator, about a block that is charged here (MA5).
   void watch_block(uintptr_t address, size_t bytes);
   void unwatch_block(uintptr_t address, size_t bytes);  // Before the credit.
-  // Whether what it allocates now is likely to lie among many other blocks of its own.
-  bool holds_much() const;
+  // Whether what it allocates now is likely to lie among many other blocks of its own, beside so many bytes
+  // that will outlive it anyway.
+  bool holds_much(size_t lasting_bytes = 0) const;
 
   size_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   bool has_room(size_t bytes, MemoryNeed need) const;

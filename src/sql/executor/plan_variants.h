@@ -45,6 +45,11 @@ struct Assumption {
 class PlanVariants;
 
 struct VariantBudget {
+  size_t used_bytes() {
+    const std::lock_guard held(mutex);
+    return bytes;
+  }
+
   std::mutex mutex;  // It is taken before that of a PlanVariants.
   std::list<PlanVariants*> holders;
   size_t bytes = 0;

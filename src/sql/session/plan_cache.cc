@@ -14,9 +14,11 @@ constexpr io::Duration time_between_checks = std::chrono::milliseconds(10);
 
 // The plans of a client that holds much memory lie between its other blocks. When it has gone, each keeps
 // whole pages of the heap, which count against everybody's share for as long as the plan is cached.
-bool is_scattered() {
-  const MemoryAccount* account = MemoryContext::current().account;
-  return account != nullptr && account->holds_much();
+bool is_scattered(const MemoryAccount* account, size_t cached_bytes, size_t variant_bytes) {
+  constexpr size_t most_variant_bytes_per_plan_byte = 8;  // It is not known who has made the variants.
+  return account != nullptr &&
+         account->holds_much(cached_bytes +
+                             std::min(variant_bytes, most_variant_bytes_per_plan_byte * cached_bytes));
 }
 
 }  // namespace
@@ -50,9 +52,9 @@ std::shared_ptr<const Plan> PlanCache::Planning::await_other() {
   return outcome_->plan;
 }
 
-void PlanCache::Planning::share(const std::shared_ptr<const Plan>& plan) {
+bool PlanCache::Planning::share(const std::shared_ptr<const Plan>& plan, size_t variant_bytes) {
   if (is_first_) outcome_->plan = plan;
-  cache_.add(std::get<std::string>(key_), plan);
+  return cache_.add(std::get<std::string>(key_), plan, variant_bytes);
 }
 
 std::shared_ptr<const Plan> PlanCache::find(const SearchPath& path, std::string_view key) const {
@@ -63,21 +65,27 @@ std::shared_ptr<const Plan> PlanCache::find(const SearchPath& path, std::string_
   return found == of_path->second.end() ? nullptr : found->second;
 }
 
-void PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan) {
+bool PlanCache::add(std::string_view key, std::shared_ptr<const Plan> plan, size_t variant_bytes) {
   Plans dropped;  // Destroyed after the lock has been released.
   const std::lock_guard held(mutex_);
   const SchemaVersion version = plan->schema->version();
-  if (version < version_) return;
+  if (version < version_) return true;
   if (version > version_ || bytes_ > max_bytes) {
     dropped.swap(plans_);
     bytes_ = 0;
+    bytes_by_maker_.clear();
     scattered_plans_ = 0;
     version_ = version;
   }
-  if (is_scattered() && ++scattered_plans_ > max_scattered_plans) return;
+  const MemoryAccount* maker = MemoryContext::current().account;
+  size_t& bytes_of_maker = bytes_by_maker_[maker];
+  if (is_scattered(maker, bytes_of_maker, variant_bytes) && ++scattered_plans_ > max_scattered_plans)
+    return false;
+  bytes_of_maker += plan->bytes;
   bytes_ += plan->bytes;
   auto& of_path = plans_[plan->search_path];
   of_path[std::string(key)] = std::move(plan);
+  return true;
 }
 
 }  // namespace spillway::sql

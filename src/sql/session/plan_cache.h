@@ -5,6 +5,8 @@
 //   C3. Sessions that miss the same statement at once make one plan between them. After DDL all of them do,
 //   and
 //       a plan for hundreds of partitions is too large and too slow for each to make its own.
+//   C4. It takes only a few plans from connections that hold much memory. The plans that it has from one, and
+//       their variants, are still charged to that connection, but do not count here.
 #pragma once
 
 #include <map>
@@ -14,6 +16,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "base/memory_account.h"
 #include "base/units.h"
 #include "io/tasks/sync.h"
 #include "sql/executor/plan.h"
@@ -36,7 +39,8 @@ class PlanCache {
 
     // The plan of a session that came earlier. Null if there is none, or if it has none to share.
     std::shared_ptr<const Plan> await_other();
-    void share(const std::shared_ptr<const Plan>& plan);
+    // False if the cache has declined it (C4). `variant_bytes` are those of all plans' variants.
+    bool share(const std::shared_ptr<const Plan>& plan, size_t variant_bytes);
 
    private:
     friend class PlanCache;
@@ -60,13 +64,14 @@ class PlanCache {
   // plans.
   using Plans = std::map<SearchPath, HashMap<std::string, std::shared_ptr<const Plan>>>;
 
-  void add(std::string_view key, std::shared_ptr<const Plan> plan);
+  bool add(std::string_view key, std::shared_ptr<const Plan> plan, size_t variant_bytes);
 
   mutable std::mutex mutex_;
   std::map<Planning::Key, std::shared_ptr<Planning::Outcome>> under_way_;
   SchemaVersion version_{};
   Plans plans_;
   size_t bytes_ = 0;
+  HashMap<const MemoryAccount*, size_t> bytes_by_maker_;
   size_t scattered_plans_ = 0;
 };
 

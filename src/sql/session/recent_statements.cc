@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/memory_account.h"
+#include "sql/executor/workspace.h"
 #include "sql/session/plan_cache.h"
 #include "sql/statements/statements.h"
 
@@ -147,7 +148,8 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!planning) return remember(key, newest_);
-  planning->share(plan);
+  // If it is declined, that may be for the plans that we still hold although the cache has dropped them.
+  if (!planning->share(plan, session_.workspace.variant_budget()->used_bytes())) recent_.clear();
   return newest_;
 }
 

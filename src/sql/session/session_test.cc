@@ -1,3 +1,4 @@
+#include "base/memory_account.h"
 #include "sql/testing/test_engine.h"
 
 namespace spillway::sql {
@@ -261,6 +262,17 @@ TEST(PlanCache, APreparedStatementNeverGivesOneColumnUnderTheNameOfAnother) {
     EXPECT_EQ(sql.call(all), "0A000");
     EXPECT_EQ(sql.call(returning), "0A000");
     EXPECT_EQ(sql.call(named), "999");
+  });
+}
+
+TEST(PlanCache, TakesHundredsOfPlansFromOneConnection) {
+  with_numbers([](TestSession& sql, TestSession& other) {
+    const auto account = MemoryAccount::open(std::make_shared<UserMemory>(MemoryRank::writer));
+    const ChargedTo connection(account.get());
+    for (int i = 0; i < 600; ++i)
+      sql.must(fmt::format("SELECT a.n AS n{} FROM t a, t b WHERE a.n = -b.n", i));
+    ASSERT_TRUE(account->holds_much());
+    EXPECT_EQ(&sql.prepare("SELECT -n FROM t")->plan(), &other.prepare("SELECT -n FROM t")->plan());
   });
 }
 
