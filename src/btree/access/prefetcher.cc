@@ -103,13 +103,16 @@ void Prefetcher::fetch_in_step(Wishes& wishes) {
   PageId whole_leaf = no_hint;
   for (size_t i = 0; i < wishes.size(); ++i) {
     const auto& [root, key, found, inner_nodes_read] = descents[i];
-    const bool is_alone = i + most_slices_of_a_leaf >= wishes.size() ||
-                          descents[i + most_slices_of_a_leaf].found.page != found.page ||
-                          wishes[i + most_slices_of_a_leaf].request != wishes[i].request;
-    if (!is_alone) whole_leaf = found.page;
-    fetches.push_back(
-        {found.page, found.is_leaf && found.page != whole_leaf ? pool::Need::key(key) : pool::Need::whole(),
-         found.is_leaf ? pool::Sighting{root, as_of} : pool::Sighting{}, wishes[i].request->arrivals});
+    const Request* const request = wishes[i].request;
+    if (const size_t further = i + most_slices_of_a_leaf;
+        further < wishes.size() && wishes[further].request == request &&
+        descents[further].found.page == found.page && request->arrivals != nullptr &&
+        request->arrivals->uncached_rows() != nullptr) {
+      whole_leaf = found.page;
+    }
+    fetches.push_back({found.page,
+                       found.is_leaf && found.page != whole_leaf ? pool::Need::key(key) : pool::Need::whole(),
+                       found.is_leaf ? pool::Sighting{root, as_of} : pool::Sighting{}, request->arrivals});
     wishes[i].wanted->leaf = found.is_leaf ? found.page : no_hint;
     wishes[i].request->inner_nodes_read += inner_nodes_read;
   }
