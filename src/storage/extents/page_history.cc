@@ -18,6 +18,17 @@ Status apply_leniently(const page::Record& record, page::Page& page) {
   return {};
 }
 
+// Nothing if the redo is malformed, or would be much shorter if it were written anew.
+std::optional<Fragment> as_it_stands(PageId page, Bytes redo) {
+  constexpr size_t bytes_for_a_needless_anchor = 256;
+  FragmentReader records(page, redo);
+  Lsn version = no_lsn;
+  while (const std::optional<page::Record> record = records.next()) version = record->lsn;
+  if (!records.ok() || version == no_lsn || records.anchors() > 1 + redo.size() / bytes_for_a_needless_anchor)
+    return std::nullopt;
+  return Fragment{FragmentKind::redo, redo, version};
+}
+
 }  // namespace
 
 void PageHistory::start(PageId page) {
@@ -70,6 +81,8 @@ Status PageHistory::apply_redo(Apply apply, Bytes body, Lsn limit, page::Page& p
 
 Result<Fragment> PageHistory::condense(page::Page& scratch, std::string& out) const {
   if (is_complete()) return to_image(scratch, out);
+  if (const auto fragment = parts_.size() == 1 ? as_it_stands(page_, bodies_) : std::nullopt)
+    return *fragment;
   out.clear();
   // Each fragment says which version it goes on from. Written anew, only the first needs to.
   std::optional<Lsn> version;

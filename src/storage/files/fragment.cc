@@ -27,6 +27,7 @@ std::optional<page::Record> FragmentReader::next() {
     const uint64_t number = get_varint(in_);
     if (tag == anchor) {
       version_ = Lsn{number};
+      ++anchors_;
       continue;
     }
     const page::Record record{.page = page_,

@@ -49,11 +49,14 @@ class FragmentReader {
   std::optional<page::Record> next();
   // Once next() has returned nothing: whether that was the end.
   bool ok() const { return in_.ok(); }
+  // How often the fragment has said so far which version it goes on from.
+  size_t anchors() const { return anchors_; }
 
  private:
   PageId page_;
   Decoder in_;
   Lsn version_ = no_lsn;
+  size_t anchors_ = 0;
 };
 
 }  // namespace spillway::storage
