@@ -110,7 +110,7 @@ def test_buckets_periods_and_their_kin(twins, seed):
 
     forms = [
         "width_bucket({numeric}, -{small}, {small}, {int})", "width_bucket({numeric}, {small}, {small}, {int})",
-        "width_bucket({float8}, {float8}, {small}, {small})", "width_bucket({int}, {array})",
+        "width_bucket({float8}, {int}, {small}, {small})", "width_bucket({int}, {array})",
         "date_bin({stride}, {timestamp}, {timestamp})", "date_bin({stride}, {timestamptz}, {timestamptz})",
         "({timestamp}, {timestamp}) OVERLAPS ({timestamp}, {interval})", "({time}, {time}) OVERLAPS ({time}, {time})",
         "({timestamptz}, {interval}) OVERLAPS ({timestamp}::date, {timestamptz})",
