@@ -70,6 +70,48 @@ The first audit in a snapshot of 20 s took 104 s. A tmpfs refuses `RWF_NOWAIT`, 
 History that has left the kernel's cache takes the slow way too, and a real disk was not measured. Half of the time that remains goes to the few leaves of the hottest merchants,
 since each leaf's chain of edits must be walked in order.
 
+### Hot leaves
+
+On the standard rig the merchants then took 14 s, in a snapshot with 20 s of payments. That grows with the snapshot's age, and the table is too small for helpers.
+
+| Option | Verdict |
+|---|---|
+| Helpers for a small table with much history | The hottest leaf's chain is still walked by one task, and still grows |
+| A commit copies a leaf before its first change after a snapshot | Commits would pay, and most have only a slice of the leaf, or none |
+| Page images in the log at intervals, as for SQL Server's queries of the past | Everybody pays for the log, and a chain leads only backwards, so it needs an index too |
+| Sort the saved history by page, and merge its edits as in an LSM tree | It would serve cold leaves too, but needs an index on disk for 100 million pages |
+| **A background task copies hot leaves once, when a snapshot has grown old** | Built. The others were rejected on paper |
+
+A snapshot is old after a sixteenth of the tail, which is a third of a second at 120,000 transactions a second. A leaf is hot after 64 records. So a reader undoes about that much,
+however late it comes. Beside a snapshot that was held for 30 s, the task took 0.4% of the primary's CPU time.
+
+The leaves of wallets and payments are not hot, and their cost is the read of each record. A record has about 50 bytes, and we copied and checked the 4 KiB around it.
+These are seconds of the primary's CPU time at scale 2048, in a tmpfs on a busy machine, as medians of three. The snapshot had 240,000 payments behind it, or ten for each leaf of wallets.
+
+| | Wallets | Payments | Merchants |
+|---|---|---|---|
+| A new snapshot | 0.27 | 0.41 | 0.001 |
+| Before | 1.15 | 1.63 | 0.53 |
+| Images, and no latch or count of references that all workers share | 1.19 | 1.60 | 0.06 |
+| Also a checksum for each 512 bytes, and inserts and patches undone in place | 0.79 | 1.04 | 0.05 |
+
+The shared latches thus cost nothing that three workers could show. What remains is 2.3 us for a record, most of it the system call and the kernel's search for the file's page.
+Mapping the file would spare that, but a worker would then wait for the disk at any fault.
+
+A small rig overstates this part. 16 GiB of payments leave under two records on a leaf of the full ledger, and 20 s leave ten on one of the standard rig.
+
+We first thought that a reader's snapshot vouches for an image's tree. But a reader also looks into overlays that are younger than its snapshot, and their roots may have had another use.
+So it compares generations. We also first copied a leaf only if the edited key had no image, which missed the keys that a hot leaf gains by a merge.
+
+Few simulated snapshots live long enough. So we ran 200 seeds once with every leaf hot and every snapshot old. They read 43,000 images, and none failed.
+
+Asking whether a row has *changed* since a snapshot, as a REPEATABLE READ writer does, still walks each leaf's whole history once.
+
+### The payments' p99 of 1.1 s
+
+That was one figure for a run that began with 512 logins, right after 16 GiB of bulk updates, and ended after the history's file had been freed. `bench/main_job/audit` now gives each phase its own.
+On 12 cores in a tmpfs, with 3 GiB of history and 30,000 transactions a second, the worst second's p99 was 7.0 ms before the audit, 5.1 ms during it and 3.2 ms after it.
+
 ## `verify-rows`
 
 It looked up each row and each entry on the other side. It now compares sums of hashes, from one parallel pass over each tree. For 36 million rows and one index

@@ -31,6 +31,43 @@ The last row is mostly the machine's other load, since single pairs lay between 
 It does not. The feed still more than doubles a payment's log, so storage takes a quarter more CPU time and the standby a half more, and on one machine they and the consumer
 compete with the primary. The sender also takes all its time from one worker, which serves links for the others. Only decoding the log on another node could avoid these.
 
+### A second attempt
+
+We switched the publication on and off every half second, under three saturated workers on 12 cores of a busy machine, with the files in a tmpfs.
+
+| | Rate, as the median of 36 to 45 pairs |
+|---|---|
+| Published for TRUNCATE alone, so that nothing is stored | 100% |
+| Stored, with no consumer | 92% |
+| Stored and sent, before the changes below | 91% |
+| Stored and sent, after them | 90% |
+
+So most of the loss comes from storing. A commit's log grows from 273 to 488 bytes, the stores' CPU time for it from 14 to 18 us, and `pg_recvlogical` takes 2.6 us.
+
+Publishing had turned patches into full updates, each field was a call into the library, the sender looked each table up three times for a change, and an append searched its whole leaf.
+Mending those cut the feed's own functions from 2.9 to 1.7 us of a commit's 41 to 44. We did not measure them one by one. The feed had also been missing from the compiler's profile.
+
+Again the rate did not follow. Functions that have nothing to do with the feed take 8 to 17% longer beside it, on all workers and with batches of the same size.
+Those that wait for memory slow down, and those that compute do not. We take the cause to be the caches that all nodes of one machine share, but have not shown it.
+
+Three further steps were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Varints in the headers, and short numbers for descriptions | It saves 45 of the 215 bytes, for a new format |
+| Keep the feed's pages from the memory nodes | The list of withheld pages is made for a few, and every backlog would come from storage |
+| Carry the changes in the group's preamble, and store only a backlog | It spares the fourth leaf, but not the log, the capture or the sender. A new primary would have to recover unsent changes from the keepers' log |
+
+### Catching up
+
+A batch takes a leaf or two from each worker's range, which is too little for a cursor to read ahead. The sender now starts the fetches of three batches in all ranges at once.
+These are commits a second from a backlog of 500,000, with 28 workers and a cache of 32 MiB. Payments add 96,000.
+
+| The backlog is | Before | After |
+|---|---|---|
+| On memory nodes | 216,000 | 345,000 |
+| In slow storage | 120,000 | 309,000 |
+
 ## How it was checked
 
 In the simulation a consumer copies the wallets in a slot's snapshot, and follows the slot through all faults. The planted bug, a new primary that gives out positions again, was found at seed 5.

@@ -66,8 +66,8 @@ queries of the same transaction had filled part of the cache.
 | UPDATE of 5,000 rows; 60 updates of the rows between them | 14 ms | 2,603 ms | 146 ms |
 | INSERT of 5,000 rows; 200,000 keys through a queue | 14 ms | over 10,000 ms | 32 ms |
 
-What remains is one walk over the edits that a leaf has had since the snapshot. A small table with a long history is
-therefore still a hundred times slower to scan than with a new snapshot.
+What remained was one walk over the edits that a leaf has had since the snapshot. A small table with a long history was
+therefore still a hundred times slower to scan than with a new snapshot. [Images of hot leaves](audit-in-one-snapshot.md#hot-leaves) now bound that walk.
 
 ## Options for the third
 

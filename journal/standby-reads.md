@@ -47,6 +47,29 @@ Each row is three pairs of turns, in this order on one load. By the last, the ra
 | Both | 12 | 85% | 282 | 0.36 |
 | **The keepers'** | **12** | 97% | 143 | 0.21 |
 
+### Why that audit was so slow
+
+The pause alone explains it. Each of 16 links sends 16 pages and then waits for 12 round trips, so 0.21 GiB a second is a round trip of 1.5 ms. We had taken a long round trip for a sign of a busy primary.
+But the scan's own pages make it long, and so does distance. The audit was slow beside an idle primary too.
+
+Flat out on one machine, little more is to be had. A page costs a memory node 12 us, so 5% of their four cores are 0.25 GiB a second. Below that load there is room, and the question is how to know.
+
+| Signal | Verdict |
+|---|---|
+| The round trip beyond its least, as in LEDBAT | It mends the distance. The scan would still back off from itself |
+| How busy the memory node or the primary is | Both look busy at a third of their peak, since their batches shrink. A closed loop also loses rate before anything is saturated |
+| **How fast the primary's log grows under each pace, as in MS Manners** | Built (`memory/guest_throttle.h`). It measures the cost itself. It is blind to a primary that only reads |
+
+These are GiB a second at scale 2048 with 8 memory nodes, on 12 cores of a busy machine. Each figure is a turn of 2 or 3 s.
+
+| | No payments | 25,000 a second, a quarter of the peak | Flat out |
+|---|---|---|---|
+| Always 12 round trips | 0.48 | 0.37, 0.47 | 0.36, 0.32 |
+| Trials of the full pace | 0.93 | 0.70, 0.67 | 0.35 to 0.66 |
+
+Flat out, the median of eight pairs left payments 97% of their rate, but single pairs lay between 59 and 105%.
+In such noise a lucky trial won a whole second at the full pace, so the spells now grow by steps. Having the standby's workers yield their cores to the keepers after each turn did not lower the p99, and was not kept.
+
 ## How it was checked
 
 The standbys' readers write into the same histories as the primary's clients, in the simulation and in `test/chaos`. A read that makes do with an old question is found
