@@ -121,7 +121,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 |---|---|
 | [Why is a repeated statement cheap?](sql-execution.md) | All sessions share its plan |
 | [How does the planner know how many rows to expect?](cost-based-planner.md) | It probes the trees, and each run checks that its plan still fits |
-| [Which everyday queries still fell off a cliff?](planner-cliffs.md) | FULL JOINs, search forms, lists under a LIMIT and correlated subqueries |
+| [Which everyday queries still fell off a cliff?](planner-cliffs.md) | FULL JOINs, search forms, lists under a LIMIT, correlated subqueries, joins that spill, and plans that were not cached |
 | [How are rows stored?](row-format.md) | By primary key, in declared order, with no header |
 | [What is a value, and how is the parser guarded?](sql-expressions.md) | 16 bytes without a type; by a bound on nesting |
 | [Who answers queries on pg_catalog?](catalog-queries.md) | The ordinary planner, over relations that are computed when they are read |

@@ -10,6 +10,7 @@
 #include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/memoization.h"
 #include "sql/planner/row_sources.h"
 #include "sql/planner/select.h"
 #include "sql/planner/subquery_lookahead.h"

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "sql/executor/operators/join_table.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 
