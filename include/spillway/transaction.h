@@ -225,8 +225,8 @@ class Transaction {
   bool prefetch(std::span<const TreeKey> keys);
   // The same, and then it may wait once for all that is missing, but not for long.
   bool fetch(std::span<const TreeKey> keys);
-  // The same for keys that the open transaction is about to write. If they are many, it keeps most of their
-  // rows to itself, and they take no room in the cache.
+  // The same for keys that the open or next transaction is about to write. If they are many, it keeps most of
+  // their rows to itself, and they take no room in the cache.
   bool fetch_to_change(std::span<const TreeKey> keys);
   // The same for the first rows of a scan.
   bool prefetch_scan(TreeId tree, const KeyRange& range, Direction direction = Direction::forward);

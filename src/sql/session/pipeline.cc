@@ -34,6 +34,20 @@ void Pipeline::clear() {
   has_hints_ = false;
 }
 
+// In one transaction, since the rows that are fetched for that go when it ends.
+bool Pipeline::is_batch_of_writes() const {
+  constexpr size_t statements_of_a_batch = 16;
+  if (calls_.size() < statements_of_a_batch) return false;
+  bool has_ended = false;
+  for (const Call& call : calls_) {
+    const Plan& plan = call.statement->plan();
+    const bool writes_its_keys = plan.writes_as == "INSERT" || !plan.changed_rows.empty();
+    if (!plan.hints.empty() && (has_ended || !writes_its_keys)) return false;
+    has_ended |= plan.ends_failed_block;
+  }
+  return true;
+}
+
 void Pipeline::gather_keys(KeyBatch& keys, const TimeContext& time) {
   std::optional<io::Deadline> deadline;
   const auto check = [&] {

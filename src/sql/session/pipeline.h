@@ -41,6 +41,7 @@ class Pipeline {
     size_t first_parameter;
   };
 
+  bool is_batch_of_writes() const;
   void gather_keys(KeyBatch& keys, const TimeContext& time);
   void add_keys_of(const Call& call, KeyBatch& keys, const TimeContext& time);
   std::span<const Value> read_parameters(const Call& call, const TimeContext& time, Arena& arena);

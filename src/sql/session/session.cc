@@ -351,7 +351,7 @@ bool Session::fetch(Pipeline& pipeline) {
   const PageReads before = PageReads::current();
   KeyBatch keys(state_->transaction);
   pipeline.gather_keys(keys, state_->time());
-  const bool has_waited = keys.fetch();
+  const bool has_waited = pipeline.is_batch_of_writes() ? keys.fetch_to_change() : keys.fetch();
   if (has_waited) state_->activity.note_pause();
   cost_of_fetch_ = {io::recent_time() - began, PageReads::current().since(before)};
   return has_waited;
