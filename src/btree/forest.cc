@@ -17,8 +17,6 @@
 namespace spillway::btree {
 namespace {
 
-constexpr uint64_t most_log_behind_an_uncached_row = 8 * MiB;
-
 constexpr size_t max_plain_leaves = 4;
 
 Destination destination_of(RootId root, Bytes key, PageId hint = no_hint) {
@@ -92,22 +90,29 @@ Result<Lookup> Forest::get(RootId root, Bytes key, Lsn position, std::string& va
 std::optional<Lookup> Forest::get(pool::UncachedRow& row, Lsn position, std::string& value) {
   row.preload_successors();
   if (!row.has_come()) return std::nullopt;
-  const std::optional<pool::LeafState> leaf =
-      parts_->workshop.pool.state_of(row.leaf, {row.root, row.version + 1});
-  if (!leaf) return std::nullopt;
-  if (const Lsn since = std::min(position, row.version + 1); leaf->version >= since) [[unlikely]] {  // UR1.
-    // An old snapshot has better ways through a long history.
-    if (since + most_log_behind_an_uncached_row < leaf->version) return std::nullopt;
-    bool is_edited = false;
-    const auto note = [&](const page::Edit&) { is_edited = true; };
-    TailHistory recent(parts_->workshop.tail);
-    if (!for_each_edit_of_key(recent, since, leaf->version, row.key, note, nullptr).ok() || is_edited)
-      return std::nullopt;
+  Lookup lookup{row.value.has_value(), row.leaf, row.version, row.leaf_free_bytes};
+  if (row.value) value = *row.value;
+  bool holds = true;
+  if (position <= row.version) {
+    const auto go_back = [&](const page::Edit& edit) { holds &= undo(edit, lookup.found, value); };
+    if (!for_each_edit_of_key(parts_->history, position, row.version, row.key, go_back, nullptr).ok())
+      holds = false;
+  } else {  // UR1.
+    const std::optional<pool::LeafState> leaf =
+        parts_->workshop.pool.state_of(row.leaf, {row.root, row.version + 1});
+    if (!leaf) return std::nullopt;
+    lookup.leaf_version = leaf->version;
+    if (leaf->version != row.version) [[unlikely]] {
+      TailHistory recent(parts_->workshop.tail);
+      const auto give_up = [&](const page::Edit&) { holds = false; };
+      if (!for_each_edit_of_key(recent, row.version + 1, leaf->version, row.key, give_up, nullptr).ok())
+        holds = false;
+    }
   }
+  if (!holds) return std::nullopt;
   PageReads& reads = PageReads::current();
   ++(std::exchange(row.is_counted, true) ? reads.local_hits : reads.remote_reads);
-  if (row.value) value = *row.value;
-  return Lookup{row.value.has_value(), row.leaf, leaf->version, row.leaf_free_bytes};
+  return lookup;
 }
 
 Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline) {

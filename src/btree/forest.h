@@ -76,8 +76,8 @@ class Forest {
 
   Result<Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                      PageId leaf_hint = no_hint, EditGaps* gaps = nullptr);
-  // The same from a row that came past the cache. Nothing if that is not the key's state at the position, or
-  // if only the leaf could tell.
+  // The same from a row that came past the cache. Nothing if only the leaf can tell, as when the key has
+  // changed since.
   std::optional<Lookup> get(pool::UncachedRow& row, Lsn position, std::string& value);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline);
   // The record of the latest such change, or no_lsn.
