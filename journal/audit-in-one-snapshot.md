@@ -112,6 +112,9 @@ Asking whether a row has *changed* since a snapshot, as a REPEATABLE READ writer
 That was one figure for a run that began with 512 logins, right after 16 GiB of bulk updates, and ended after the history's file had been freed. `bench/main_job/audit` now gives each phase its own.
 On 12 cores in a tmpfs, with 3 GiB of history and 30,000 transactions a second, the worst second's p99 was 7.0 ms before the audit, 5.1 ms during it and 3.2 ms after it.
 
+On the standard rig, with 16.6 GiB and 120,000 a second, those were 9.0, 9.5 and 28 ms. The two large tables were read at 1.81 GiB a second, and the merchants in 0.18 s, from 8 MiB of images.
+That is one run, with other changes in it too, so we do not know which of them ended the long stall.
+
 ## `verify-rows`
 
 It looked up each row and each entry on the other side. It now compares sums of hashes, from one parallel pass over each tree. For 36 million rows and one index

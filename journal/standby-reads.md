@@ -70,6 +70,9 @@ These are GiB a second at scale 2048 with 8 memory nodes, on 12 cores of a busy 
 Flat out, the median of eight pairs left payments 97% of their rate, but single pairs lay between 59 and 105%.
 In such noise a lucky trial won a whole second at the full pace, so the spells now grow by steps. Having the standby's workers yield their cores to the keepers after each turn did not lower the p99, and was not kept.
 
+One run on the standard rig gave 1.39 GiB a second without payments, and 0.84, 0.83, 0.32 and 0.33 at 120,000 a second. Payments stalled in the third of those turns, and their p99 over all was 355 ms.
+The host was taking processors in that run, and we did not find the cause. Beside 256 clients flat out the audit read 0.3 GiB a second, and left them 98% of their rate.
+
 ## How it was checked
 
 The standbys' readers write into the same histories as the primary's clients, in the simulation and in `test/chaos`. A read that makes do with an old question is found
