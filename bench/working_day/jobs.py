@@ -71,6 +71,12 @@ class Jobs:
         report = f"SELECT count(*), max(balance % day) FROM merchant, generate_series(1, {rounds}) day WHERE (id + day) % 7 <> 0"
         return self._statements(*[report] * self._args.reports)
 
+    def joins(self):
+        """Reports that look wallets up by key, and so wait for pages between their slices."""
+        return self._statements(*(f"SELECT sum(balance % 7) FROM generate_series(1, {self._args.report_rows // 100}) n "
+                                  f"JOIN wallet ON id = (n::bigint * 7919 + {report * 104729}) % {self._wallets}"
+                                  for report in range(self._args.reports)))
+
     def scans(self):
         """The yardstick's audit reads both large tables in this way, and two sorts of all wallets spill beside it."""
         scans = ["SELECT sum(balance), sum(id * balance) FROM wallet", "SELECT sum(amount), sum(wallet * amount) FROM payment",

@@ -168,6 +168,32 @@ TEST_F(Scheduling, LongWorkGoesFirstForAsLongAsItIsLentPriority) {
   });
 }
 
+TEST(LongWork, ACrowdThatWakesTogetherDoesNotGoAheadOfShortWork) {
+  Simulation simulation(1);
+  Machine& machine = simulation.add_machine("machine", 1);
+  simulation.run([&] {
+    machine.run([&] {
+      int waiting = 0;
+      Event pages_have_come;
+      TaskGroup group(machine);
+      for (int task = 0; task < 30; ++task) {
+        group.spawn([&] {
+          const UnitOfWork join;
+          while (!is_long_work()) EXPECT_OK(preemption_point(1000));
+          ++waiting;
+          EXPECT_OK(pages_have_come.wait(no_deadline));
+          --waiting;
+        });
+      }
+      while (waiting < 30) yield();
+      pages_have_come.set();
+      yield();
+      EXPECT_GE(waiting, 28);
+      while (waiting > 0) yield();
+    });
+  });
+}
+
 TEST(BackgroundWork, DoesNotGoAheadOfShortWorkThatWakesAfterIt) {
   Simulation simulation(1);
   Machine& machine = simulation.add_machine("machine", 1);

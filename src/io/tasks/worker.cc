@@ -51,6 +51,7 @@ void Worker::run_turn() {
     run_slice_of_long_work();
   } else {
     run_ready_tasks(start);
+    has_woken_long_work_ = false;
   }
 
   while (!gatherings_.empty()) run_oldest_batch();
@@ -227,10 +228,17 @@ void Worker::cancel(Task& task) {
   ring_if_sleeping();
 }
 
+// K8. Example: the pages of thirty joins come in one message. Each would take a slice ahead of the payments.
+bool Worker::stays_aside(const Task& woken) {
+  if (woken.has_lent_priority()) return false;
+  if (woken.is_in_background) return true;  // TP2.
+  return woken.urgency == Urgency::normal && !woken.is_hurried && std::exchange(has_woken_long_work_, true);
+}
+
 void Worker::enqueue(Task& task) {
   preload_object(task);
-  if (task.is_in_background && !task.has_lent_priority()) [[unlikely]] {
-    very_long_work_.push_back(task);  // TP2.
+  if (task.is_very_long_work() && stays_aside(task)) [[unlikely]] {
+    very_long_work_.push_back(task);
   } else if (task.urgency == Urgency::urgent || task.is_hurried) {
     ready_.push_front(task);
   } else {

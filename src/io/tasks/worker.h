@@ -7,7 +7,8 @@
 //   K8. Short work goes first. A task that has used up two time slices is put aside (io/tasks/priority.h
 //       says since when). Such tasks run one shorter slice at a time, with a turn and its I/O in between, so
 //       a task that becomes ready waits for one slice at most, however many of them there are. One that
-//       wakes from a wait gets its next slice in the ordinary turn, since others may queue behind it.
+//       wakes from a wait gets its next slice in the ordinary turn, since others may queue behind it. Of
+//       those that have computed for over 10 ms, only one at a time does, unless it was woken as urgent.
 //   K9. Tasks that are put aside get about a quarter of a busy worker's time, since they may hold rows that
 //       the others want. Those that have computed for under 10 ms get every second slice of that.
 #pragma once
@@ -90,6 +91,7 @@ class Worker {
     return !ready_.empty() || !end_of_turn_.empty() || inbox_.load(std::memory_order_relaxed) != nullptr;
   }
   bool has_long_work() const { return !long_work_.empty() || !very_long_work_.empty(); }
+  bool stays_aside(const Task& woken);
   void enqueue(Task& task);
   void end_slice(Task& task);
   void run(Task& task);
@@ -110,6 +112,7 @@ class Worker {
   TaskQueue long_work_;
   TaskQueue very_long_work_;
   bool very_long_goes_next_ = false;
+  bool has_woken_long_work_ = false;  // Since the last ordinary turn.
   Instant long_work_due_;
   Timers timers_;
 
