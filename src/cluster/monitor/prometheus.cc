@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "io/tasks/clock.h"
+#include "io/tasks/preemption.h"
 
 namespace spillway::cluster {
 
@@ -32,9 +33,13 @@ void PrometheusText::histogram(std::string_view name, std::string_view help, con
 }
 
 std::string PrometheusText::text() const {
-  std::vector<prometheus::MetricFamily> families;
-  for (const auto& [name, family] : families_) families.push_back(family);
-  return prometheus::TextSerializer().Serialize(families);
+  constexpr int32_t steps_of_a_family = 100;
+  std::string text;
+  for (const auto& [name, family] : families_) {
+    text += prometheus::TextSerializer().Serialize({family});
+    io::preemption_point(steps_of_a_family).ignore();  // All of a primary's take over a millisecond.
+  }
+  return text;
 }
 
 prometheus::ClientMetric& PrometheusText::add(std::string_view name, std::string_view help, MetricType type,

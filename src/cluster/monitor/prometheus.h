@@ -17,7 +17,7 @@ class PrometheusText final : public MetricsVisitor {
   void histogram(std::string_view name, std::string_view help, const Histogram& histogram,
                  Labels labels) override;
 
-  std::string text() const;
+  std::string text() const;  // It may yield.
 
  private:
   prometheus::ClientMetric& add(std::string_view name, std::string_view help, prometheus::MetricType type,
