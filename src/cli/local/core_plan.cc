@@ -44,9 +44,8 @@ io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
   CorePlan plan = plan_cores(manifest.settings());
   if (node.kind == cluster::NodeKind::database) return std::move(plan.database);
   if (node.kind != cluster::NodeKind::memory || plan.memory.empty()) return std::move(plan.others);
-  const std::vector<cluster::NodeRecord> peers = manifest.nodes(node.kind);
-  const ptrdiff_t place = std::ranges::find(peers, node.name, &cluster::NodeRecord::name) - peers.begin();
-  return {plan.memory[place % plan.memory.size()]};
+  // Not one each, or a node would wait behind a busy neighbour while the next core was idle.
+  return std::move(plan.memory);
 }
 
 io::Cores standby_cores(const Manifest& manifest) { return plan_cores(manifest.settings()).others; }
