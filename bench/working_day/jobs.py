@@ -13,6 +13,8 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+
 from harness import eventually
 
 FLOOD_CLIENTS, FLOOD_UNIT = 64, 10_000
@@ -47,7 +49,7 @@ class Jobs:
         self._copied = []  # Conditions that find the rows of each COPY that are still there.
 
     def _sql(self, text):
-        """psql gives way, as the senders of the floods do. Thirty that start at once would take pgbench's cores."""
+        """psql gives way, as the senders of the floods do."""
         done = subprocess.run(["chrt", "--idle", "0", "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", self._cluster.dsn, "-c", text],
                               capture_output=True, text=True)
         if done.returncode:
@@ -59,8 +61,18 @@ class Jobs:
         if done.returncode:
             raise Failed((done.stdout + done.stderr).strip().splitlines()[-1])
 
+    @contextlib.contextmanager
     def _statements(self, *texts):
-        return contextlib.nullcontext(lambda: at_once([lambda text=text: self._sql(text) for text in texts]))
+        """Their sessions are opened beforehand. Starting thirty programs on the primary's cores is no part of the job."""
+        def execute(session, text):
+            try:
+                session.execute(text)
+            except psycopg.Error as error:
+                raise Failed(str(error).splitlines()[0]) from error
+
+        with contextlib.ExitStack() as sessions:
+            works = [functools.partial(execute, sessions.enter_context(self._cluster.connect()), text) for text in texts]
+            yield lambda: at_once(works)
 
     def nothing(self):
         return contextlib.nullcontext(lambda: time.sleep(self._args.seconds))
