@@ -110,9 +110,10 @@ bool BulkPace::is_short_of_room() {
 }
 
 void BulkPace::report(MetricsVisitor& visitor) const {
-  visitor.counter("bulk_waits_total",
-                  "Times that bulk work has waited for the slowest storage node, or for room in the log",
-                  waits_.value());
+  visitor.counter(
+      "bulk_waits_total",
+      "Times that bulk work has waited for the slowest storage node, for room in the log, or in congestion",
+      waits_.value());
 }
 
 }  // namespace spillway::log
