@@ -176,6 +176,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [The engine without SQL](engine-benchmark.md)
 - [What monitoring and TLS cost](cost-of-monitoring-and-tls.md)
 - [Payments beside reports, bulk changes and backups](working-day.md)
+- [Where payments wait beside other work, and between zones](where-payments-wait.md)
 - [Runs on separate machines](separate-machines.md)
 - [Runs with more memory nodes, clients or data](scale-out.md)
 - [Waits when nodes fail, run by run](fault-results.md)

@@ -19,6 +19,8 @@ was built; the others were reasoned about.
 | By sleeping before each write | Ten lines | One message travels at a time, so 2 ms would cap a link at 1,000 messages a second |
 | In a thread for each connection, on the side that connects | Many messages travel at once. When it is off, the sockets are the same objects as before | The thread's time counts as that node's CPU time, and what is in flight dies or freezes with the node |
 
+The threads have [since become tasks](where-payments-wait.md#zones-2-ms-apart).
+
 A node tells that a peer is far by its address alone. A list of the ports in other zones would have been simpler, but it
 goes stale as soon as `add-memory` starts a node that the others' command lines do not name.
 

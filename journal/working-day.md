@@ -1,7 +1,6 @@
 # Do payments stay fast beside other work?
 
-At 50,000 payments a second they do, except beside a refill and in one run of two beside an index build. At 110,000 they miss
-the target beside six jobs of eleven. With all jobs at once they miss it by far.
+At 120,000 payments a second they do beside eight jobs of twelve, and no wait reaches 250 ms. With all jobs at once they miss the target by far.
 
 The target is a p99 of at most 10 ms and no wait above 250 ms, at 50,000 a second and at half of the peak. At 50,000 the
 other job should take at most three times as long as alone. **Bold** figures miss it.
@@ -17,6 +16,34 @@ the host withheld, during the job and its preparation. A flood lasts 5 s, and it
 a refill includes 2 s of the benchmark's own pauses.
 
 ## At 120,000 payments a second
+
+    bench/working_day/run --scale 2048 --rates 120000 --no-alone --seconds 3 --rows 1000000 --report-rows 5000000 \
+        --jobs nothing index alter verify backup scans reports logins metrics refill update copy delete all
+
+This is one run of `140d2be4` on 32 cores, with 512 clients and a stale profile for the compiler. It has most of [these changes](where-payments-wait.md).
+Those to the memory nodes' cores, to woken long work and to `/metrics` came later, and the reports still started thirty `psql`.
+
+| Beside | Median, ms | p99, ms | Longest, ms | The job, s | The log's own p99, ms | Steal |
+|---|---|---|---|---|---|---|
+| Nothing | 1.6 | 5.5 | 15 | | 4.1 | 1.0 |
+| CREATE INDEX | 1.7 | 6.6 | 47 | 11.7 | 4.1 | 0.7 |
+| Five ALTER TABLE | 2.3 | 7.7 | 20 | 1.2 | 6.1 | 0.4 |
+| `verify` | 2.1 | 9.5 | 23 | 23.5 | 6.1 | 0.4 |
+| A backup | 2.5 | **11.1** | 30 | 6.4 | 6.1 | 1.0 |
+| Scans and sorts | 1.7 | **11.3** | 42 | 3.0 | 4.1 | 0.6 |
+| 30 reports | 2.0 | **44** | 91 | 2.3 | 4.1 | 1.3 |
+| A flood of logins | 1.7 | 5.5 | 24 | 1.9 | 3.1 | 0.3 |
+| A flood of requests for metrics | 1.7 | 8.1 | 23 | 6.3 | 4.1 | 0.6 |
+| The refill of a memory node | 1.8 | **60** | 103 | 2.3 | 6.1 | 0.6 |
+| UPDATE | 1.5 | 4.2 | 23 | 9.7 | 3.1 | 0.2 |
+| COPY | 1.6 | 8.0 | 35 | 7.9 | 6.1 | 0.3 |
+| DELETE | 1.5 | 5.0 | 20 | 6.6 | 4.1 | 0.2 |
+| All at once | 2.8 | **7,250** | **7,601** | 133 | 8.2 | 0.1 |
+
+The books balanced. With all at once, a login of the flood timed out, and we do not know the cause of the long spell. The run below had four times the data,
+and kept the clients' files on the rig's disk, so not all of the difference is the program's.
+
+### Before those changes
 
 This run is later than those below, and **misses the target beside nine jobs of eleven**. It had `--scale 512 --rows 1000000 --report-rows 10000000`, and 512 clients.
 
@@ -39,7 +66,7 @@ The run's time ended before `verify` did. All jobs at once, at scale 1024, took 
 
 No wait inside the primary was nearly as long as these latencies, except beside the scans and the index, where the log stalled for up to 131 and 66 ms. But 512 clients can
 send 120,000 a second only while a payment takes under 4.3 ms, and beyond that they queue in pgbench. The host also withheld one or two cores. So the run does not say how much is ours.
-The benchmark's `psql` has since been made to give way, since thirty that start at once compete with pgbench.
+The benchmark now opens the reports' sessions beforehand, since thirty `psql` that start at once compete with pgbench and the workers.
 
 ## At 50,000 payments a second
 

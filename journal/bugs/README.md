@@ -307,6 +307,7 @@ among the [known issues](../../docs/known-issues.md).
 
 | Bug | What went wrong |
 |---|---|
+|  | [A write to a peer that had shut down and did not read could outlive its deadline](io-send-outlived-its-deadline.md) |
 |  | [A storage node of another history was believed after 256 starts of the whole cluster](histories-forgotten-timelines.md) |
 |  | [A store with damaged pages and full buffers never learnt of a new timeline, and so was never repaired](histories-full-store-never-repaired.md) |
 |  | [Copied pages could be ahead of the point that was saved with them](histories-pages-ahead-of-point.md) |

@@ -64,7 +64,7 @@ void WorkerThread::run(const Cores& cores_of_process) {
 
 // The kernel often wakes a thread on the waker's core, such as a client that we have just answered. If we
 // never sleep, it waits there for milliseconds, and we then wait while it catches up. So it may have the core
-// at once, unless that has lately gone to a program that keeps it (journal/cores.md).
+// at once, unless that has lately gone to a program that keeps it (journal/where-payments-wait.md).
 bool WorkerThread::offer_core() {
   if (longest_spin_.load() == Duration::zero()) return false;  // The core is not ours.
   const Instant offered_at = now();
