@@ -46,12 +46,13 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
                     workers.append(cores)
                 elif name.startswith(("memory-", "storage-")):
                     others |= cores
-    if len(available) < 16:
+    if len(available) < 12:
         assert others == available and workers == [available] * len(workers)
     else:
         assert all(len(cores) == 1 for cores in workers)
         assert len(set.union(*workers)) == len(workers) == len(available) * 7 // 16
-        assert len(available - others - set.union(*workers)) > len(available) // 4  # For the clients.
+        if len(available) >= 16:
+            assert len(available - others - set.union(*workers)) > len(available) // 4  # For the clients.
         assert others and others.isdisjoint(set.union(*workers))
 
 
@@ -64,7 +65,7 @@ def cores_of_workers(node):
     return cores
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="a small machine's cores are not shared out")
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 12, reason="a small machine's cores are not shared out")
 def test_a_standby_keeps_off_the_cores_of_the_primary_until_it_takes_over(start_cluster):
     cluster = start_cluster(database_workers=None)
     [first], [second] = cluster.nodes("primary"), cluster.nodes("standby")

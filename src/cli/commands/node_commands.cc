@@ -215,7 +215,8 @@ void add_database(Commands& commands) {
   cluster::DatabaseSettings& settings = flags->settings;
   add_process_flags(command, flags->process, NodeKind::database, io::MachineLimits::read().cores);
   add_cores(command, "--standby-cores", flags->process.standby_cores,
-            "Its workers run on these while it stands by. For a standby on the same machine as the primary");
+            "Its workers run on these while it stands by, as does a log writer without a core of its own. "
+            "For a standby on the same machine as the primary");
   add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
       ->required();
   // Gains reads on a standby, at nearly the primary's rate. It is off because it opens a port that only the

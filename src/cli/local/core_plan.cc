@@ -13,11 +13,22 @@ struct CorePlan {
   io::Cores others;
 };
 
+// An eighth of these cores would be too little for either kind of node, and a whole one too much for the
+// log's writer. So all but the workers share the rest with the clients.
+CorePlan plan_few_cores(const io::Cores& cores, size_t workers) {
+  CorePlan plan;
+  for (size_t place = 0; place < cores.size(); ++place)
+    (place % 2 == 0 && place / 2 < workers ? plan.database : plan.others).push_back(cores[place]);
+  return plan;
+}
+
 CorePlan plan_cores(const LocalSettings& settings) {
-  constexpr size_t min_cores = 16;
+  constexpr size_t min_cores = 12;
+  constexpr size_t min_cores_for_all_nodes = 16;
   const io::Cores cores = io::available_cores();
   if (cores.size() < min_cores || settings.database_workers != 0) return {};
   if (io::MachineLimits::read().cores < cores.size()) return {};  // Other containers use them too.
+  if (cores.size() < min_cores_for_all_nodes) return plan_few_cores(cores, database_workers(settings));
 
   const auto others = cores.end() - std::ssize(cores) / 8;
   const auto memory = others - std::ssize(cores) / 8;

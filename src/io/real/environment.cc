@@ -28,7 +28,10 @@ void allow_many_open_files() {
 }
 
 Seat seat_of(size_t thread, const RealOptions& options) {
-  if (thread >= options.worker_cores.size()) return {.cores = available_cores()};
+  if (thread >= options.worker_cores.size()) {
+    const bool has_other_cores = !options.worker_cores.empty() && !options.standby_cores.empty();
+    return {.cores = has_other_cores ? options.standby_cores : available_cores()};
+  }
   return {.cores = {options.worker_cores[thread]}, .longest_spin = options.longest_spin};
 }
 
