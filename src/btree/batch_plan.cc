@@ -15,6 +15,7 @@ namespace {
 constexpr size_t most_leaves_beside_short_commits = 4096;
 constexpr size_t most_leaves = 32'768;
 constexpr size_t absent_leaves_for_a_resident_one = 4;
+constexpr size_t leaves_that_split_early = 1024;
 constexpr size_t steps_for_a_visit = 64;
 constexpr size_t steps_between_yields = 2048;
 
@@ -51,7 +52,22 @@ Status BatchPlan::make(std::span<const Mutation> batch) {
     append_or_join(run, runs_);
     batch = batch.subspan(run.mutations.size());
   }
-  return revise();
+  splits_early_ = runs_.size() >= leaves_that_split_early;
+  Status planned = revise();
+  splits_early_ = false;
+  return planned;
+}
+
+// PL3. Rows that only grow, and keys that come in order, may well leave their leaves full.
+size_t BatchPlan::spare_bytes_for(std::span<const Mutation> run) const {
+  constexpr size_t rival_batches = 8;
+  constexpr size_t most_scattered_keys = 16;
+  constexpr size_t most_spare_bytes = page::Page::capacity_bytes / 16;
+  if (!splits_early_ || run.size() > most_scattered_keys) return 0;
+  const Mutation& first = run.front();
+  if (!first.value || first.prior == nullptr || first.prior->value) return 0;
+  const size_t entry_bytes = page::Page::footprint(first.key.size(), first.value->size());
+  return std::min((rival_batches + run.size()) * entry_bytes, most_spare_bytes);
 }
 
 BatchPlan::Run BatchPlan::follow_first_hint(std::span<const Mutation> mutations) {
@@ -123,7 +139,7 @@ bool BatchPlan::assess(Run& run) {
   if (!state) return false;
   run.as_of = state->version + 1;
   const std::optional<size_t> needed = leeway_needed_by(run.mutations, state->leeway_bytes);
-  if (needed > state->leeway_bytes) {
+  if (needed && *needed + spare_bytes_for(run.mutations) > state->leeway_bytes) {
     run.may_split = std::ranges::any_of(run.mutations,
                                         [](const Mutation& mutation) { return mutation.value.has_value(); });
   } else if (needed) {
@@ -161,7 +177,7 @@ Status BatchPlan::revise() {
   }
   RETURN_IF_ERROR(visit_unsure_leaves(drafts));
   const size_t pins = std::ranges::count_if(runs_, &Run::needs_leaf);
-  if (pins > workshop_.prefetcher.window()) {
+  if (std::exchange(splits_early_, false) || pins > workshop_.prefetcher.window()) {
     for (Run& run : runs_) {
       if (run.needs_leaf()) assess(run);  // A leaf that has been split has leeway again.
       RETURN_IF_ERROR(pace(1));
@@ -195,6 +211,7 @@ Status BatchPlan::visit_unsure_leaves(const Runs& drafts) {
 
 Status BatchPlan::visit_leaves(std::span<const Mutation> pending, PageId hint) {
   Standstill standstill;
+  size_t spare_bytes = spare_bytes_for(pending);
   while (!pending.empty()) {
     RETURN_IF_ERROR(pace(steps_for_a_visit));
     ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf(pending, hint));
@@ -205,10 +222,10 @@ Status BatchPlan::visit_leaves(std::span<const Mutation> pending, PageId hint) {
       pending = {runs_.back().mutations.begin(), pending.end()};
       runs_.pop_back();
     }
-    if (!has_room_for(*leaf, pending)) {
+    if (!has_room_for(*leaf, pending, spare_bytes)) {
       RETURN_IF_ERROR(standstill.note_failure(raw(leaf->lsn()), pending.front().root));
       leaf.release();
-      RETURN_IF_ERROR(splitter_.make_room(pending, deadline_));
+      RETURN_IF_ERROR(splitter_.make_room(pending, std::exchange(spare_bytes, 0), deadline_));
       continue;
     }
     const page::KeySpan fences = leaf->fences();

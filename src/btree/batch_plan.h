@@ -4,6 +4,9 @@
 //   Only
 //        the other leaves are fetched, a window of them at a time.
 //   PL2. It holds no latch between two leaves, so a plan may be out of date as soon as it is made.
+//   PL3. Of thousands of scattered leaves, some are always all but full, and the next batch would fill one
+//        before this one commits. So such a plan splits those too that would have room for only a few more
+//        entries. Its revisions split only what they must.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -57,6 +60,7 @@ class BatchPlan {
   Run locate_first(std::span<const Mutation> mutations);
   size_t locate_below(PageId parent, std::span<const Mutation> mutations);
   void preload_after(size_t run);
+  size_t spare_bytes_for(std::span<const Mutation> run) const;
   bool assess(Run& run);
   Status visit_unsure_leaves(const Runs& drafts);
   Status visit_leaves(std::span<const Mutation> pending, PageId hint);
@@ -71,6 +75,7 @@ class BatchPlan {
   std::string upper_;
   PageId last_parent_ = no_hint;  // That a descent came by.
   size_t steps_ = 0;
+  bool splits_early_ = false;  // PL3.
 };
 
 }  // namespace spillway::btree

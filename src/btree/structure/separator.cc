@@ -120,9 +120,9 @@ Bytes preferred_separator(const Page& leaf, std::span<const Mutation> pending) {
 
 }  // namespace
 
-bool has_room_for(const Page& leaf, std::span<const Mutation> pending) {
+bool has_room_for(const Page& leaf, std::span<const Mutation> pending, size_t spare_bytes) {
   // Edits apply one by one, so what one of them frees is not counted toward another.
-  size_t growth = 0;
+  size_t growth = spare_bytes;
   for (const Mutation& mutation : pending) {
     if (!leaf.fences().is_below_upper(mutation.key)) break;
     const auto [index, found] = leaf.search(mutation.key);
@@ -133,8 +133,9 @@ bool has_room_for(const Page& leaf, std::span<const Mutation> pending) {
   return true;
 }
 
-std::optional<std::string> choose_leaf_separator(const Page& leaf, std::span<const Mutation> pending) {
-  if (has_room_for(leaf, pending)) return std::nullopt;
+std::optional<std::string> choose_leaf_separator(const Page& leaf, std::span<const Mutation> pending,
+                                                 size_t spare_bytes) {
+  if (has_room_for(leaf, pending, spare_bytes)) return std::nullopt;
   const auto is_inside = [&leaf](const Mutation& mutation) {
     return leaf.fences().is_below_upper(mutation.key);
   };

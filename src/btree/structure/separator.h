@@ -16,9 +16,11 @@
 namespace spillway::btree {
 
 // Both take sorted mutations, and look only at the leading ones that lie below the leaf's upper fence.
-bool has_room_for(const page::Page& leaf, std::span<const Mutation> pending);
+// With `spare_bytes`, a small part of a page, it has room only if so many would be left.
+bool has_room_for(const page::Page& leaf, std::span<const Mutation> pending, size_t spare_bytes);
 // Nothing if the leaf has room.
-std::optional<std::string> choose_leaf_separator(const page::Page& leaf, std::span<const Mutation> pending);
+std::optional<std::string> choose_leaf_separator(const page::Page& leaf, std::span<const Mutation> pending,
+                                                 size_t spare_bytes);
 
 bool has_room_for_child(const page::Page& inner, Bytes child_key);
 std::optional<std::string> choose_inner_separator(const page::Page& inner, Bytes child_key);

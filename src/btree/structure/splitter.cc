@@ -5,10 +5,10 @@
 
 namespace spillway::btree {
 
-Status Splitter::make_room(std::span<const Mutation> pending, io::Deadline deadline) {
+Status Splitter::make_room(std::span<const Mutation> pending, size_t spare_bytes, io::Deadline deadline) {
   const RootId root = pending.front().root;
-  const auto choose_in_leaf = [pending](const page::Page& leaf) {
-    return choose_leaf_separator(leaf, pending);
+  const auto choose_in_leaf = [pending, spare_bytes](const page::Page& leaf) {
+    return choose_leaf_separator(leaf, pending, spare_bytes);
   };
   ASSIGN_OR_RETURN(Overflow overflow,
                    split({.root = root, .key = pending.front().key}, choose_in_leaf, deadline));

@@ -14,7 +14,7 @@ class Splitter {
   explicit Splitter(Workshop& workshop) : workshop_(workshop) {}
 
   // For the leaf of the first of `pending`, which are sorted and belong to one tree.
-  Status make_room(std::span<const Mutation> pending, io::Deadline deadline);
+  Status make_room(std::span<const Mutation> pending, size_t spare_bytes, io::Deadline deadline);
 
   uint64_t splits() const { return splits_.value(); }
 
