@@ -1,26 +1,28 @@
 #include "pool/misses/uncached_rows.h"
 
+#include <bit>
+
 namespace spillway::pool {
 
-void UncachedRows::begin_list() {
-  if (lists_[newest_].count == 0) return;
-  List& list = lists_[newest_ ^= 1];
-  list.slots = {};
+void UncachedRows::begin_list(size_t most_rows) {
+  if (lists_[newest_].count > 0) newest_ ^= 1;
+  List& list = lists_[newest_];
+  list.slots.assign(std::bit_ceil(2 * most_rows), nullptr);
   list.count = 0;
   list.last = nullptr;
   list.memory.reset();
 }
 
 UncachedRow*& UncachedRows::slot_for(List& list, PageId leaf, Bytes key) {
-  for (size_t place = first_slot_of(leaf);; ++place) {
-    UncachedRow*& slot = list.slots[place % list.slots.size()];
+  for (size_t place = list.first_slot_of(leaf);; ++place) {
+    UncachedRow*& slot = list.slots[place & (list.slots.size() - 1)];
     if (slot == nullptr || (slot->leaf == leaf && page::compare_keys(slot->key, key) == 0)) return slot;
   }
 }
 
 UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
   List& list = lists_[newest_];
-  if (list.count == most_rows_of_a_list) return nullptr;
+  if (list.count == list.slots.size() / 2) return nullptr;
   ++list.count;
   const ChargedTo owner(account_);
   auto* const row =

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/bump_allocator.h"
 #include "base/ids.h"
@@ -38,30 +39,29 @@ struct UncachedRow {
 
 class UncachedRows {
  public:
-  static constexpr size_t most_rows_of_a_list = 128;
-
   // Rows that were found before do not outlast this.
-  void begin_list();
+  void begin_list(size_t most_rows);
   // Null if the list is full.
   UncachedRow* add(PageId leaf, RootId root, Bytes key);
   UncachedRow* find(PageId leaf, Bytes key);
   void preload_row_in(PageId leaf) const {
-    preload(lists_[newest_].slots[first_slot_of(leaf)], UncachedRow::usual_bytes);
+    preload(lists_[newest_].slots[lists_[newest_].first_slot_of(leaf)], UncachedRow::usual_bytes);
   }
   void fill(UncachedRow& row, const page::Page& slice);
 
  private:
   // A hash table with linear probing.
   struct List {
-    std::array<UncachedRow*, 2 * most_rows_of_a_list> slots{};
+    size_t first_slot_of(PageId leaf) const {
+      return (raw(leaf) * 0x9e3779b97f4a7c15 >> 48) & (slots.size() - 1);
+    }
+
+    std::vector<UncachedRow*> slots{nullptr};  // A power of two, and at most half full.
     size_t count = 0;
     UncachedRow* last = nullptr;
     BumpAllocator memory{16 * KiB};
   };
 
-  static size_t first_slot_of(PageId leaf) {
-    return (raw(leaf) * 0x9e3779b97f4a7c15 >> 56) % (2 * most_rows_of_a_list);
-  }
   static UncachedRow*& slot_for(List& list, PageId leaf, Bytes key);
 
   // The rows are added and filled by other tasks.

@@ -56,7 +56,7 @@ class LeafHints {
   }
 
  private:
-  static constexpr size_t capacity = 256;  // A statement looks ahead in its table, and in its indexes.
+  static constexpr size_t capacity = 512;  // A statement looks ahead in its table, and in its indexes.
 
   absl::InlinedVector<Hint, 4> hints_;
   Hint last_read_{.leaf = btree::no_hint};

@@ -366,7 +366,7 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival) {
   const bool bypasses_cache =
       arrival == Arrival::await_to_change && keys.size() > btree::ShortBatch::max_mutations;
   if (bypasses_cache && !uncached_rows_) uncached_rows_ = std::make_unique<pool::UncachedRows>();
-  if (bypasses_cache) uncached_rows_->begin_list();
+  if (bypasses_cache) uncached_rows_->begin_list(keys.size());
   const auto await = [&] {
     const io::ExpectedInBatch about_to_commit(keys.size() <= usual_fetched_keys);
     context_.prefetcher().await_keys(keys, io::recent_time() + longest_wait_for_hints,

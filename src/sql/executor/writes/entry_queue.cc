@@ -1,7 +1,10 @@
 #include "sql/executor/writes/entry_queue.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
+#include "base/page_reads.h"
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_batch.h"
@@ -14,6 +17,19 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t max_waiting_bytes = 768 * KiB;
+
+// How many keys are looked up in one wait. A wait takes longer than the work on a short list, so the lists
+// grow. But storage sends whole pages, and so many of those would push each other out of the cache.
+class LookupWindow {
+ public:
+  size_t next() {
+    const PageReads last = PageReads::current().since(std::exchange(before_, PageReads::current()));
+    return last.remote_reads > 0 && last.storage_reads == 0 ? 4 * lookahead : lookahead;
+  }
+
+ private:
+  PageReads before_ = PageReads::current();
+};
 
 }  // namespace
 
@@ -52,9 +68,10 @@ void EntryQueue::flush() {
   const uint64_t current = position_;
   const Waiting* collided = nullptr;
   is_cold_ = false;
+  LookupWindow window;
   for (size_t next = 0, fetched = 0; next < sorted.size(); ++next) {
     check_for_interrupts();
-    if (next == fetched) fetched += fetch_first(std::span(sorted).subspan(next));
+    if (next == fetched) fetched += fetch_first(std::span(sorted).subspan(next), window.next());
     const Waiting& each = *sorted[next];
     position_ = each.position;
     if ((collided == nullptr || each.number < collided->number) && !try_write(each.entry)) collided = &each;
@@ -86,17 +103,14 @@ std::vector<EntryQueue::Waiting*> EntryQueue::take_sorted() {
 }
 
 // Returns how many of them that was for.
-size_t EntryQueue::fetch_first(std::span<Waiting* const> entries) {
-  KeyBatch keys(execution_.transaction());
+size_t EntryQueue::fetch_first(std::span<Waiting* const> entries, size_t most_lookups) {
+  absl::InlinedVector<TreeKey, 8> keys;
   size_t count = 0;
-  size_t lookups = 0;
-  for (; count < entries.size() && lookups < lookahead; ++count) {
+  for (; count < entries.size() && keys.size() < most_lookups; ++count) {
     const Entry& entry = entries[count]->entry;
-    if (!entry.can_conflict) continue;
-    keys.add(entry.index->tree, entry.key);
-    ++lookups;
+    if (entry.can_conflict) keys.push_back({entry.index->tree, entry.key});
   }
-  is_cold_ |= lookups > 1 && keys.fetch_to_change();
+  is_cold_ |= keys.size() > 1 && execution_.transaction().fetch_to_change({keys.data(), keys.size()});
   return count;
 }
 

@@ -81,7 +81,7 @@ class EntryQueue {
   void write(const Entry& entry);
   bool try_write(const Entry& entry);
   std::vector<Waiting*> take_sorted();
-  size_t fetch_first(std::span<Waiting* const> entries);
+  size_t fetch_first(std::span<Waiting* const> entries, size_t most_lookups);
 
   Execution& execution_;
   const Table* table_;
