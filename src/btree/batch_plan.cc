@@ -211,7 +211,7 @@ Status BatchPlan::visit_unsure_leaves(const Runs& drafts) {
 
 Status BatchPlan::visit_leaves(std::span<const Mutation> pending, PageId hint) {
   Standstill standstill;
-  size_t spare_bytes = spare_bytes_for(pending);
+  std::optional<Lsn> first_version;
   while (!pending.empty()) {
     RETURN_IF_ERROR(pace(steps_for_a_visit));
     ASSIGN_OR_RETURN(pool::SharedPage leaf, find_leaf(pending, hint));
@@ -222,10 +222,13 @@ Status BatchPlan::visit_leaves(std::span<const Mutation> pending, PageId hint) {
       pending = {runs_.back().mutations.begin(), pending.end()};
       runs_.pop_back();
     }
+    // Only one split is early. The first attempt at it may have had to split the parent instead.
+    if (!first_version) first_version = leaf->lsn();
+    const size_t spare_bytes = leaf->lsn() == first_version ? spare_bytes_for(pending) : 0;
     if (!has_room_for(*leaf, pending, spare_bytes)) {
       RETURN_IF_ERROR(standstill.note_failure(raw(leaf->lsn()), pending.front().root));
       leaf.release();
-      RETURN_IF_ERROR(splitter_.make_room(pending, std::exchange(spare_bytes, 0), deadline_));
+      RETURN_IF_ERROR(splitter_.make_room(pending, spare_bytes, deadline_));
       continue;
     }
     const page::KeySpan fences = leaf->fences();
