@@ -48,7 +48,8 @@ Publishing had turned patches into full updates, each field was a call into the 
 Mending those cut the feed's own functions from 2.9 to 1.7 us of a commit's 41 to 44. We did not measure them one by one. The feed had also been missing from the compiler's profile.
 
 Again the rate did not follow. Functions that have nothing to do with the feed take 8 to 17% longer beside it, on all workers and with batches of the same size.
-Those that wait for memory slow down, and those that compute do not. We take the cause to be the caches that all nodes of one machine share, but have not shown it.
+Those that wait for memory slow down, and those that compute do not. We guessed at the cache that all nodes of one machine share. That was wrong: a probe on another core
+chased pointers just as fast with the feed as without. The cause lies within the primary's own cores, and we have not found it.
 
 Three further steps were rejected on paper.
 
