@@ -45,10 +45,11 @@ We switched the publication on and off every half second, under three saturated 
 So most of the loss comes from storing. A commit's log grows from 273 to 488 bytes, the stores' CPU time for it from 14 to 18 us, and `pg_recvlogical` takes 2.6 us.
 
 Publishing had turned patches into full updates, each field was a call into the library, the sender looked each table up three times for a change, and an append searched its whole leaf.
-Mending those cut the feed's own functions from 2.9 to 1.7 us of a commit's 41 to 44. We did not measure them one by one. The feed had also been missing from the compiler's profile.
+Mending those gained little. Of a commit's 41 to 44 us, the feed added 1.2 in the SQL layer before and 1.1 after, and 1.5 and 1.3 in the layers below.
+The feed had also been missing from the compiler's profile. It is in the training now, which these builds did not use.
 
-Again the rate did not follow. Functions that have nothing to do with the feed take 8 to 17% longer beside it, on all workers and with batches of the same size.
-Those that wait for memory slow down, and those that compute do not. We guessed at the cache that all nodes of one machine share. That was wrong: a probe on another core
+Those 2.4 us explain only half of the loss. Functions that have nothing to do with the feed take 8 to 10% longer beside it, with batches of the same size.
+We guessed at the cache that all nodes of one machine share. That was wrong: a probe on another core
 chased pointers just as fast with the feed as without. The cause lies within the primary's own cores, and we have not found it.
 
 Three further steps were rejected on paper.
