@@ -101,7 +101,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
 | [Why did sysbench-tpcc queue behind its warehouses?](early-answers.md) | Replies waited for the leaf; now only for the columns that they use |
-| [What is left to gain in a short statement?](short-statements.md) | Cold blocks of the heap, and little else; the kernel has most of a round trip |
+| [What is left to gain in a short statement?](short-statements.md) | Little, since the kernel has most of a round trip. The holder of a hot row is served first |
 | [Why did a load over eight connections run out of memory?](long-inserts.md) | Parse trees; the rows of a long INSERT now skip the grammar |
 | [What must a reply wait for?](what-a-reply-depends-on.md) | Each says whether it depends on the log, and readers use the last durable schema |
 | [And a payment behind a throttled log?](payments-behind-a-throttled-log.md) | It is refused after 2 s in a queue for a lock |
