@@ -80,6 +80,7 @@ class Queries:
             lambda: "({0} AND {1} OR {2} AND {0})".format(*(self.simple_test(aliases) for _ in range(3))),
             lambda: f"{column} IS {self.pick('', 'NOT ')}NULL",
             lambda: f"coalesce({column}, 1) = 1",
+            lambda: self.pick(f"{x} IS NULL", f"{x} IS NOT NULL", f"{x}::text LIKE '(1%'"),
             *[lambda: f"NOT ({self.simple_test(aliases)})"] * 2,
             lambda: f"({self.simple_test(aliases)}) {self.pick('=', '<>')} {self.pick('true', 'false', f'({self.known_test()})')}",
             lambda: f"{one} IN ({self.numbers(3)}) AND {other} IN ({self.numbers(self.pick(2, 20))})",

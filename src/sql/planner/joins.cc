@@ -175,13 +175,28 @@ class JoinBuilder {
   }
 
   Joined look_up(const Relation& relation, const RowRequest& request, bool starts_once) {
-    Joined rows =
-        relation.table != nullptr ? scan(relation, request) : read_query(relation, request, starts_once);
-    if (relation.witness && planner_.is_used(*relation.witness)) {
-      const Expression* truth = make_constant(TypeId::boolean, Value::of_bool(true), planner_.arena());
-      rows.root = with_projection(std::move(rows.root), {{*relation.witness, truth}});
+    return relation.witness && planner_.is_used(*relation.witness)
+               ? read_with_witness(relation, request, starts_once)
+               : read(relation, request, starts_once);
+  }
+
+  // The conditions are tested before the witness is set, but only on rows that exist.
+  [[gnu::noinline]] Joined read_with_witness(const Relation& relation, RowRequest request, bool starts_once) {
+    const Expression* truth = make_constant(TypeId::boolean, Value::of_bool(true), planner_.arena());
+    Conditions conditions;
+    for (const Expression* condition : request.conditions) {
+      conditions.push_back(rewrite(*condition, planner_.arena(), [&](const Expression& node) {
+        return node.kind == ExpressionKind::column && node.index == relation.witness ? truth : nullptr;
+      }));
     }
+    request.conditions = conditions;
+    Joined rows = read(relation, request, starts_once);
+    rows.root = with_projection(std::move(rows.root), {{relation.witness.value(), truth}});
     return rows;
+  }
+
+  Joined read(const Relation& relation, const RowRequest& request, bool starts_once) {
+    return relation.table != nullptr ? scan(relation, request) : read_query(relation, request, starts_once);
   }
 
   static Joined read_query(const Relation& relation, const RowRequest& request, bool starts_once) {

@@ -108,6 +108,9 @@ SELECT u.id, to_json(e) FROM u LEFT JOIN e ON owner = u.id AND e::text <> '' WHE
 SELECT to_json(e), count(*) FROM u LEFT JOIN e ON owner = u.id GROUP BY e.id
 SELECT u.id FROM u LEFT JOIN e ON owner = u.id WHERE EXISTS (SELECT FROM e o WHERE to_jsonb(o) = to_jsonb(e))
 SELECT u.id, count(e.*) OVER (ORDER BY u.id) FROM u LEFT JOIN e ON owner = u.id WHERE e IS NULL OR u.id = 1 ORDER BY 1
+SELECT u.id FROM u LEFT JOIN e ON owner = u.id WHERE e.id > 0 AND e IS NOT NULL
+SELECT u.id FROM u LEFT JOIN (SELECT * FROM e) x ON owner = u.id WHERE x.id > 0 AND (x IS NULL OR (SELECT x::text) LIKE '%a%')
+SELECT u.id FROM u FULL JOIN (t LEFT JOIN e ON owner = t.id) ON t.id = u.id WHERE e.id > 0 AND to_jsonb(e) ->> 'note' = 'a'
 CREATE VIEW owned AS SELECT u.id, to_jsonb(e) AS entry FROM u LEFT JOIN e ON owner = u.id
 SELECT * FROM owned
 SELECT count(*) FROM u LEFT JOIN LATERAL (SELECT sum(id) FROM e WHERE owner = u.id) a ON true LEFT JOIN LATERAL (SELECT note FROM e WHERE id = u.id) b ON true LEFT JOIN LATERAL (SELECT id FROM e WHERE owner = u.id) c ON true
