@@ -1,10 +1,12 @@
 #include "io/real/environment.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
 
@@ -25,6 +27,12 @@ void allow_many_open_files() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Whenever the kernel doubles its table of descriptors, the worker that opens a connection first waits out
+  // a grace period of RCU, which can take tens of milliseconds. So the table grows now.
+  constexpr rlim_t usual_descriptors = 16 * 1024;
+  const int highest = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
+                            static_cast<int>(std::min(limit.rlim_cur, usual_descriptors) - 1));
+  if (highest >= 0) close(highest);
 }
 
 Seat seat_of(size_t thread, const RealOptions& options) {
