@@ -72,7 +72,8 @@ struct Announcement {
   page::Ticket ticket{};
   // The node only repeats it to a fetch that comes too soon, so that the primary need not remember it.
   Holder old_holder;
-  std::array<uint16_t, 3> reserved{};
+  uint16_t is_unhurried = 0;  // No client goes to storage for want of the page.
+  std::array<uint16_t, 2> reserved{};
 };
 
 inline constexpr size_t slots_per_list = 512;

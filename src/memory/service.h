@@ -40,7 +40,8 @@ class Service {
   void forget_epoch() { newest_epoch_ = {}; }
 
   // For transfers. A page that is not awaited under the ticket is ignored.
-  void take_delivery(page::Ticket ticket, Bytes image);
+  // Returns whether clients are waiting for such pages.
+  bool take_delivery(page::Ticket ticket, Bytes image);
   // False if it has no sound copy.
   bool write_image(PageId id, std::string& out);
 
