@@ -18,21 +18,10 @@ std::optional<page::RecordHeader> record_header_at(const log::TailView& tail, Ls
   return header;
 }
 
-}  // namespace
-
-std::optional<Lsn> version_before_edits(const log::TailView& tail, Lsn version, Lsn position) {
-  while (version >= position) {
-    const std::optional<page::RecordHeader> header = record_header_at(tail, version);
-    if (!header || !page::holds_edits(header->kind)) return std::nullopt;
-    version = header->previous;
-  }
-  return version;
-}
-
-bool roll_forward(const log::TailView& tail, page::Page& copy, Lsn version) {
+bool apply_records(const log::TailView& tail, Lsn after, Lsn version, page::Page& copy) {
   const ChargedTo nobody(nullptr);
   std::vector<std::pair<Lsn, std::string>> records;
-  for (Lsn lsn = version; lsn > copy.lsn();) {
+  for (Lsn lsn = version; lsn > after;) {
     const std::optional<page::RecordHeader> header = record_header_at(tail, lsn);
     if (!header) return false;
     std::string bytes(sizeof *header + header->payload_size, '\0');
@@ -45,6 +34,33 @@ bool roll_forward(const log::TailView& tail, page::Page& copy, Lsn version) {
     if (!record || !page::apply(*record, copy).ok()) return false;
   }
   return copy.lsn() == version;
+}
+
+}  // namespace
+
+std::optional<Lsn> version_before_edits(const log::TailView& tail, Lsn version, Lsn position) {
+  while (version >= position) {
+    const std::optional<page::RecordHeader> header = record_header_at(tail, version);
+    if (!header || !page::holds_edits(header->kind)) return std::nullopt;
+    version = header->previous;
+  }
+  return version;
+}
+
+bool roll_forward(const log::TailView& tail, page::Page& copy, Lsn version) {
+  return apply_records(tail, copy.lsn(), version, copy);
+}
+
+bool rebuild(const log::TailView& tail, PageId id, Lsn version, size_t most_records, page::Page& out) {
+  for (Lsn lsn = version; most_records > 0; --most_records) {
+    const std::optional<page::RecordHeader> header = record_header_at(tail, lsn);
+    if (!header) break;
+    lsn = header->previous;
+    if (!page::replaces_page(header->kind)) continue;
+    out.make_blank(id);
+    return apply_records(tail, lsn, version, out);
+  }
+  return false;
 }
 
 }  // namespace spillway::pool

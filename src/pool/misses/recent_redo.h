@@ -17,4 +17,7 @@ std::optional<Lsn> version_before_edits(const log::TailView& tail, Lsn version, 
 // then has another version, or is blank.
 bool roll_forward(const log::TailView& tail, page::Page& copy, Lsn version);
 
+// Builds that version from nothing, if the page was formatted at most so many records before it.
+bool rebuild(const log::TailView& tail, PageId id, Lsn version, size_t most_records, page::Page& out);
+
 }  // namespace spillway::pool

@@ -5,6 +5,7 @@
 
 #include "log/groups.h"
 #include "page/apply.h"
+#include "pool/misses/recent_redo.h"
 
 namespace spillway::pool {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t bytes_worth_sharing = 128 * KiB;
 // RP5 is given up for a page rather than let the memory nodes fall behind.
 constexpr size_t most_open_fetches = 512;
+constexpr size_t most_records_of_a_young_page = 16;
 constexpr size_t most_lanes = 8;
 // The same worker fetches the next batch of log, which takes several turns.
 constexpr size_t bytes_between_yields = 16 * KiB;
@@ -137,9 +139,8 @@ Status Replayer::apply(const page::Record& record) {
     return {};
   }
   const bool is_format = page::replaces_page(record.kind);
-  if (!is_format) fetch_while_provable(record);
-  const std::unique_ptr<page::Page> built = is_format ? build_page(record) : nullptr;
-  Frame* const formatted = built != nullptr ? try_to_keep(*built) : nullptr;
+  const std::unique_ptr<page::Page> built = is_format ? build_page(record) : keep_provable(record);
+  Frame* const formatted = is_format && built != nullptr ? try_to_keep(*built) : nullptr;
 
   Entry& entry = parts_.directory[id];
   const std::lock_guard lock(entry.latch);
@@ -182,19 +183,25 @@ Status Replayer::apply(const page::Record& record) {
   return {};
 }
 
-// RP5. The fetch is sent ahead of the record, and its copy is rolled forward when it comes (L6).
-void Replayer::fetch_while_provable(const page::Record& record) {
+// RP5. Returns the page as of the record, if it could be rebuilt.
+std::unique_ptr<page::Page> Replayer::keep_provable(const page::Record& record) {
   const Entry& entry = parts_.directory[record.page];
-  if (!entry.residence.glance().is_absent()) return;
+  const Residence seen = entry.residence.glance();
+  if (!seen.is_absent() || seen.is_being_fetched()) return nullptr;
   const std::optional<Digests::Departure> departure = pool_.digests.find(record.page);
-  if (!departure || departure->version != record.previous ||
-      record.previous >= pool_.transfers.forwarder.position() ||
-      parts_.remote.health_of(entry.holder) != memory::Health::up ||
-      pool_.loader.open_fetches() >= most_open_fetches) {
-    return;
+  if (!departure) return nullptr;
+  auto page = std::make_unique_for_overwrite<page::Page>();
+  if (rebuild(tail_, record.page, record.lsn, most_records_of_a_young_page, *page) &&
+      pool_.screen.is_safe(*page))
+    return page;
+  if (departure->version == record.previous && record.previous < pool_.transfers.forwarder.position() &&
+      parts_.remote.health_of(entry.holder) == memory::Health::up &&
+      pool_.loader.open_fetches() < most_open_fetches) {
+    // It is sent ahead of the record, and its copy is rolled forward when it comes (L6).
+    PageFetch fetch{record.page, Need::whole()};
+    pool_.loader.prefetch({&fetch, 1});
   }
-  PageFetch fetch{record.page, Need::whole()};
-  pool_.loader.prefetch({&fetch, 1});
+  return nullptr;
 }
 
 // S1. No edit can put a leaf out of order, but one can give an inner node an impossible child.

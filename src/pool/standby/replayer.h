@@ -6,9 +6,9 @@
 //        holds secrets. So the standby's memory nodes are sent just what a primary's would be (R1).
 //   RP3. A record that does not follow its page's version is an error. The pool must then be given up.
 //   RP4. It never waits for a reader. One may meet a group half applied, but only beyond its own snapshot.
-//   RP5. An absent page that has a digest is fetched from the standby's own memory node just before it
-//   changes, while
-//        the digest can still prove that copy. Afterwards only storage could.
+//   RP5. An absent page that has a digest keeps one when it changes. It is rebuilt from the tail if it is
+//   young, and otherwise
+//        fetched from the standby's own memory node, while the old digest can still prove that copy.
 #pragma once
 
 #include <memory>
@@ -51,7 +51,7 @@ class Replayer {
   void note_secrets(const page::Record& record);
   Status apply_all(std::span<const page::Record> records);
   Status apply(const page::Record& record);
-  void fetch_while_provable(const page::Record& record);
+  std::unique_ptr<page::Page> keep_provable(const page::Record& record);
   bool apply_to(page::Page& page, const page::Record& record) const;
   std::unique_ptr<page::Page> build_page(const page::Record& format) const;
   Frame* try_to_keep(const page::Page& page);
