@@ -9,6 +9,20 @@ namespace spillway::pool {
 
 using memory::Holder;
 
+namespace {
+
+// Only its parent can prove a leaf from a memory node (S2). If that left first, the leaf would come from
+// storage.
+bool has_child_on_its_way(const page::Page& parent, Directory& directory) {
+  for (size_t i = 0; i < parent.size() && parent.value(i).size() == sizeof(PageId); ++i) {
+    const Entry* const child = directory.find(load<PageId>(parent.value(i).data()));
+    if (child != nullptr && child->residence.glance().is_being_fetched()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 Frame* Evictor::try_take_frame(size_t most_refusals) {
   const auto preload_home = [this](PageId id) {
     remote_.preload_home_of(id);
@@ -93,6 +107,9 @@ bool Evictor::try_evict_latched(Entry& entry, Frame& frame, uint16_t own_pins) {
   Residence& residence = entry.residence;
   if (residence.is_being_fetched() || entry.pins.load(std::memory_order_relaxed) > own_pins ||
       !may_leave(frame.page)) {
+    return false;
+  }
+  if (frame.page.level() == 1 && has_child_on_its_way(frame.page, directory_)) [[unlikely]] {
     return false;
   }
   CHECK(frame.page.id() == id);

@@ -86,6 +86,8 @@ void HotLeafCopier::count(const page::Record& record) {
       round_ - counter.first_round < rounds_of_lasting_heat) {
     return;
   }
+  // A tree whose root has left the cache is hot no longer, and only storage could vouch for its leaves (S2).
+  if (!pool_.try_shared(PageId{raw(record.root)})) return;
   // By a merge, the leaf may have gained keys that have no image, and that no record names.
   const bool has_doubled = std::bit_width(counter.heat) > std::bit_width(before);
   Decoder edits(record.payload);
