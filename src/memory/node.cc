@@ -122,10 +122,11 @@ Status Node::take_deliveries(io::Channel& source) {
     const auto ticket = in.get<page::Ticket>();
     if (message.type != io::type_of(TransferMessage::page)) in.fail();
     RETURN_IF_ERROR(in.finish("delivery of a page"));
-    std::unique_lock lock(latch_);
-    const bool is_hurried = service_.take_delivery(ticket, message.attachment);
-    lock.unlock();
-    if (is_hurried) has_delivery_.wake();
+    {
+      const std::lock_guard lock(latch_);
+      service_.take_delivery(ticket, message.attachment);
+    }
+    has_delivery_.wake();
     give_way_to_fetches(count);
   }
 }
@@ -152,9 +153,7 @@ void Node::release_empty_slots() {
 }
 
 // In a virtual machine, the first touch of its slot was over half of what a delivered page cost the one
-// worker, which also serves the fetches (journal/repair-at-full-speed.md). But the kernel's threads do this
-// in bursts of milliseconds, for which the worker may have to wait. So it is only for pages that are in a
-// hurry.
+// worker, which also serves the fetches (journal/repair-at-full-speed.md).
 void Node::populate_ahead_of_deliveries(io::Environment& environment) {
   const auto next_piece = [this] {
     const std::lock_guard lock(latch_);

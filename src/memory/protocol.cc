@@ -32,8 +32,8 @@
 //   4 apply  a redo record, whose LSN is version             applies it. A format needs no earlier copy. For
 //                                                            a page that it awaits, it keeps the record
 //   5 drop   nothing                                         gives up its copy
-//   6 await  a ticket (8), the old holder (2), whether it    will take the page from another node, unless it
-//            is unhurried (2), four zeros                    has version already
+//   6 await  a ticket (8), the old holder (2), six zeros     will take the page from another node, unless it
+//                                                            has version already
 //   7 list   nothing; the page id is the number of a slot    gives the id (8) and version (8) of the page in
 //                                                            each of the next 512 slots that is in use
 //

@@ -72,8 +72,7 @@ struct Announcement {
   page::Ticket ticket{};
   // The node only repeats it to a fetch that comes too soon, so that the primary need not remember it.
   Holder old_holder;
-  uint16_t is_unhurried = 0;  // No client goes to storage for want of the page.
-  std::array<uint16_t, 2> reserved{};
+  std::array<uint16_t, 3> reserved{};
 };
 
 inline constexpr size_t slots_per_list = 512;

@@ -213,13 +213,11 @@ Outcome Service::list(const Operation& operation, std::string& copies) const {
   return Outcome::done;
 }
 
-bool Service::take_delivery(page::Ticket ticket, Bytes image) {
+void Service::take_delivery(page::Ticket ticket, Bytes image) {
   const PageId id = page::Page::id_in_image(image);
-  const Announcement* const announced = awaited_.find(id);
-  const bool is_hurried = announced != nullptr && announced->is_unhurried == 0;
   const std::optional<std::string> kept_redo = awaited_.take(id, ticket);
   ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
-  if (!kept_redo) return false;
+  if (!kept_redo) return;
   CHECK(cache_.find(id) == nullptr);  // S5.
   if (CheckedPage& copy = cache_.find_or_insert(id); copy.assign_image(id, image)) {
     note_version(copy.version().value_or(no_lsn));
@@ -231,7 +229,6 @@ bool Service::take_delivery(page::Ticket ticket, Bytes image) {
   while (const std::optional<Operation> operation = read_operation(redo)) {
     if (perform(*operation, Guess(), no_copies) == Outcome::damaged) cache_.erase(id);
   }
-  return is_hurried;
 }
 
 bool Service::write_image(PageId id, std::string& out) {

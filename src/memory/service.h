@@ -40,8 +40,7 @@ class Service {
   void forget_epoch() { newest_epoch_ = {}; }
 
   // For transfers. A page that is not awaited under the ticket is ignored.
-  // Returns whether clients are waiting for such pages.
-  bool take_delivery(page::Ticket ticket, Bytes image);
+  void take_delivery(page::Ticket ticket, Bytes image);
   // False if it has no sound copy.
   bool write_image(PageId id, std::string& out);
 

@@ -153,7 +153,7 @@ Status Transfers::check_path(Batch& batch, const page::TransferOrder& empty_orde
 Status Transfers::announce(const Batch& batch, page::TransferOrder& order) {
   const Route& route = batch.route;
   memory::RemoteTier& remote = parts_.remote;
-  const memory::Announcement announcement{order.ticket, route.old_holder, is_windowed(route)};
+  const memory::Announcement announcement{order.ticket, route.old_holder};
   Lsn newest = no_lsn;
   for (const PageId id : batch.ids) {
     Entry& entry = parts_.directory[id];
