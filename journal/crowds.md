@@ -56,6 +56,10 @@ run of the last row. The cause of that gap was not found.
 
 Six later runs of the overload with the timeout kept 80%, 70%, 81%, 90%, 74% and 85%. Their goodput was steady, at 27,000 to 31,000, and the rate of 256 clients moved between 31,000 and 40,000.
 
+Six runs on a later version, with the same turnstile and 12 cores to themselves, kept 98%, 87%, 89%, 97%, 96% and 92%, with no error. The third and fifth had 2 client threads like the first two, and the others 4.
+A commit took 137 to 143 us of the primary's CPU time under overload, and 131 to 138 with 256 clients. We did not find out whether the quieter cores or a change elsewhere closed the gap.
+In the same session 5,000 clients with pipelines did 57,500 a second, between runs of 512 that did 62,600 and 73,400. All of 9,000 were logged in within 3 s, and so were 9,988.
+
 Refusing those who have waited for longer than their timeout was not built. A refusal costs a round trip of the worker's time, and a wait costs none.
 
 ## Queues

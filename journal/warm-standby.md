@@ -98,8 +98,40 @@ hold between regions, where the fixed pace remains as a cap. Using the window fo
 A planned restart read 0, 0, 0, 1 and 0 pages from storage under light load, but 495 on the standard rig, and 2 to 604 on the shared cores. We take those for fetches
 that were raced against storage because a node was 20 ms late, but did not count them apart.
 Races are not the only cause. At scale 8192, with 5,000, 20,000 and 20,000 a second, three restarts read 1, 6 and 2 pages, and no fetch was raced or unproven.
-The code allows this for a page in transfer: its redo already goes to the new home, so a miss that follows a change finds the old holder's copy stale. That fits one rejected copy in each of the last two runs,
-and the other reads were not traced. Closing that gap takes a fetch that waits for the transfer, or redo for both nodes.
+
+### A planned restart
+
+`bench/zone_loss` now counts the causes apart. There were three.
+
+1. **A page changed in transfer.** Its redo went only to the new home. A miss was passed on to the old holder, which found its copy stale and gave it up, so the transfer failed too.
+   A fetch could have waited for the transfer, but that adds 10 ms or more to a payment. Rolling the old copy forward fails for splits and inner nodes. So both nodes get the redo (W5), which needs no new message.
+   With the pages held up for 0.4 s in `MoveUnderLoad.ANodeLeavesAndReturnsAndStorageIsNeverAsked`, storage sent 101 to 140 pages without that, and none with it. On real nodes, two restarts rejected 23 and 15 copies before, and none has since.
+2. **The move made nodes late,** at 40,000 pages a second, so their fetches were raced against storage (R4). Moves now use the congestion window too, unless lost pages queue behind them.
+3. **The kernel doubled a node's table of descriptors** when the transfer opened its connections. In a test program that stopped the thread for 28 to 32 ms. Every node now grows its table at the start.
+
+| | Rig | Reads from storage in each restart |
+|---|---|---|
+| Before | 6 cores, 28,000 a second, 8 memory nodes on one core | 245, 1,065 |
+| With the first | The same | 245, 484 |
+| With the first two | The same | 175, 0, 0, 0 |
+| With the first two | 12 cores, 62,500 a second, 16 memory nodes on two | 304, 306, 210 |
+| With all three, while p99 reached 62 ms with nothing going on | The same, without touching memory ahead | 0, 0, 0, 227, 502, 0 |
+
+Every read that is left was a race with a node that had been silent for 20 ms. We keep that rule, since more patience would delay payments when a node does freeze.
+
+### Warming up, again
+
+A source spent half of its 33 us for a page on faulting in buffers that it had just given back to the kernel. It now reuses them. On 6 cores at 28,000 a second, p99 during a zone's return was 12 ms in the median second before and 8.4 after,
+but the calm seconds of those two runs differed as much. On 12 cores at 62,500 a second, three quarters of the peak, two returns had 8.5 and 6.5 ms in the median second, and 12.4 and 9.0 in the worst.
+The standard rig at 110,000 had 6.1 and 30 ms, before the table of descriptors was grown. So **on shared cores the aim is met in the typical second, and missed in the worst.**
+
+| Also tried, at 5,000 a second, where the worst second had 8.0 and 9.2 ms | Worst second, ms |
+|---|---|
+| A window that goes by the 90th percentile of the batches' times | 7.6, 6.1. Not kept, since a noisy machine might then never open the window |
+| A fixed window of 4 batches; of 16 | 6.3; 8.8 |
+| The commit "Touch memory ahead only for pages that clients wait for", since reverted | 6.3, 9.6 |
+
+We suspect the first touch of the returning nodes' memory, which stops a virtual core [for milliseconds](first-touch.md), but have not shown that.
 
 ### Following, measured again
 
@@ -110,6 +142,34 @@ the primary 55.7 and 58.6. The keeper that it read from took 0.4 us more than it
 After 19 s frozen, a standby caught up at 230 to 270 MB/s, fetching included. That is over ten times the 21 MB/s of payments flat out, but only about 2.4 times the 105 MB/s of a load.
 Applying alone ran at 570 to 950 MB/s. So we guessed that reading ahead would gain a third. It gave 226 and 277 MB/s against 270 and 233, and the commit
 "Fetch a standby's next batch of log while it applies the last" was reverted.
+
+That guess was right, and two other things hid it. Replay yielded every 512 records, and a batch of a load has 64, so the read ahead did not leave until replay had ended.
+And the standby paused after every batch of under 512 KiB, although in a load a small batch often precedes a group that is too large to go with it. We noticed when a longer pause halved the rate.
+These runs caught up on 348 MB of a load that the primary had written at 78 to 85 MB/s, on 6 cores with the flushers paused:
+
+| | MB/s | The storage nodes' CPU time for a byte, ns |
+|---|---|---|
+| Before | 192 | 2.8 |
+| Reading ahead, a reply that is allocated once, and a pause of 25 ms instead of 5 | 110 | 1.7 |
+| **And a pause only after two small batches** | Over 331 | 1.4 |
+
+That is 4.2 times the primary's rate. The redo of payments is applied at about 200 MB/s there, before and after, and that primary wrote 10 to 12 MB/s of it flat out.
+
+The longer pause is for the keepers, since each question costs them some wake-ups. A standby with readers keeps the short one. Freezing the standby in turns of 0.7 s, the storage nodes took 7% and 3% more CPU time
+while it followed at 5 ms, and 7% and 6% less at 25 ms. The primary took 1 to 2% less. So both costs are below the noise of this method.
+
+### A silent zone
+
+Payments were 2.1 s late because their clients wait 2 s for a silent host. `bench/zone_loss` now also times a client that asks only the standby, from the first signal to its first commit.
+
+| Seconds until that commit | The primary's zone is killed | It falls silent |
+|---|---|---|
+| The standard rig at 110,000 a second | 0.49 | 1.06 |
+| 12 cores at 45,000 | 0.45 | 1.15 |
+| 6 cores at 5,000, with storage in slow motion | 0.44 | 1.52 |
+| The same with 2+2+1 keepers, 30 ms apart | 1.19 | 2.16 |
+
+Between regions that crosses the clients' 2 s, so they try the silent host again, and payments were 4.2 s late. p99 there was 33 ms, and at most 49 ms while a region returned.
 
 ## On separate machines
 
