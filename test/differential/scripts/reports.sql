@@ -80,6 +80,10 @@ SELECT translate('école', 'éle', 'EL'), ascii('é'), chr(8364), to_hex(-1), in
 SELECT convert_to('€é', 'WIN1252'), convert_from('\xe9', 'LATIN1')
 SELECT convert_to('€', 'LATIN1')
 SELECT 'ÉCOLE' ILIKE 'école', upper('müller ß ǆ'), lower('İΣ'), 'É' ~* 'é', 'é' ~ '^\w$', 'é' ~ '[[:upper:]]'
+SELECT lower(string_agg(w, ',' ORDER BY w COLLATE "C")), lower(string_agg(w COLLATE "C", ',' ORDER BY w)) FROM (VALUES ('É')) v (w)
+SELECT lower(first_value(w) OVER (ORDER BY w COLLATE "C")), lower(min(w) OVER (PARTITION BY w COLLATE "C")) FROM (VALUES ('É')) v (w)
+SELECT lower(CASE w COLLATE "C" WHEN 'x' THEN w ELSE w END), lower(CASE w WHEN 'x' COLLATE "C" THEN w ELSE w END) FROM (VALUES ('É')) v (w)
+SELECT lower(mode() WITHIN GROUP (ORDER BY w COLLATE "C")) FROM (VALUES ('É')) v (w)
 SELECT upper('é' COLLATE "C"), upper('é'), lower('É' || 'È' COLLATE "POSIX"), 'É' ILIKE 'é' COLLATE "C", 'É' COLLATE "C" ILIKE upper('é'), 'é' COLLATE "C" ~ '\w', upper(left('éé', length('a' COLLATE "C"))), upper('é' COLLATE "C" COLLATE "default")
 SELECT regexp_replace('a1b22', '\d+', '<\&>', 'g'), regexp_replace('abc', 'x*', '-', 'g'), regexp_replace('Ab', '(a)(x)?', '\2\1\\', 'i'), substring('foobar' from 'o+(b.)'), substring('ab' from 'a|ab')
 SELECT regexp_match('a=1', '(\w)=(\d)(x)?'), regexp_match('a', 'b'), regexp_split_to_array(' a  b', '\s+'), regexp_split_to_array('abc', ''), substring('<a><b>' from '<.*?>')

@@ -197,7 +197,10 @@ const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::F
   const Operands arguments = inner.bind_arguments(name, call.arguments);
   const Expression* filter =
       call.filter == nullptr ? nullptr : binder_.require(inner.bind(*call.filter), boolean, "FILTER");
+  const bool has_c_collation = binder_.has_c_collation();
   const std::vector<OrderKey> order = inner.bind_order(call.order_by);
+  if (!call.is_within_group)
+    binder_.set_has_c_collation(has_c_collation);  // The result is not made of the keys.
   AggregateCall aggregate =
       call.is_within_group ? resolve_ordered_set_aggregate(name, arguments, order, binder_)
       : collects           ? resolve_collecting_aggregate(name, arguments, order, call.distinct, binder_)

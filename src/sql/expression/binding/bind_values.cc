@@ -58,6 +58,13 @@ const Expression* NodeBinder::bind(const ast::Expr& node) {
   return bound;
 }
 
+const Expression* NodeBinder::bind_key(const ast::Expr& node) {
+  const bool had_c_collation = binder_.has_c_collation();
+  const Expression* bound = bind(node);
+  binder_.set_has_c_collation(had_c_collation);
+  return bound;
+}
+
 NodeBinder::Operands NodeBinder::bind_all(ast::Exprs list) {
   Operands operands;
   for (const ast::Expr& node : list) operands.push_back(bind(node));
@@ -238,13 +245,14 @@ const Expression* NodeBinder::bind(const ast::IsTest& test) {
 
 const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
   const size_t earlier_set_calls = set_calls_;
-  const Expression* subject = choice.subject == nullptr ? nullptr : binder_.resolve(bind(*choice.subject));
+  const Expression* subject =
+      choice.subject == nullptr ? nullptr : binder_.resolve(bind_key(*choice.subject));
   // Each branch evaluates the subject anew.
   if (subject != nullptr && subject->depends_on.is_volatile) unsupported("CASE on a volatile value");
   Operands conditions;
   Operands results(1);  // ELSE comes first when the type is chosen.
   for (const ast::CaseExpr::When& branch : choice.branches) {
-    const Expression* test = bind(*branch.test);
+    const Expression* test = bind_key(*branch.test);
     if (subject != nullptr) test = binder_.apply_operator("=", subject, test);
     conditions.push_back(binder_.require(test, boolean, "CASE/WHEN"));
     results.push_back(bind(*branch.result));

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <cmath>
 
 #include "sql/expression/binding/collecting_aggregates.h"
@@ -22,6 +24,8 @@ const Expression* NodeBinder::bind_window_call(std::string_view name, const ast:
   inner.bind_window_arguments(call, window);
   if (call.over == nullptr)
     fail(sqlstate::wrong_object_type, "window function {} requires an OVER clause", name);
+  // Its keys pass no collation on to the result.
+  const absl::Cleanup restore = [this, had = binder_.has_c_collation()] { binder_.set_has_c_collation(had); };
   window.order = inner.bind_order(call.over->order_by);
   for (const Expression* key : inner.bind_all(call.over->partition_by))
     window.partition.push_back({binder_.resolve(key)});

@@ -32,6 +32,8 @@ class NodeBinder {
   const Expression* bind(const ast::IsTest& test);
   const Expression* bind(const ast::CaseExpr& choice);
   const Expression* bind(const ast::FirstOf& first);
+  // For a part that only chooses a branch, and so passes no collation on to the result.
+  const Expression* bind_key(const ast::Expr& node);
   Operands bind_all(ast::Exprs list);
   const Expression* cast_explicitly(const Expression* operand, Type type);
 
