@@ -3,6 +3,7 @@
 #include "base/preload.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/listing.h"
+#include "pool/misses/uncached_rows.h"
 
 namespace spillway::pool {
 
@@ -121,7 +122,7 @@ void Receiver::take_answers(std::span<const FetchAnswer> answers) {
     if (arrivals == nullptr) continue;
     preload_object(*arrivals);
     if (!FetchTag::of(answer.fetch).bypasses_cache || arrivals->uncached_rows() == nullptr) continue;
-    arrivals->uncached_rows()->preload_row_in(answer.fetch.page);
+    arrivals->uncached_rows()->preload_row_of(memory::read_keys(answer.fetch.body).value().lower);
     parts_.bypass->preload_for(answer.fetch.page);
   }
   for (const FetchAnswer& answer : answers) {

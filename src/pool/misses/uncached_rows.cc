@@ -3,6 +3,12 @@
 #include <bit>
 
 namespace spillway::pool {
+namespace {
+
+bool lies_in(const UncachedRow& row, PageId leaf) { return row.leaf == leaf; }
+bool lies_in(const UncachedRow& row, RootId root) { return row.root == root; }
+
+}  // namespace
 
 void UncachedRows::begin_list(size_t most_rows) {
   if (lists_[newest_].count > 0) newest_ ^= 1;
@@ -13,10 +19,10 @@ void UncachedRows::begin_list(size_t most_rows) {
   list.memory.reset();
 }
 
-UncachedRow*& UncachedRows::slot_for(List& list, PageId leaf, Bytes key) {
-  for (size_t place = list.first_slot_of(leaf);; ++place) {
-    UncachedRow*& slot = list.slots[place & (list.slots.size() - 1)];
-    if (slot == nullptr || (slot->leaf == leaf && page::compare_keys(slot->key, key) == 0)) return slot;
+UncachedRow*& UncachedRows::slot_for(List& list, auto place, Bytes key) {
+  for (size_t index = list.first_slot_of(key);; ++index) {
+    UncachedRow*& slot = list.slots[index & (list.slots.size() - 1)];
+    if (slot == nullptr || (lies_in(*slot, place) && page::compare_keys(slot->key, key) == 0)) return slot;
   }
 }
 
@@ -31,10 +37,13 @@ UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
   return slot_for(list, leaf, key) = row;
 }
 
-UncachedRow* UncachedRows::find(PageId leaf, Bytes key) {
-  UncachedRow* const row = slot_for(lists_[newest_], leaf, key);
-  return row != nullptr ? row : slot_for(lists_[newest_ ^ 1], leaf, key);
+UncachedRow* UncachedRows::find_in(auto place, Bytes key) {
+  UncachedRow* const row = slot_for(lists_[newest_], place, key);
+  return row != nullptr ? row : slot_for(lists_[newest_ ^ 1], place, key);
 }
+
+UncachedRow* UncachedRows::find(PageId leaf, Bytes key) { return find_in(leaf, key); }
+UncachedRow* UncachedRows::find(RootId root, Bytes key) { return find_in(root, key); }
 
 void UncachedRows::fill(UncachedRow& row, const page::Page& slice) {
   const ChargedTo owner(account_);

@@ -6,6 +6,8 @@
 //        all rows of the one before.
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <array>
 #include <optional>
 #include <vector>
@@ -44,17 +46,16 @@ class UncachedRows {
   // Null if the list is full.
   UncachedRow* add(PageId leaf, RootId root, Bytes key);
   UncachedRow* find(PageId leaf, Bytes key);
-  void preload_row_in(PageId leaf) const {
-    preload(lists_[newest_].slots[lists_[newest_].first_slot_of(leaf)], UncachedRow::usual_bytes);
+  UncachedRow* find(RootId root, Bytes key);
+  void preload_row_of(Bytes key) const {
+    preload(lists_[newest_].slots[lists_[newest_].first_slot_of(key)], UncachedRow::usual_bytes);
   }
   void fill(UncachedRow& row, const page::Page& slice);
 
  private:
   // A hash table with linear probing.
   struct List {
-    size_t first_slot_of(PageId leaf) const {
-      return (raw(leaf) * 0x9e3779b97f4a7c15 >> 48) & (slots.size() - 1);
-    }
+    size_t first_slot_of(Bytes key) const { return absl::HashOf(key) & (slots.size() - 1); }
 
     std::vector<UncachedRow*> slots{nullptr};  // A power of two, and at most half full.
     size_t count = 0;
@@ -62,7 +63,9 @@ class UncachedRows {
     BumpAllocator memory{16 * KiB};
   };
 
-  static UncachedRow*& slot_for(List& list, PageId leaf, Bytes key);
+  // `place` is a leaf or a root.
+  static UncachedRow*& slot_for(List& list, auto place, Bytes key);
+  UncachedRow* find_in(auto place, Bytes key);
 
   // The rows are added and filled by other tasks.
   MemoryAccount* const account_ = MemoryContext::current().account;

@@ -34,9 +34,10 @@ Result<Found> Stack::find(Bytes stored_key, std::string& stored_value, io::Deadl
   for (const Part& part : parts_) {
     if (part.is_own && !draft_->may_have_spilled(stored_key)) continue;
     const PageId hint = part.root == base_ ? leaf_hint : btree::no_hint;
-    pool::UncachedRow* const row = uncached != nullptr ? uncached->find(hint, stored_key) : nullptr;
+    pool::UncachedRow* const row =
+        uncached != nullptr && part.root == base_ ? uncached->find(base_, stored_key) : nullptr;
     std::optional<btree::Lookup> lookup;
-    if (row != nullptr && row->root == part.root) lookup = forest_->get(*row, position_, stored_value);
+    if (row != nullptr) lookup = forest_->get(*row, position_, stored_value);
     found.is_uncached = lookup.has_value();
     if (!lookup) {
       ASSIGN_OR_RETURN(
