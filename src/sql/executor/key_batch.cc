@@ -11,7 +11,7 @@ void KeyBatch::add(TreeId tree, Bytes key, std::optional<TreeId> leads_to) {
     if (keys_[i].tree == tree && keys_[i].leads_to == leads_to && earlier == key) return;
     offset += earlier.size();
   }
-  if (keys_.size() == lookahead) start_fetches();
+  if (keys_.size() == capacity_) start_fetches();
   bytes_.insert(bytes_.end(), key.begin(), key.end());
   keys_.push_back({tree, key, leads_to});
 }

@@ -17,7 +17,8 @@ inline constexpr size_t lookahead = 128;
 
 class KeyBatch {
  public:
-  explicit KeyBatch(Transaction& transaction) : transaction_(transaction) {}
+  explicit KeyBatch(Transaction& transaction, size_t capacity = lookahead)
+      : transaction_(transaction), capacity_(capacity) {}
 
   Transaction& transaction() const { return transaction_; }
   // Room in which to make a key.
@@ -35,6 +36,7 @@ class KeyBatch {
   bool pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>));
 
   Transaction& transaction_;
+  const size_t capacity_;
   std::string buffer_;
   absl::InlinedVector<TreeKey, 8> keys_;  // Until they are passed on, only their sizes count.
   absl::InlinedVector<char, 128> bytes_;

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "sql/executor/lookup_window.h"
 #include "sql/executor/operators/join_table.h"
 #include "sql/executor/operators/row_prefetcher.h"
 #include "sql/executor/plan.h"
@@ -68,7 +69,7 @@ class LookaheadRows final : public Rows {
     }
     if (batch_.empty() && input_error_) throw SqlError(*input_error_);
     if (batch_.empty()) return false;
-    if (sorts_ && taken_ % lookahead == 0) fetch_next_rows();
+    if (sorts_ && taken_ == fetched_) fetch_next_rows();
     prefetcher_.advance_to(taken_);
     unpack_slots(batch_[taken_++].slots, plan_.slots, execution_.frame());
     return true;
@@ -101,7 +102,7 @@ class LookaheadRows final : public Rows {
     const size_t size = plan_.demand == Demand::some_rows ? next_batch_size(batch_.size()) : lookahead;
     const Arena old_rows = std::exchange(rows_, {});
     batch_.clear();
-    taken_ = 0;
+    taken_ = fetched_ = 0;
     if (sorts_) return read_and_sort();
     prefetcher_.begin_batch();
     if (const JoinTable* table = large_table()) return read_and_prefetch(*table, size);
@@ -141,8 +142,10 @@ class LookaheadRows final : public Rows {
   }
 
   void fetch_next_rows() {
-    KeyBatch keys(execution_.transaction());
-    for (const Row& row : std::span(batch_).subspan(taken_, std::min(lookahead, batch_.size() - taken_))) {
+    const size_t window = window_.next();
+    KeyBatch keys(execution_.transaction(), window);
+    fetched_ = std::min(taken_ + window, batch_.size());
+    for (const Row& row : std::span(batch_).subspan(taken_, fetched_ - taken_)) {
       unpack_slots(row.slots, plan_.slots, execution_.frame());
       add_hint_to(keys);
     }
@@ -189,6 +192,8 @@ class LookaheadRows final : public Rows {
   std::vector<Row> batch_;
   Bytes last_read_;
   size_t taken_ = 0;
+  size_t fetched_ = 0;  // Of a sorted batch.
+  LookupWindow window_;
   std::string buffer_;
 };
 

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "base/page_reads.h"
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_batch.h"
+#include "sql/executor/lookup_window.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/violations.h"
@@ -17,19 +17,6 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t max_waiting_bytes = 768 * KiB;
-
-// How many keys are looked up in one wait. A wait takes longer than the work on a short list, so the lists
-// grow. But storage sends whole pages, and so many of those would push each other out of the cache.
-class LookupWindow {
- public:
-  size_t next() {
-    const PageReads last = PageReads::current().since(std::exchange(before_, PageReads::current()));
-    return last.remote_reads > 0 && last.storage_reads == 0 ? 4 * lookahead : lookahead;
-  }
-
- private:
-  PageReads before_ = PageReads::current();
-};
 
 }  // namespace
 
