@@ -84,6 +84,8 @@ So the load is not bound by a processor. It writes its 5.8 GB of log six times t
 
 ## What is left
 
+[A later entry](past-the-cache.md) goes on from here.
+
 - A payment in a batch takes 13 us of the primary, 7 of storage and 5 of the memory nodes. PostgreSQL, which neither fetches nor replicates, takes about 25 with its client.
   Four times its rate needs a cheaper fetch and cheaper redo for each leaf in all three, not a quicker executor.
 - While orders load, workers spin for about a tenth of their time on the latches of each other's commits.
