@@ -52,6 +52,8 @@ Our wrong guess was that long work's quarter of each worker was the trouble. Bes
 
 ## What is left
 
+- Schema changes beside bulk changes delay payments by seconds. With only those and `verify`, at 65,000 a second on three saturated workers, the p99 was 14 s. Commits took up to
+  65 ms while the log took under 1, which fits the fourth step of the pause that a [lagging build](bugs/txn-build-far-behind.md) imposes. One job then ran out of memory, as CREATE INDEX had with all jobs at once.
 - A refill is worst in the first 0.3 s after the kill, and again as the node starts.
 - The threads that write temporary files share the workers' cores. With all jobs at once they kept one for up to 12 ms.
 - In that run, freeing some large map held a worker for 28 ms. We did not find which.

@@ -40,7 +40,7 @@ Those to the memory nodes' cores, to woken long work and to `/metrics` came late
 | DELETE | 1.5 | 5.0 | 20 | 6.6 | 4.1 | 0.2 |
 | All at once | 2.8 | **7,250** | **7,601** | 133 | 8.2 | 0.1 |
 
-The books balanced. With all at once, a login of the flood timed out, and we do not know the cause of the long spell. The run below had four times the data,
+The books balanced. With all at once, a login of the flood timed out, and the long spell is [probably a lagging build](where-payments-wait.md#what-is-left). The run below had four times the data,
 and kept the clients' files on the rig's disk, so not all of the difference is the program's.
 
 ### Before those changes
