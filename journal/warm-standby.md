@@ -116,6 +116,7 @@ Races are not the only cause. At scale 8192, with 5,000, 20,000 and 20,000 a sec
 | With the first two | The same | 175, 0, 0, 0 |
 | With the first two | 12 cores, 62,500 a second, 16 memory nodes on two | 304, 306, 210 |
 | With all three, while p99 reached 62 ms with nothing going on | The same, without touching memory ahead | 0, 0, 0, 227, 502, 0 |
+| **With all three** | 12 cores, 40,000 a second, the primary's 8 memory nodes on two of their own | 0, 0, 0, 0, 0, 0 |
 
 Every read that is left was a race with a node that had been silent for 20 ms. We keep that rule, since more patience would delay payments when a node does freeze.
 
@@ -124,6 +125,7 @@ Every read that is left was a race with a node that had been silent for 20 ms. W
 A source spent half of its 33 us for a page on faulting in buffers that it had just given back to the kernel. It now reuses them. On 6 cores at 28,000 a second, p99 during a zone's return was 12 ms in the median second before and 8.4 after,
 but the calm seconds of those two runs differed as much. On 12 cores at 62,500 a second, three quarters of the peak, two returns had 8.5 and 6.5 ms in the median second, and 12.4 and 9.0 in the worst.
 The standard rig at 110,000 had 6.1 and 30 ms, before the table of descriptors was grown. So **on shared cores the aim is met in the typical second, and missed in the worst.**
+When the returning zone had two cores of its own, at 40,000 a second, the worst second of two returns had 7.6 and 9.5 ms.
 
 | Also tried, at 5,000 a second, where the worst second had 8.0 and 9.2 ms | Worst second, ms |
 |---|---|
