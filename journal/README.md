@@ -94,6 +94,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
 | [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
 | [Must a commit have the leaves that it changes?](blind-writes.md) | No: it logs what it knows, and a reader rolls the copy forward |
+| [What keeps ledgers of single payments from four times PostgreSQL?](single-payments.md) | Mostly the client and the kernel. Indexed rows now commit the short way |
 | [What bounds statements of many rows?](many-rows.md) | Page faults, needless lookups, and work under the lock of a hot row |
 | [Should a batch's rows pass through the cache?](past-the-cache.md) | No: batches that met in a leaf fetched it whole |
 | [What does a long column cost those who do not use it?](long-columns.md) | Nothing: it is stored by itself, and compressed |

@@ -56,7 +56,7 @@ the worker then slept. So on 16 cores or more, a primary that was being stopped 
 
 A worker cannot leave its core. When other programs were tied to five of the workers' cores, the rate fell from 220,000
 to 50,000. So `up` leaves all to the kernel when it is told the number of workers, as tests that run several clusters at
-once do, and on fewer than 16 cores. A node that is started by itself keeps to no core unless it is told to.
+once do, and on fewer than 16 cores ([now 12](single-payments.md#what-was-changed)). A node that is started by itself keeps to no core unless it is told to.
 
 ## Wrong guesses
 
