@@ -1,7 +1,7 @@
 # Should a batch's rows pass through the cache?
 
 **No. A batch now keeps the rows that it fetches to itself, which halves its waits and gains a fifth.** With cheaper memory nodes and sorted inserts, statements
-of many rows reach 0.9 to 2.0 times the rate of PostgreSQL. Four times was missed again, and a million payments a second has not been shown.
+of many rows reach 1.1 to 2.1 times the rate of PostgreSQL. Four times was missed again, and a million payments a second has not been shown.
 
 Each figure is one run of 2 or 3 s of a workload of `bench/workloads`, at scale 2048, with 4 memory nodes and files in a tmpfs. It had 12 cores of an EPYC VM whose other 20 were
 compiling. The primary's six threads each had a core, the memory nodes two, the storage nodes and the standby three, and pgbench one. The builds had neither link-time optimisation
@@ -80,16 +80,20 @@ to have come is reported, and an error in a later row first lets the queue be wr
 
 ## Where it stands
 
-The later build also has other layers' changes of the same day. PostgreSQL had all 12 cores.
+The later builds also have other layers' changes of the same day. In the last, a sorted statement fetches up to 512 keys at a time, and long plans split nearly full leaves early.
+Its primary took 15.9 us for a payment, its memory nodes 3.9, and storage 5.5. PostgreSQL had all 12 cores.
 
-| A second | Before | After | PostgreSQL |
-|---|---|---|---|
-| Payments in `multi-row-batch` | 225,000 | 276,000 | 304,000 |
-| Payments in `mixed-batch` | 102,000 | 110,000 | 59,000 |
-| `wages` | 23,600 | 33,100 | 26,300 |
-| `bulk-insert` | 78 | 103 | 73 |
-| `bulk-update` | 122 | 151 | 74 |
+| A second | Before | After | The last build | PostgreSQL |
+|---|---|---|---|---|
+| Payments in `multi-row-batch` | 225,000 | 276,000 | 330,000 | 304,000 |
+| Payments in `mixed-batch` | 102,000 | 110,000 | Not run | 59,000 |
+| `wages` | 23,600 | 33,100 | 38,800 | 26,300 |
+| `bulk-insert` | 78 | 103 | 120 | 73 |
+| `bulk-update` | 122 | 151 | 152 | 74 |
 
-- The workers are about a quarter idle. A round trip takes 0.8 ms, since the links share them.
+With no thread tied to a core, 30,000 single payments a second beside 8 clients with batches had a p99 of 4.7 ms in two runs, against 6.9 before. The batches meanwhile went from 1,190 a second to 2,070.
+With pgbench confined to one core, which it filled, that p99 had been 115 ms, against 23.
+
+- Before the last build, the workers were about a third idle. A round trip takes 0.8 ms, since the links share them.
 - `mixed-batch` holds its hottest row for a millisecond of plain CPU time: two statements and the commit. Only adding to a balance without its lock would lift that.
 - `wages` can fall into a convoy of batches that wait for each other's rows. One run of an earlier build dropped from 30,000 to 10,000.
