@@ -81,7 +81,7 @@ to have come is reported, and an error in a later row first lets the queue be wr
 ## Where it stands
 
 The later builds also have other layers' changes of the same day. In the last, a sorted statement fetches up to 512 keys at a time, and long plans split nearly full leaves early.
-Its primary took 15.9 us for a payment, its memory nodes 3.9, and storage 5.5. PostgreSQL had all 12 cores.
+Its workers also keep to their own cores, and spin there. So its primary took 15.9 us for a payment, its memory nodes 3.9, and storage 5.5. PostgreSQL had all 12 cores.
 
 | A second | Before | After | The last build | PostgreSQL |
 |---|---|---|---|---|
@@ -91,8 +91,8 @@ Its primary took 15.9 us for a payment, its memory nodes 3.9, and storage 5.5. P
 | `bulk-insert` | 78 | 103 | 120 | 73 |
 | `bulk-update` | 122 | 151 | 152 | 74 |
 
-With no thread tied to a core, 30,000 single payments a second beside 8 clients with batches had a p99 of 4.7 ms in two runs, against 6.9 before. The batches meanwhile went from 1,190 a second to 2,070.
-With pgbench confined to one core, which it filled, that p99 had been 115 ms, against 23.
+With the cores as each build shares them out, 30,000 single payments a second beside 8 clients with batches had a p99 of 4.7 ms in two runs, against 6.9 before. The batches meanwhile went from 1,190 a second to 2,070.
+With pgbench confined to one core, which it filled, the middle build had a p99 of 115 ms, against 23.
 
 - Before the last build, the workers were about a third idle. A round trip takes 0.8 ms, since the links share them.
 - `mixed-batch` holds its hottest row for a millisecond of plain CPU time: two statements and the commit. Only adding to a balance without its lock would lift that.
