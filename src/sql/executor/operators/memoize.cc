@@ -3,6 +3,7 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/workspace.h"
+#include "sql/settings/settings.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql {
@@ -92,9 +93,9 @@ class MemoizedRows final : public Rows {
   }
 
  private:
-  // ME1.
+  // ME1, ME5.
   Bytes make_key() {
-    key_.clear();
+    key_.assign(bytes_of(execution_.settings().version()));
     for (const Slot slot : plan_.arguments) {
       const Value value = execution_.frame()[slot];
       const Value head = value.has_bytes() ? value.relocated(nullptr) : value;

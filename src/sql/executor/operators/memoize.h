@@ -3,8 +3,9 @@
 //   ME2. Only results that were read to their end are kept.
 //   ME3. It gives up if its arguments seldom repeat, and keeps what it has if memory is short.
 //   ME4. A statement that calls anything volatile remembers nothing. That may be set_config(), between two
-//   runs
-//        of a query that reads the setting.
+//        runs of a query that reads the setting.
+//   ME5. A result serves only under the settings that it was computed with. A trigger may change those, and
+//        so may a client between two fetches from a cursor.
 #pragma once
 
 #include <vector>
