@@ -14,6 +14,7 @@ The estimate takes remote memory for an LRU cache, and ignores what the local ca
 ## A queue that the primary cannot see
 
 [The ageing ledger](partitions.md#the-ageing-ledger-at-full-rate) fell 12 s behind while no transaction took more than 108 ms. The queue was in the client.
+The host was withholding cores then. [On a quiet host](partitions.md#on-a-quiet-host), the worst of 85 days kept 118,434 of 120,000 a second, and the longest payment took 114 ms.
 
 | Say Degraded when | Judgement |
 |---|---|

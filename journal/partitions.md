@@ -96,5 +96,23 @@ From day 10 on, the largest size in each five days was 3,514 to 3,561 MiB on the
 
 A smaller run on a shared disk fell 3.7 s behind in the same manner, when the log's syncs took up to 18 ms for a few seconds while the stores wrote next to nothing.
 
-`status` said Healthy in all three runs, which [has been changed](capacity-outlook.md#a-queue-that-the-primary-cannot-see). We do not know why both hosts were short of cores just at the start.
+`status` said Healthy in all three runs, which [has been changed](capacity-outlook.md#a-queue-that-the-primary-cannot-see). Both hosts were short of cores just at the start.
 The primary spins on 15 cores at this load. Not spinning while time is withheld might help, and was not tried, since we cannot make a host do that.
+
+### On a quiet host
+
+The whole of `bench/ageing` ran once more, on `18d3c896` and a machine of the same kind. This time the host withheld nothing, and the ledger never fell behind.
+It dropped 10.1 times its remote memory, and the books balanced after 81,628,972 payments.
+
+| Over 85 days of 10 s, at 120,000 a second | |
+|---|---|
+| The worst day's rate | 118,434 |
+| A day's p99 | 2 to 4 ms, but for three days with 6, 8 and 69 ms |
+| The longest payment | 114 ms |
+| The longest PARTITION OF, DETACH or DROP | 73 ms |
+| The disks | 3,473 to 3,558 MiB |
+| The memory nodes | 847 to 854 MiB |
+| The storage nodes | 657 to 689 MiB |
+| The primary | 325 MiB in the first ten days, 341 from day 40, and 344 from day 70 |
+
+A fresh virtual machine of this kind is slow until its memory has been touched once, which probably explains the starts of the earlier runs.
