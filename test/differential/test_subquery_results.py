@@ -13,9 +13,16 @@ def test_a_remembered_result_follows_a_setting_that_changes_between_fetches(twin
         assert twins.check(statement).sqlstate is None
 
 
-@known_bug("collation of a column")
-def test_a_column_of_a_subquery_keeps_its_collation(twins):
-    twins.check("""SELECT lower(word) FROM (SELECT 'É' COLLATE "C" AS word) s""")
+@pytest.mark.parametrize("query", [
+    "SELECT 'É' {}", "SELECT 'É' {} || 'È'", "SELECT w {} FROM unnest(ARRAY['É']) w", "VALUES ('É' {})",
+    "SELECT max(w {}) FROM unnest(ARRAY['É']) w", "SELECT w {} FROM unnest(ARRAY['É']) w GROUP BY w",
+    "SELECT first_value(w {}) OVER () FROM unnest(ARRAY['É']) w", "SELECT 'É' UNION SELECT 'É' {}",
+    "WITH c AS MATERIALIZED (SELECT 'É' {}) TABLE c", "SELECT w FROM (SELECT 'É' {}) a(w) FULL JOIN (SELECT 1) b ON true",
+    "SELECT w FROM unnest(ARRAY['É']) w ORDER BY w {}"])
+def test_a_column_of_a_subquery_keeps_its_collation(twins, query):
+    query = query.format('COLLATE "C"')
+    uses = f"""lower(word), lower(word COLLATE "default"), (SELECT lower(word)), word ILIKE 'é', lower(({query})), lower('É')"""
+    assert twins.check(f"SELECT {uses} FROM ({query}) s(word)").sqlstate is None
 
 
 @known_bug("whole row in a view")

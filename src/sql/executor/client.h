@@ -23,7 +23,8 @@ struct ResultColumn {
   Type type;
   uint32_t table_oid = 0;  // These two are zero unless it is a plain column of a table.
   int16_t column_number = 0;
-  uint32_t domain = 0;  // See Expression.
+  uint32_t domain = 0;  // For these two, see Expression.
+  bool has_c_collation = false;
 };
 
 // What must be confirmed before a reply may reach the client.

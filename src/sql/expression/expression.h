@@ -96,6 +96,7 @@ struct Expression {
   bool is_strict = false;  // NULL if any argument is.
   // The subquery of an EXISTS, IN or ANY that PostgreSQL turns into a join if all of WHERE hangs on it.
   bool is_semi_join = false;
+  bool has_c_collation = false;  // Set on what a query outputs, for whoever binds a reference to it.
   Dependencies depends_on = {};
   uint32_t index = 0;
   Type type = {};

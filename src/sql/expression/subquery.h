@@ -13,8 +13,9 @@ struct PlannedSubquery {
   std::vector<Type> column_types;
   std::vector<const Expression*> arguments = {};  // For Subquery::pass().
   bool is_volatile = false;
-  bool is_semi_join = false;  // See Expression.
-  uint32_t domain = 0;        // Of its first column.
+  bool is_semi_join = false;     // See Expression.
+  uint32_t domain = 0;           // Of its first column.
+  bool has_c_collation = false;  // Likewise.
 };
 
 const Expression* make_exists(const PlannedSubquery& planned, Arena& arena);

@@ -49,7 +49,15 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
 
 const Expression* make_column_for(uint32_t index, const Expression& value, std::string_view name,
                                   Arena& arena) {
-  return with_domain(make_column(index, value.type, name, arena), value.domain, arena);
+  const Expression* column = with_domain(make_column(index, value.type, name, arena), value.domain, arena);
+  return with_c_collation(column, value.has_c_collation, arena);
+}
+
+const Expression* with_c_collation(const Expression* value, bool has_it, Arena& arena) {
+  if (value->has_c_collation == has_it) return value;
+  Expression node = *value;
+  node.has_c_collation = has_it;
+  return arena.make(node);
 }
 
 const Expression* with_domain(const Expression* value, uint32_t domain, Arena& arena) {

@@ -9,6 +9,7 @@
 #include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/estimator.h"
+#include "sql/planner/names.h"
 
 namespace spillway::sql {
 namespace {
@@ -133,8 +134,8 @@ bool is_infallible_step(const Expression& node) {
 const Expression* BoundQuery::column(size_t position) const {
   const ResultColumn& output = columns[position];
   Arena& arena = planner_.arena();
-  return with_domain(make_column(first + static_cast<Slot>(position), output.type, output.name, arena),
-                     output.domain, arena);
+  return as_output(make_column(first + static_cast<Slot>(position), output.type, output.name, arena), output,
+                   arena);
 }
 
 const Expression* BoundQuery::in_terms_of(const Expression& value,

@@ -293,7 +293,10 @@ PlannedSubquery Clause::bind_subquery(
   PlannedSubquery planned{inner.get(), {}, own.arguments, own.has_volatile_subquery};
   planner_.plan().subqueries.push_back(std::move(inner));
   for (const ResultColumn& column : query->columns) planned.column_types.push_back(column.type);
-  if (!query->columns.empty()) planned.domain = query->columns.front().domain;
+  if (!query->columns.empty()) {
+    planned.domain = query->columns.front().domain;
+    planned.has_c_collation = query->columns.front().has_c_collation;
+  }
   return planned;
 }
 

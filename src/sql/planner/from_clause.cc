@@ -25,8 +25,7 @@ NamedValues output_of(const BoundQuery& query, Arena& arena) {
   for (const ResultColumn& column : query.columns) {
     const Slot slot = query.first + static_cast<Slot>(columns.size());
     const Expression* value = make_column(slot, column.type, column.name, arena);
-    columns.push_back(
-        {column.name, with_domain(value, column.domain, arena), column.table_oid, column.column_number});
+    columns.push_back({column.name, as_output(value, column, arena), column.table_oid, column.column_number});
   }
   return columns;
 }
@@ -223,7 +222,7 @@ std::optional<FromClause::Part> FromClause::as_computed_columns(const BoundSelec
   NamedValues columns = output_of(query, planner_.arena());
   for (size_t i = 0; i < columns.size(); ++i) {
     if ((*values)[i]->type != columns[i].value->type) return std::nullopt;  // Folding has changed a modifier.
-    columns[i].value = with_domain((*values)[i], query.columns[i].domain, planner_.arena());
+    columns[i].value = as_output((*values)[i], query.columns[i], planner_.arena());
   }
   rename_columns(columns, alias);
   return Part{.names = {std::string(alias.name), std::move(columns)}};

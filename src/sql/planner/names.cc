@@ -7,6 +7,10 @@
 
 namespace spillway::sql {
 
+const Expression* as_output(const Expression* value, const ResultColumn& output, Arena& arena) {
+  return with_c_collation(with_domain(value, output.domain, arena), output.has_c_collation, arena);
+}
+
 NamedValues columns_of(const Table& table, Slot first, Arena& arena, RequirementId reading) {
   NamedValues columns;
   for (const Column& column : table.columns) {

@@ -20,7 +20,9 @@ enum class RequirementId : uint32_t { none };
 
 // An input or output column of a query.
 struct NamedValue {
-  ResultColumn describe() const { return {name, value->type, table_oid, column_number, value->domain}; }
+  ResultColumn describe() const {
+    return {name, value->type, table_oid, column_number, value->domain, value->has_c_collation};
+  }
 
   std::string name;
   const Expression* value = nullptr;
@@ -31,6 +33,9 @@ struct NamedValue {
 };
 
 using NamedValues = std::vector<NamedValue>;
+
+// With the domain and the collation of that output of a query.
+const Expression* as_output(const Expression* value, const ResultColumn& output, Arena& arena);
 
 // The columns of a table whose row begins at slot `first`.
 NamedValues columns_of(const Table& table, Slot first, Arena& arena,

@@ -120,9 +120,11 @@ std::array<BoundPointer, 2> with_common_outputs(const std::array<BoundPointer, 2
     };
     std::array values{value_in(*sides[0]), value_in(*sides[1])};
     const uint32_t domain = common_domain(values);
+    const bool has_c_collation = std::ranges::any_of(values, &Expression::has_c_collation);
     columns.push_back({.name = sides[0]->columns[i].name,
                        .type = planner.binder().unify(values, "UNION"),
-                       .domain = domain});
+                       .domain = domain,
+                       .has_c_collation = has_c_collation});
     for (const size_t side : {0, 1}) outputs[side].push_back({first + i, planner.fold(values[side])});
   }
   return {with_outputs(sides[0], first, columns, outputs[0], planner),
@@ -241,9 +243,11 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   values->rows.resize(rows.size());
   for (Slot i = 0; i < columns.size(); ++i) {
     const uint32_t domain = common_domain(columns[i]);
+    const bool has_c_collation = std::ranges::any_of(columns[i], &Expression::has_c_collation);
     query.columns.push_back({.name = fmt::format("column{}", i + 1),
                              .type = planner.binder().unify(columns[i], "VALUES"),
-                             .domain = domain});
+                             .domain = domain,
+                             .has_c_collation = has_c_collation});
     for (size_t row = 0; row < rows.size(); ++row) {
       values->rows[row].push_back({query.first + i, planner.fold(columns[i][row])});
     }

@@ -358,7 +358,10 @@ const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
   if (link.kind == Kind::array) return make_array_subquery(planned, arena_);
-  if (left == nullptr) return with_domain(make_scalar_subquery(planned, arena_), planned.domain, arena_);
+  if (left == nullptr) {
+    const Expression* value = with_domain(make_scalar_subquery(planned, arena_), planned.domain, arena_);
+    return with_c_collation(value, planned.has_c_collation, arena_);
+  }
 
   const std::string_view symbol = link.symbol;
   const ExpressionKind kind = link.kind == Kind::all ? ExpressionKind::all : any;

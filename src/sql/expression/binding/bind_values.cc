@@ -45,7 +45,12 @@ const Expression* make_number(std::string_view text, Arena& arena) {
 }
 
 const Expression* Binder::bind(const ast::Expr& node, Scope& scope) {
-  return NodeBinder(*this, scope).bind(node);
+  const bool had_c_collation = std::exchange(has_c_collation_, false);
+  const Expression* value = NodeBinder(*this, scope).bind(node);
+  const bool matters = has_c_collation_ && case_rules_ == CaseRules::unicode;
+  value = with_c_collation(matters ? resolve(value) : value, matters, arena());
+  has_c_collation_ |= had_c_collation;
+  return value;
 }
 
 const Expression* NodeBinder::bind(const ast::Expr& node) {
@@ -53,8 +58,10 @@ const Expression* NodeBinder::bind(const ast::Expr& node) {
   binder_.set_has_c_collation(false);
   const Expression* bound = node.visit([this](const auto& content) { return bind(content); });
   // A text passes the collation of its operands on, as in upper(a COLLATE "C" || b).
-  binder_.set_has_c_collation(had_c_collation || (binder_.has_c_collation() && bound->subquery == nullptr &&
-                                                  is_collatable(bound->type)));
+  const bool is_reference =
+      node.is<ast::ColumnRef>() || (bound->subquery != nullptr && !node.is<ast::Collate>());
+  const bool has_c_collation = is_reference ? bound->has_c_collation : binder_.has_c_collation();
+  binder_.set_has_c_collation(had_c_collation || (has_c_collation && is_collatable(bound->type)));
   return bound;
 }
 
