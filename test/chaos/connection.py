@@ -55,6 +55,15 @@ class Connection:
         """Sends them in one go, as one query or as an extended-protocol pipeline. Returns the rows of each."""
         return self._gather((self._pipeline if pipelined else self._query)(statements, time.monotonic() + self._timeout_s))
 
+    def run_many(self, statement, parameter_lists):
+        """In one pipeline, as a driver sends a batch. Returns the rows of each."""
+        def send():
+            self._link.send_prepare(b"", statement.encode())
+            for parameters in parameter_lists:
+                self._link.send_query_prepared(b"", [str(parameter).encode() for parameter in parameters])
+
+        return self._gather(self._in_pipeline(send, time.monotonic() + self._timeout_s))[1:]
+
     def copy(self, statement, text):
         self._gather(self._copy(statement, text, time.monotonic() + self._timeout_s))
 
@@ -124,9 +133,15 @@ class Connection:
             self._link.nonblocking = 0
 
     def _pipeline(self, statements, deadline):
+        def send():
+            for statement in statements:
+                self._link.send_query_params(statement.encode(), [])
+
+        return self._in_pipeline(send, deadline)
+
+    def _in_pipeline(self, send, deadline):
         self._link.enter_pipeline_mode()
-        for statement in statements:
-            self._link.send_query_params(statement.encode(), [])
+        send()
         self._link.pipeline_sync()
         while (result := self._next_result(deadline)) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
             if result:

@@ -106,12 +106,12 @@ def _inserts(position, messages):
     return [["fed", position, *map(int, rows_in(message)["N"][:3])] for message in messages if message[:1] == b"I"]
 
 
-def follow(dialogue):
+def consume(dialogue, slot, publication, steps_of):
     consumer = Consumer.to_leader(dialogue.dsns)
     try:
-        consumer.start("follower", "links")
+        consumer.start(slot, publication)
         for position, messages in consumer.transactions(seconds=3):
-            dialogue.steps += _inserts(position, messages)
+            dialogue.steps += steps_of(position, messages)
             consumer.confirm(position)
     except Refused as refusal:
         if refusal.sqlstate != _SLOT_IN_USE:
@@ -120,43 +120,52 @@ def follow(dialogue):
         consumer.close()
 
 
+def follow(dialogue):
+    consume(dialogue, "follower", "links", _inserts)
+
+
 CLIENTS = 4 * [([add_link], 0.01)] + [([follow], 0.02)]
 
 
-def read_final(connection):
-    word, steps = time.time_ns(), []
-    connection.run([f"INSERT INTO last_word VALUES ({word})"])
-    consumer = Consumer(connection.dsn)
+def read_until(dsn, slot, publication, steps_of, last_token):
+    consumer, steps = Consumer(dsn), []
     try:
-        consumer.start("follower", "links")
+        consumer.start(slot, publication)
         for position, messages in consumer.transactions(seconds=60):
-            steps += _inserts(position, messages)
-            if steps[-1][2] == word:
-                return {"audit": [], "fed": steps, "entries": {token: 1 for token, in connection.run(["SELECT token FROM link"])[0]}}
+            steps += steps_of(position, messages)
+            if steps[-1][2] == last_token:
+                return steps
     finally:
         consumer.close()
     raise Lost("the feed has not come to its end")
 
 
-def _fed_in(history, final_steps=()):
+def read_final(connection):
+    word = time.time_ns()
+    connection.run([f"INSERT INTO last_word VALUES ({word})"])
+    return {"audit": [], "fed": read_until(connection.dsn, "follower", "links", _inserts, word),
+            "entries": {token: 1 for token, in connection.run(["SELECT token FROM link"])[0]}}
+
+
+def fed_in(history, final_steps=()):
     steps = [step for transaction in history for step in transaction.steps] + list(final_steps)
     return sorted({tuple(step[1:]) for step in steps if step[0] == "fed" and step[3:]})
 
 
-def _violations(flaws):
+def violations_of(flaws):
     return [Violation(kind, str(found)[:1000]) for kind, found in flaws.items() if found]
 
 
 def check_reads_alone(history, final_steps=()):
     """What the consumer was told can be wrong by itself, whatever is stored in the end."""
-    fed = _fed_in(history, final_steps)
+    fed = fed_in(history, final_steps)
     chains = [[number for _, _, own, number in fed if own == chain] for chain in range(1, _CHAINS + 1)]
-    return _violations({"position used twice": len(fed) - len({position for position, *_ in fed}),
-                        "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))],
-                        "gap in the feed": [gap for numbers in chains if (gap := set(range(1, max(numbers, default=0))) - set(numbers))]})
+    return violations_of({"position used twice": len(fed) - len({position for position, *_ in fed}),
+                          "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))],
+                          "gap in the feed": [gap for numbers in chains if (gap := set(range(1, max(numbers, default=0))) - set(numbers))]})
 
 
 def check(history, final):
-    tokens, stored = {token for _, token, _, _ in _fed_in(history, final["fed"])}, set(map(int, final["entries"]))
+    tokens, stored = {token for _, token, _, _ in fed_in(history, final["fed"])}, set(map(int, final["entries"]))
     return (accounts.check(history, final) + check_reads_alone(history, final["fed"]) +
-            _violations({"fed but not committed": tokens - stored, "committed but not fed": stored - tokens}))
+            violations_of({"fed but not committed": tokens - stored, "committed but not fed": stored - tokens}))

@@ -31,7 +31,7 @@ def _begin_to_call(line, port):
 
 class FurtherFaults(Faults):
     FURTHER = ("stop", "wipe_database_node", "swap_memory_node", "break_off_calls", "demand_commit", "lose_most_disks", "back_up_across_a_kill",
-               "replace_across_a_second_fault", "resume_backup_to_servers", "strike_in_mid_refill", "disturb_a_return")
+               "replace_across_a_second_fault", "resume_backup_to_servers", "strike_in_mid_refill", "strike_while_pages_move", "disturb_a_return")
     FURTHER_ON_VOLUMES = ("read_with_full_disks",)
     ERRANDS = (*Faults.ERRANDS, "swap_memory_node")
     ONLY_WHEN_WHOLE = (*Faults.DISK_LOSSES, "demand_commit", "lose_most_disks", "back_up_across_a_kill", "read_with_full_disks",
@@ -63,6 +63,29 @@ class FurtherFaults(Faults):
             self._rig.memory += self._chosen([self._rig.add_memory()])
             self._rig.memory[-1].start()
         with self._draining("drain-memory", old, self._rig.memory):
+            yield
+
+    @contextmanager
+    def strike_while_pages_move(self):
+        """A memory node is restarted in the planned way, over a slow link. As its pages leave or return, a memory node or the primary may fail."""
+        def strike():
+            time.sleep(self._random.choice([0.1, 0.5, 1.5]))
+            if self._random.random() < 0.5:
+                victim = self._random.choice([self._primary, lambda: self._some(self._rig.memory, at_most=1)[0]])()
+                with self._random.choice([killed, frozen, lambda node: cut_off(self._rig, node)])(victim):
+                    time.sleep(self._random.choice([0.1, 2]))
+
+        home = self._some(self._rig.memory, at_most=1)[0]
+        with slowed(home, megabits=100):
+            process = home.process
+            home.signal(signal.SIGTERM)
+            strike()
+            if process:
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(timeout=20)
+            home.kill()
+            home.start()
+            strike()
             yield
 
     @contextmanager

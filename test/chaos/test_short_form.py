@@ -64,3 +64,8 @@ def test_payments_that_race_a_fold_outlast_its_primary_and_are_in_an_incremental
 def test_foreign_keys_and_all_else_hold_when_a_standby_takes_over_with_its_own_pool(tmp_path):
     summary = run_faults(tmp_path, ["lose_the_primarys_zone", "take_over_with_a_pool_that_was_away"], "--zones", "--workloads", "invoices")
     assert summary["invoices"]["acknowledged"] > 0
+
+
+def test_batches_and_their_feed_hold_while_pages_move(tmp_path):
+    summary = run_faults(tmp_path, ["strike_while_pages_move", "kill_primary"], "--workloads", "payrolls", "memos")
+    assert summary["payrolls"]["acknowledged"] > 0 and summary["memos"]

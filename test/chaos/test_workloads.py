@@ -1,5 +1,5 @@
 """The checks of the workloads, on records made by hand."""
-from . import accounts, bookings, daybook, dossiers, grants, invoices, migrations, tills, users
+from . import accounts, bookings, daybook, dossiers, grants, invoices, memos, migrations, payrolls, tills, users
 from .checker import check_endings
 from .connection import Lost, Refused, Silent
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
@@ -122,3 +122,27 @@ def test_an_answer_shows_only_what_lasted_even_if_its_transaction_fails():
     assert found(["list", "a1", " 7 8", 2]) == found(["sum", "a1", "15", 2]) == {"read of what never lasted"}
     assert found(["list", "a1", "", 2]) == found(["sum", "a1", "0", 2]) == {"stale read"}
     assert found(["append", "a1", 7]) == {"wrong fate"}
+
+
+def test_the_feed_shows_each_payroll_once_as_its_client_saw_it():
+    def found(*steps):
+        history = [during(0, 1, TRANSFER, ["paid", 7, "rows"], *steps)]
+        return {violation.kind for violation in payrolls.check(history, {"entries": {"7": 2}, "audit": [], "fed": []})}
+
+    fed = ["fed", 100, 7, "rows"]
+    assert not found(fed, fed)
+    assert found() == {"committed but not fed"}
+    assert found(["fed", 100, 7, "other rows"]) == {"committed but not fed", "fed but not committed"}
+    assert found(fed, ["fed", 200, 7, "rows"]) == {"fed twice"}
+    assert found(fed, ["duplicates", 1]) == {"duplicate accepted"}
+    assert found(fed, ["total", 5]) == {"impossible snapshot"}
+
+
+def test_only_the_head_of_a_failed_pipeline_lasts():
+    def found(names, *actions, count=memos.MEMOS):
+        history = [during(time, time + 1, ["sent", action, "a"], ["done", action, "a"]) for time, action in enumerate(actions)]
+        return {violation.kind for violation in memos.check(history, ["found", names, count])}
+
+    assert not found(["a"], "create") and not found([], "create", "drop")
+    assert found([], "create") == found(["a"], "create", "drop") == {"acknowledged but lost"}
+    assert found(["a"], "create", count=memos.MEMOS + 1) == {"refused but visible"}

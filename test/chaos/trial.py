@@ -19,7 +19,9 @@ from . import (
     invoices,
     lists,
     lockers,
+    memos,
     migrations,
+    payrolls,
     receipts,
     recorder,
     retention,
@@ -38,7 +40,7 @@ from .ledger import Ledger
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
 WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": users,
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
-             "bookings": bookings, "dossiers": dossiers, "grants": grants, "tills": tills,
+             "bookings": bookings, "dossiers": dossiers, "grants": grants, "tills": tills, "payrolls": payrolls, "memos": memos,
              "daybook": daybook, "feed": feed, "invoices": invoices, "retention": retention, "stocktaking": stocktaking,
              "migrations": migrations}
 _USUAL_PATIENCE_S = 40
