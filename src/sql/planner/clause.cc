@@ -38,6 +38,10 @@ const Expression* row_of_relation(std::span<const RowMember> members, std::span<
   return planner.binder().coerce(row, named, Coercion::implicit);
 }
 
+std::string_view table_named_by(const ast::Expr& row) {
+  return row.is<ast::Star>() ? row.as<ast::Star>()->table : row.as<ast::ColumnRef>()->column;
+}
+
 }  // namespace
 
 const Expression* Clause::bind(const ast::Expr& node) {
@@ -72,7 +76,7 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
 }
 
 void Clause::expand_row(const ast::Expr& written, NamedValues& targets) {
-  const Expression* row = bind(written);
+  const Expression* row = with_written_fields(written, bind(written));
   const std::vector<CompositeField> fields = planner_.binder().fields_in(*row);
   if (fields.empty()) fail(sqlstate::wrong_object_type, "record type has not been registered");
   for (size_t i = 0; i < fields.size(); ++i)
@@ -128,17 +132,39 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
   return members;
 }
 
+std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
+  std::optional<std::vector<RowMember>> written = whole_row(node);
+  const Names* names = written ? names_with_table(table_named_by(node)) : nullptr;
+  if (!written || names == nullptr || names->present_columns(table_named_by(node)).empty()) return written;
+
+  std::vector<RowMember> members;
+  for (const NamedValue& column : names->present_columns(table_named_by(node))) {
+    planner_.note_read(column);
+    members.push_back({column.name, pass_from(*names, column.value, column.name)});
+  }
+  return members;
+}
+
+const Expression* Clause::with_written_fields(const ast::Expr& node, const Expression* row) {
+  const Names* names =
+      node.is<ast::Star>() || node.is<ast::ColumnRef>() ? names_with_table(table_named_by(node)) : nullptr;
+  if (names == nullptr || names->present_columns(table_named_by(node)).empty()) return row;
+  const std::optional<std::vector<RowMember>> members = whole_row(node);
+  return members ? make_anonymous_row(*members, planner_.arena()) : row;
+}
+
 const Expression* Clause::row_witness(const ast::Expr& node) {
-  const std::string_view table =
-      node.is<ast::Star>() ? node.as<ast::Star>()->table : node.as<ast::ColumnRef>()->column;
+  const std::string_view table = table_named_by(node);
   const Names* names = names_with_table(table);
   const Expression* witness = names == nullptr ? nullptr : names->witness_of(table);
-  if (witness == nullptr) return nullptr;
-  // At no level, for a table of this query.
+  return witness == nullptr ? nullptr : pass_from(*names, witness, witness->name);
+}
+
+// At no level, if they are the names of this query.
+const Expression* Clause::pass_from(const Names& names, const Expression* value, std::string_view name) {
   const auto& enclosing = planner_.enclosing_queries();
   return planner_.pass_inward(
-      witness, witness->name,
-      std::ranges::find(enclosing, names, &EnclosingQuery::names) - enclosing.begin());
+      value, name, std::ranges::find(enclosing, &names, &EnclosingQuery::names) - enclosing.begin());
 }
 
 const Expression* Clause::constrain(const Expression* value, uint32_t domain) {
@@ -198,7 +224,7 @@ const Expression* Clause::table_column(std::string_view table, std::string_view 
   if (table.empty()) {
     if (const Names* names = names_with_table(name)) {
       const ast::Star star{name};
-      if (const auto members = whole_row(ast::Expr{{&star}}))
+      if (const auto members = row_value(ast::Expr{{&star}}))
         return make_only_if(row_witness(ast::Expr{{&star}}),
                             row_of_relation(*members, names->columns(name), planner_), planner_.arena());
       return table_column(name, names->columns(name).front().name);

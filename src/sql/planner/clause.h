@@ -48,6 +48,8 @@ class Clause : public Scope {
   NamedType type(const ast::TypeName& written) override { return planner_.find_type(written); }
   const Expression* constrain(const Expression* value, uint32_t domain) override;
   std::optional<std::vector<RowMember>> whole_row(const ast::Expr& node) override;
+  std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) override;
+  const Expression* with_written_fields(const ast::Expr& node, const Expression* row) override;
   const Expression* row_witness(const ast::Expr& node) override;
   const Expression* set_call(const SetCall& call) override;
   const Expression* window_call(const WindowCall& call) override;
@@ -78,6 +80,7 @@ class Clause : public Scope {
   const Expression* table_column(std::string_view table, std::string_view name);
   bool is_outer_table(std::string_view table) const;
   const Names* names_with_table(std::string_view table) const;
+  const Expression* pass_from(const Names& names, const Expression* value, std::string_view name);
   bool has_only_outer_columns(const AggregateCall& call) const;
 
   const Names& names_;

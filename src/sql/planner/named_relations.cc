@@ -31,6 +31,11 @@ void adopt_columns(NamedValues& columns, const Object& relation) {
   }
 }
 
+// A view that names a row type, or calls a function that returns one, keeps the fields which that had.
+bool keeps_row_type(const StoredView* view, const Object& relation) {
+  return view != nullptr && std::ranges::count(view->rows, relation.id, &RowBinding::definition) > 0;
+}
+
 }  // namespace
 
 FromClause::Part FromClause::read(const ast::TableRef& reference) {
@@ -65,6 +70,9 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
     uses->note_relation(reference, system == nullptr ? relation->id : ObjectId{}, schema,
                         system == nullptr ? columns : NamedValues());
   }
+  const bool may_differ =
+      system == nullptr && (planner_.view_context().view != nullptr || !alias.columns.empty());
+  NamedValues present = may_differ ? columns : NamedValues();
   if (const RelationBinding* binding = system == nullptr ? planner_.binding_of(name) : nullptr) {
     columns = as_bound(columns, *binding);
     schema = binding->schema;
@@ -72,6 +80,10 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   rename_columns(columns, alias);
   std::erase_if(columns, [](const NamedValue& column) { return column.value == nullptr; });
   part.names = {std::string(reference.visible_name()), std::move(columns), alias.name.empty() ? schema : ""};
+  if (may_differ &&
+      !std::ranges::equal(present, part.names.columns(), {}, &NamedValue::name, &NamedValue::name) &&
+      !keeps_row_type(planner_.view_context().view, *relation))
+    part.names.set_present_columns(std::move(present));
   if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table) {
     const TableSlots slots = relations_.back().table_slots();
     part.names.add_ctid(slots.key(), planner_.arena(), reading);

@@ -72,6 +72,7 @@ void Names::set_witness(const Expression* witness) {
 void Names::replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement) {
   for (Aliased& table : tables_) {
     for (NamedValue& column : table.columns) column.value = replacement(column);
+    for (NamedValue& column : table.present_columns) column.value = replacement(column);
     if (table.witness != nullptr) table.witness = replacement({"found", table.witness});
     table.system_columns.clear();  // Their slots would not follow the row.
   }

@@ -69,6 +69,12 @@ class Names {
   const Expression* witness_of(std::string_view alias) const { return find_table(alias)->witness; }
   void replace_values(absl::FunctionRef<const Expression*(const NamedValue&)> replacement);
 
+  // A relation's own columns. Empty unless aliases, or a view that is older than they are, give it others.
+  void set_present_columns(NamedValues columns) { tables_.front().present_columns = std::move(columns); }
+  const NamedValues& present_columns(std::string_view alias) const {
+    return find_table(alias)->present_columns;
+  }
+
   // For one stored table, whose key lies in that slot. No star includes it.
   void add_ctid(Slot key, Arena& arena, RequirementId reading);
   void add_system_column(std::string_view name, Slot slot, Arena& arena);  // Likewise, of type oid.
@@ -90,6 +96,7 @@ class Names {
     std::string schema;
     Shape shape = Shape::row;
     NamedValues system_columns = {};
+    NamedValues present_columns = {};
     const Expression* witness = nullptr;
   };
 

@@ -139,7 +139,7 @@ NodeBinder::Operands NodeBinder::bind_arguments(std::string_view function, ast::
   if (!converts_to_json(function)) return bind_all(list);
   Operands arguments;
   for (const ast::Expr& node : list) {
-    const std::optional<std::vector<RowMember>> row = scope_.whole_row(node);
+    const std::optional<std::vector<RowMember>> row = scope_.row_value(node);
     arguments.push_back(row && scope_.row_witness(node) == nullptr ? make_json_row(*row, arena_)
                                                                    : bind(node));
   }

@@ -107,7 +107,7 @@ const Expression* NodeBinder::bind(const ast::ColumnRef& reference) {
 }
 
 const Expression* NodeBinder::bind(const ast::Star& star) {
-  const std::optional<std::vector<RowMember>> members = scope_.whole_row(ast::Expr{{&star}});
+  const std::optional<std::vector<RowMember>> members = scope_.row_value(ast::Expr{{&star}});
   if (!members) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", star.table);
   return make_only_if(scope_.row_witness(ast::Expr{{&star}}), make_anonymous_row(*members, arena_), arena_);
 }
@@ -171,7 +171,7 @@ const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
 }
 
 const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
-  const Expression* row = bind(*selection.row);
+  const Expression* row = scope_.with_written_fields(*selection.row, bind(*selection.row));
   reject(selection.field.empty(), "expanding a row with .* in this place");
   const std::vector<CompositeField> fields = binder_.fields_in(*row);
   const auto field = std::ranges::find(fields, selection.field, &CompositeField::name);

@@ -53,6 +53,12 @@ class Scope {
   virtual const Expression* constrain(const Expression* value, uint32_t /*domain*/) { return value; }
   // The columns of the table that the node names as a whole, if it does.
   virtual std::optional<std::vector<RowMember>> whole_row(const ast::Expr& /*node*/) { return std::nullopt; }
+  // The same for use as one value. It ignores aliases, and in a view follows the table's later changes.
+  virtual std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) { return whole_row(node); }
+  // For selecting fields from `row`, which is the bound node. They go by the names of whole_row().
+  virtual const Expression* with_written_fields(const ast::Expr& /*node*/, const Expression* row) {
+    return row;
+  }
   // Null unless an outer join may leave that table without a row. Then it is true where there is one.
   virtual const Expression* row_witness(const ast::Expr& /*node*/) { return nullptr; }
   virtual const Expression* set_call(const SetCall& call);
