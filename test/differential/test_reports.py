@@ -66,6 +66,13 @@ def test_templates_for_dates(twins, seed):
     compare_all(twins, texts)
 
 
+def test_a_month_or_a_day_of_zero_is_the_first(twins):
+    cases = [("20170000", "YYYYMMDD"), ("00000000", "YYYYMMDD"), ("00/02/2017", "DD/MM/YYYY"), ("2017-00-31", "YYYY-MM-DD"),
+             ("2017-00-32", "YYYY-MM-DD"), ("2017 000", "YYYY DDD"), ("2017 00 05", "YYYY MM MM"), ("2017-02-27", "YYYYMMDD"),
+             ("2017-12-27", "YYYYMMDD"), ("06-07-2045", "YYMMDD")]
+    compare_all(twins, [f"SELECT to_date('{text}', '{form}'), to_timestamp('{text}', '{form}')" for text, form in cases])
+
+
 def test_dates_as_banks_write_them(twins, seed):
     random = Random(seed)
     days = ["%d/%m/%Y", "%m/%d/%Y", "%Y/%m/%d", "%d.%m.%Y", "%d.%m.%y", "%-d/%-m/%y", "%d-%b-%Y", "%d-%b-%y", "%-d %B %Y",

@@ -355,8 +355,9 @@ class MomentReader {
     reject(pattern == iso_year || (pattern > weekday && pattern <= julian_day),
            fmt::format("reading {} from a text", part.written));
     if (pattern == zone_hours) zone_sign_ = scanner_.sign();
-    const std::string_view digits =
-        is_packed && !part.is_trimmed && part.ordinal.empty() ? scanner_.take(part.width) : scanner_.digits();
+    std::string digits(is_packed && !part.is_trimmed && part.ordinal.empty() ? scanner_.take(part.width)
+                                                                             : scanner_.digits());
+    if (digits == "-0") digits = "00";
     if (pattern != year && (digits.empty() ? scanner_.peek() == '-' : digits[0] == '-')) fail_out_of_range();
     if (digits.empty() || !std::ranges::all_of(digits, is_digit) ||
         (is_packed && !part.is_trimmed && digits.size() < part.width))
@@ -371,7 +372,8 @@ class MomentReader {
     if (pattern == year && part.width < 4 && digits.size() < 4)
       number += number < 70 ? 2000 : number < 100 ? 1900 : number < 520 ? 2000 : 1000;
     scanner_.take(part.ordinal.size());
-    set(pattern, number);
+    // Zero stands for a month or a day that is not known.
+    if (number != 0 || (pattern != month && pattern != day && pattern != day_of_year)) set(pattern, number);
   }
 
   void read_word(const DatePart& part) {
