@@ -1,5 +1,7 @@
 """Generated documents give the same answers as in PostgreSQL, under every operator and in an index."""
 import json
+import re
+from dataclasses import replace
 from random import Random
 
 from .twins import Statement
@@ -51,7 +53,40 @@ def test_generated_expressions(twins, seed):
             path="'{" + ",".join(steps) + "}'::text[]")
         # PostgreSQL keeps the space before a scalar json at an empty path, and nowhere else.
         documents = (document(random), document(random, random.randrange(3)).strip())
-        twins.check(Statement("SELECT " + text, documents, binary=random.random() < 0.2))
+        statement = Statement("SELECT " + text, documents, binary=random.random() < 0.2)
+        if sides := re.fullmatch(r"\* FROM (.*), (.*)", text):
+            ours, theirs = twins.run(statement)
+            # Either side of a join may be read first, and after an empty one the other has no occasion to fail.
+            if ours.sqlstate and theirs.rows == [] or theirs.sqlstate and ours.rows == []:
+                swapped = twins.run(replace(statement, text=f"SELECT * FROM {sides[2]}, {sides[1]}"))[1]
+                assert (ours.sqlstate, ours.rows) == (swapped.sqlstate, swapped.rows), statement
+                continue
+        twins.check(statement)
+
+
+def test_a_set_fails_only_if_it_is_read(twins):
+    twins.check("CREATE TABLE nothing (id int)")
+    for text in ["SELECT * FROM jsonb_each_text('{}') LEFT JOIN json_each($1) ON true",
+                 "SELECT * FROM jsonb_array_elements($1) WHERE jsonb_typeof($1) = 'array'",
+                 "SELECT * FROM jsonb_to_recordset($1) AS r(a int) WHERE jsonb_typeof($1) = 'array'",
+                 "SELECT jsonb_object_keys($1) FROM nothing",
+                 "SELECT (SELECT count(*) FROM json_array_elements($1)) FROM nothing",
+                 "SELECT * FROM jsonb_each($1) LIMIT 0",
+                 "SELECT regexp_split_to_table($1, '(') FROM nothing"]:
+        for value in ['[{"a": 1}]', "1", '{"a": 1}', "[]"]:
+            twins.check(Statement(text, (value,)))
+            twins.check(text.replace("$1", f"'{value}'"))
+    # Its arguments are constants like any other.
+    twins.check("SELECT * FROM jsonb_each(to_jsonb(1 / 0)) LIMIT 0")
+    twins.check("SELECT * FROM generate_series(1, jsonb_array_length('1')) LIMIT 0")
+
+
+def test_limit_zero_calls_no_function(twins):
+    twins.check("CREATE TABLE calls (id int);"
+                "CREATE FUNCTION noted() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING id'")
+    for count in (0, 1):
+        twins.check(f"SELECT * FROM noted() LIMIT {count}")
+        twins.check("TABLE calls")
 
 
 def test_text_with_one_wrong_character_is_judged_alike(twins, seed):

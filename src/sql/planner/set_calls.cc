@@ -2,9 +2,30 @@
 
 #include <algorithm>
 
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/tree.h"
 
 namespace spillway::sql {
+namespace {
+
+// Some sets, such as that of json_each, are bound as unnest of a call that gives all their rows.
+bool is_whole_set(const Expression& argument) {
+  return argument.kind == ExpressionKind::function &&
+         std::ranges::any_of(routines_named(argument.name),
+                             [](const Routine& routine) { return routine.generator != nullptr; });
+}
+
+// Unlike a constant, a set raises its error only if it is read.
+const Expression* fold_set_argument(const Expression& argument, Planner& planner) try {
+  return planner.fold(&argument);
+} catch (const SqlError& error) {
+  if (!error.state.code.starts_with("22") || !is_whole_set(argument)) throw;
+  std::vector<const Expression*> inputs;
+  for (const Expression* input : argument.arguments) inputs.push_back(planner.fold(input));
+  return make_node(argument, inputs, planner.arena());
+}
+
+}  // namespace
 
 const Expression* SetCalls::add(const SetCall& set) {
   limit_list(outputs_.size(), "the set-returning functions of a query");
@@ -41,7 +62,7 @@ std::vector<const Expression*> SetCalls::calls() const {
 }
 
 OperatorPointer SetCalls::plan() {
-  rewrite_arguments([&](const Expression& argument) { return planner_.fold(&argument); });
+  rewrite_arguments([&](const Expression& argument) { return fold_set_argument(argument, planner_); });
   auto scan = std::make_unique<FunctionScan>();
   scan->outputs = outputs_;
   scan->ordinality = ordinality_;

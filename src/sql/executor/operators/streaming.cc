@@ -164,7 +164,7 @@ struct Limit final : Operator {
     void start() override {
       bounds = limit.window.evaluate(execution);
       taken = 0;
-      input->start();
+      if (bounds.skipped != bounds.end) input->start();  // A start may already call a function.
     }
     bool next() override {
       if (bounds.skipped == bounds.end) return false;
