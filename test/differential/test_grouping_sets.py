@@ -1,4 +1,5 @@
 """Generated reports with subtotals give PostgreSQL's rows."""
+from dataclasses import replace
 from random import Random
 
 from .twins import Statement
@@ -37,9 +38,17 @@ def test_generated_subtotals(twins, seed):
     twins.check("CREATE TABLE r (id int PRIMARY KEY, a int, b int, t text); CREATE INDEX ON r (a);"
                 "INSERT INTO r SELECT k, nullif(k % 4, 3), k % 5, nullif('t' || k % 3, 't0') FROM generate_series(1, 24) k")
     for _ in range(1200):
-        twins.check(some_report(random))
+        report = some_report(random)
+        # PostgreSQL 15 does not sort by a column that equals a constant, although a subtotal makes it NULL.
+        twins.check(replace(report, text_for_postgres=report.text.replace("WHERE a = 1", "WHERE a BETWEEN 1 AND 1")))
     for query in ["SELECT 1 FROM r GROUP BY ()", "SELECT min(id) FROM r WHERE false GROUP BY GROUPING SETS ((), ()) LIMIT 5",
                   "CREATE VIEW one AS SELECT 1 AS n FROM r GROUP BY (); TABLE one", "SELECT a FROM r WHERE GROUPING(a) = 0 GROUP BY a",
                   "SELECT (SELECT count(*) FROM (SELECT FROM r WHERE id < o.id GROUP BY CUBE (a, b)) q) FROM r o",
                   "SELECT GROUPING(a) FROM r"]:
         twins.check(query)
+
+
+def test_subtotals_are_sorted_by_a_column_that_equals_a_constant(twins):
+    twins.check("CREATE TABLE r (a int, b int); INSERT INTO r VALUES (1, 7), (2, 8)")
+    ours, _ = twins.run(Statement("SELECT a, b FROM r WHERE a = 1 GROUP BY GROUPING SETS (a, b) ORDER BY a, b", ordered=True))
+    assert ours.rows == [[b"1", None], [None, b"7"]]

@@ -1,5 +1,5 @@
 """Sends each statement to Spillway and to PostgreSQL, and compares all that a client can see."""
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from psycopg import pq
 
@@ -14,6 +14,8 @@ class Statement:
     binary: bool = False
     # Several rows may each break a different rule, and SQL does not say which is found first.
     errors_may_race: bool = False
+    # Another spelling with the same meaning, where a bug of PostgreSQL's would spoil its answer to the text.
+    text_for_postgres: str = None
 
     def __str__(self):
         return self.text + (f" -- {list(self.parameters)}" if self.parameters else "")
@@ -63,7 +65,8 @@ class Twins:
     def run(self, statement):
         """Returns our outcome, then PostgreSQL's."""
         self.history.append(statement)
-        return outcome_of(self.spillway, statement), outcome_of(self.postgres, statement)
+        for_postgres = replace(statement, text=statement.text_for_postgres or statement.text)
+        return outcome_of(self.spillway, statement), outcome_of(self.postgres, for_postgres)
 
     def check(self, statement):
         if isinstance(statement, str):
