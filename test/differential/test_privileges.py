@@ -216,3 +216,9 @@ def test_an_error_shows_no_value_that_the_user_may_not_read(office):
             for server in office.spillway, office.postgres:
                 outcome = outcome_of(server, Statement(statement))
                 assert outcome.sqlstate.startswith("23") and ("777" in outcome.message) == is_shown, outcome
+
+
+def test_default_privileges_of_nothing_hold_although_postgres_ignores_them(office):
+    office.check("SET ROLE ann; ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE n (id int)")
+    ours, theirs = office.run(Statement("TABLE n"))
+    assert (ours.sqlstate, theirs.sqlstate) == ("42501", None)
