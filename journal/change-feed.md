@@ -70,6 +70,17 @@ These are commits a second from a backlog of 500,000, with 28 workers and a cach
 | On memory nodes | 216,000 | 345,000 |
 | In slow storage | 120,000 | 309,000 |
 
+## How much a slot keeps
+
+The default limit was first the size of the other data. A small ledger with large disks then lost a slot within minutes, and a large one with little room could fill its disks.
+Now the primary asks the storage nodes for their free disk every 5 s while a slot exists. Each answer is divided by that store's share of the shards, and a quarter of the least counts.
+
+| Question | Chosen | Why |
+|---|---|---|
+| Which free disk? | What is free now, beside the backlog | It needs no guess at what a change takes on disk, and holds for stores that share a disk |
+| Before a new primary has an answer? | The most, 128 GiB | A failover must not cost a slot |
+| When a disk is almost full? | Still 1 GiB | One store whose disk fills for another reason should not cost a consumer that keeps up its slot. So a store needs a few GiB of room for the rule to protect it |
+
 ## How it was checked
 
 In the simulation a consumer copies the wallets in a slot's snapshot, and follows the slot through all faults. The planted bug, a new primary that gives out positions again, was found at seed 5.

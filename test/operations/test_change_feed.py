@@ -7,8 +7,11 @@ import psycopg
 import pytest
 
 from chaos.connection import Refused
+from chaos.disks import Volume
 from chaos.feed import Consumer, rows_in
 from harness import Background, eventually
+from harness.marks import needs_root
+from harness.rig import Rig
 from postgres import PROGRAMS, Postgres
 
 BOOKS = """
@@ -204,6 +207,16 @@ def test_a_forgotten_slot_is_lost_and_harms_nobody(start_cluster):
         with pytest.raises(Refused, match="55000"):
             late.start("late", "p")
             next_changes(late)
+
+
+@needs_root
+def test_a_slot_may_keep_a_quarter_of_the_least_free_disk(tmp_path):
+    with contextlib.closing(Volume(tmp_path / "small", "6G")) as disk, Rig() as rig:
+        rig.data = {2: disk.data}
+        rig.add_keepers((1, 2, 3), "--log-limit", "128MiB")
+        rig.add_database(11)
+        rig.sql_somewhere([11], "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+        eventually(lambda: rig.sql(11, "SELECT safe_wal_size / 2^30 BETWEEN 1.3 AND 1.5 FROM pg_replication_slots") == [(True,)])
 
 
 def test_a_slot_waits_for_a_table_that_was_being_filled_before_its_publication(start_cluster):

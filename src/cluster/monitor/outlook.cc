@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/units.h"
+#include "storage/placement/shards.h"
 
 namespace spillway::cluster {
 namespace {
@@ -37,6 +38,20 @@ int64_t GrowthMeter::bytes_a_day() const {
   const double grown =
       static_cast<double>(samples_.back().second) - static_cast<double>(samples_.front().second);
   return static_cast<int64_t>(grown * seconds_in_a_day / static_cast<double>(span_s()));
+}
+
+std::optional<uint64_t> room_for_data(const std::vector<Finding>& nodes,
+                                      const std::vector<StoreLink>& stores) {
+  std::optional<uint64_t> least_bytes;
+  for (const Finding& node : nodes) {
+    uint64_t shards = stores.empty() ? storage::shard_count : 0;
+    const auto store = std::ranges::find(stores, node.record.address, &StoreLink::address);
+    if (store != stores.end()) shards = store->shards + store->incoming_shards;
+    if (shards == 0 || node.status.free_disk_bytes < 0) continue;
+    const uint64_t bytes = static_cast<uint64_t>(node.status.free_disk_bytes) / shards * storage::shard_count;
+    least_bytes = std::min(least_bytes.value_or(bytes), bytes);
+  }
+  return least_bytes;
 }
 
 Outlook::Outlook(const Survey& survey) : capacity(survey.primary()->status.capacity) {

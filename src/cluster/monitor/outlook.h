@@ -26,6 +26,11 @@ class GrowthMeter {
   std::deque<std::pair<io::Instant, uint64_t>> samples_;
 };
 
+// By how many bytes the data could grow before the disk of one of these storage nodes is full. Nothing if
+// none that holds pages has measured its disk.
+std::optional<uint64_t> room_for_data(const std::vector<Finding>& nodes,
+                                      const std::vector<StoreLink>& stores);
+
 struct Outlook {
   // The survey has a primary.
   explicit Outlook(const Survey& survey);

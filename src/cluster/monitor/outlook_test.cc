@@ -33,5 +33,24 @@ TEST(Outlook, TheDiskThatFillsFirstNeedNotHaveTheLeastRoom) {
             "8 days");
 }
 
+TEST(Outlook, TheRoomForDataGoesByEachStoresShareOfThePages) {
+  std::vector<Finding> nodes;
+  std::vector<StoreLink> stores;
+  const auto add = [&](int64_t free_bytes, uint32_t shards, uint32_t incoming_shards) {
+    nodes.push_back({.status = {.free_disk_bytes = free_bytes}});
+    nodes.back().record.address = *io::Address::parse(fmt::format("10.0.0.{}:1", nodes.size()));
+    stores.push_back(
+        {.address = nodes.back().record.address, .shards = shards, .incoming_shards = incoming_shards});
+  };
+  add(-1, 256, 0);
+  add(0, 0, 0);
+  EXPECT_EQ(room_for_data(nodes, stores), std::nullopt);
+  add(20 * GiB, 32, 0);
+  EXPECT_EQ(room_for_data(nodes, stores), 160 * GiB);
+  add(40 * GiB, 64, 64);
+  EXPECT_EQ(room_for_data(nodes, stores), 80 * GiB);
+  EXPECT_EQ(room_for_data({nodes[2], nodes[3]}, {}), 20 * GiB);
+}
+
 }  // namespace
 }  // namespace spillway::cluster

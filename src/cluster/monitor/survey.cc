@@ -310,6 +310,20 @@ bool is_running(io::Environment& environment, ClusterId cluster, const NodeRecor
   return ask_over_channel(environment, cluster, node, deadline).ok();
 }
 
+std::vector<Finding> ask_over_channels(io::Environment& environment, ClusterId cluster,
+                                       const std::vector<NodeRecord>& nodes, io::Deadline deadline) {
+  std::vector<Finding> answers;
+  io::TaskGroup questions(environment);
+  for (const NodeRecord& node : nodes) {
+    questions.spawn([&] {
+      Result<NodeStatus> status = ask_over_channel(environment, cluster, node, deadline);
+      if (status.ok()) answers.push_back({.record = node, .status = *std::move(status)});
+    });
+  }
+  questions.join();
+  return answers;
+}
+
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
                    std::optional<ClusterId> cluster) {
   std::vector<Finding> answers;

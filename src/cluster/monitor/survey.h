@@ -53,6 +53,9 @@ Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& 
 // Whether a node of that name runs there.
 bool is_running(io::Environment& environment, ClusterId cluster, const NodeRecord& node,
                 io::Deadline deadline);
+// The answers that came in time. It never uses HTTP, where anybody may answer in a node's place.
+std::vector<Finding> ask_over_channels(io::Environment& environment, ClusterId cluster,
+                                       const std::vector<NodeRecord>& nodes, io::Deadline deadline);
 // It answers each caller with one message, which is the text of a NodeStatus.
 io::Service status_service_of(NodeKind kind);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/election/election.h"
+#include "cluster/monitor/outlook.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/control.h"
 #include "cluster/node/crawl_guard.h"
@@ -25,6 +26,7 @@ constexpr io::Duration take_over_time_limit = 10s;
 constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
 constexpr io::Duration return_interval = 300ms;
+constexpr io::Duration disk_interval = 5s;
 constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
@@ -75,6 +77,7 @@ class DatabaseRole final : public Role {
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
+    tasks_.spawn([this] { watch_disks(); }, io::StackSize::large);
   }
 
   ~DatabaseRole() override { control_->stop(); }
@@ -149,6 +152,19 @@ class DatabaseRole final : public Role {
         if (is_running(environment_, node_.cluster, node, io::after(time_to_answer)))
           watcher_.note_return(node);
       }
+    }
+  }
+
+  // For the limit of the change feed (RP4).
+  void watch_disks() {
+    while (io::sleep_for(disk_interval).ok()) {
+      if (!primary_ || !primary_->engine().has_replication_slots()) continue;
+      const std::vector<NodeRecord> nodes = watcher_.roster().nodes(NodeKind::storage);
+      const std::vector<Finding> answers =
+          ask_over_channels(environment_, node_.cluster, nodes, io::after(probe_time_limit));
+      if (!primary_) continue;
+      if (const auto bytes = room_for_data(answers, primary_->status().store_links))
+        primary_->engine().set_room_for_data(*bytes);
     }
   }
 

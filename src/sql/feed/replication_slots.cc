@@ -170,6 +170,7 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
   const std::lock_guard alone(changing_);
   const std::deque<FeedLog::Segment> segments = log_.segments();
   if (segments.empty()) return;
+  limit_bytes_ = limit_bytes;
   remove_if([&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
 
   const FeedPosition settled = log_.settled();

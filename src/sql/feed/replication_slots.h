@@ -53,6 +53,8 @@ class ReplicationSlots {
 
   // Every second or so. It records what has been confirmed, and drops the changes that nobody needs.
   void tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectId)> database_exists);
+  // That of the last tidy(). Zero before the first.
+  uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
   ReplicationSlot& find_unclaimed(std::string_view name, int32_t backend_id);
@@ -65,6 +67,7 @@ class ReplicationSlots {
   Database* database_ = nullptr;
   FeedLog log_;
   std::atomic<FeedPosition> recorded_end_{};
+  std::atomic<uint64_t> limit_bytes_ = 0;
 
   io::Mutex
       changing_;  // Held while the record is written, and for all that must be recorded. It guards these two.

@@ -19,15 +19,14 @@
 namespace spillway::sql {
 namespace {
 
-// Unless the operator says otherwise, a forgotten slot at most doubles the data.
-uint64_t limit_of_feed(Catalog& catalog, const FeedLog& log) {
+// Unless the operator says otherwise, a slot gives way while the disks still have room for four times its
+// changes. But a consumer may always be a GiB behind, which it needs for a failover (journal/change-feed.md).
+uint64_t limit_of_feed(Catalog& catalog, uint64_t room_bytes) {
   const Parameter& parameter = *find_parameter("max_slot_wal_keep_size");
   for (const auto& [name, value] : catalog.server_defaults().current()) {
     if (name == parameter.name) return memory_setting(value);
   }
-  const uint64_t all_bytes = catalog.database().statistics().data_bytes;
-  const uint64_t other_bytes = all_bytes - std::min(all_bytes, raw(log.settled()) - raw(log.first_kept()));
-  return std::clamp<uint64_t>(other_bytes, GiB, memory_setting(parameter.default_value));
+  return std::clamp<uint64_t>(room_bytes / 4, GiB, memory_setting(parameter.default_value));
 }
 
 }  // namespace
@@ -130,12 +129,14 @@ void Engine::tend_change_feed() {
       return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(id) != nullptr;
     };
     try {
-      slots.tidy(limit_of_feed(*catalog_, slots.log()), exists);
+      slots.tidy(limit_of_feed(*catalog_, room_for_data_bytes_), exists);
     } catch (const SqlError& error) {
       spdlog::debug("cannot record the replication slots for now: {}", error.message);
     }
   }
 }
+
+bool Engine::has_replication_slots() const { return !workspace_->replication_slots().all().empty(); }
 
 Seal& Engine::seal() const { return catalog_->seal(); }
 
