@@ -16,6 +16,7 @@
 #include "io/tasks/signal.h"
 #include "io/tasks/sync.h"
 #include "page/transfer/protocol.h"
+#include "page/transfer/sender.h"
 #include "storage/extents/page_reader.h"
 #include "storage/placement/placement.h"
 #include "storage/service/slow_storage.h"

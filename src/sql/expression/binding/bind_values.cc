@@ -26,7 +26,7 @@ Value byte_of_name(std::string_view whole, int64_t position) {
 }
 
 bool is_collatable(Type type) {
-  return type.is(unknown) || category_of(type.element()) == TypeCategory::string;
+  return type.is(TypeId::unknown) || category_of(type.element()) == TypeCategory::string;
 }
 
 }  // namespace
