@@ -38,7 +38,11 @@ def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_ar
 
     audit = "SELECT count(*) FROM (SELECT owner, count(*) FROM wallet GROUP BY owner ORDER BY 2, 1) owners"
     greedy = ["SELECT " + ", ".join(["length(repeat('x', 20000000))"] * 30),
-              "SELECT count(*) FROM wallet a JOIN wallet b ON a.memo || a.memo || a.id = b.memo || b.memo || b.id"]
+              # The subqueries hide the sizes, so the planner chooses a join that cannot spill.
+              "SELECT count(*) FROM generate_series(1, (SELECT 10000000)) m JOIN generate_series(1, (SELECT 10000000)) n "
+              "ON repeat('x', 400) || m = repeat('x', 400) || n"]
+    # The table is about as large as a join must be to spill, so this one does or not by the sample that the planner takes.
+    borderline = "SELECT count(*) FROM wallet a JOIN wallet b ON a.memo || a.memo || a.id = b.memo || b.memo || b.id"
     busy = [cluster.connect() for _ in range(LOADS)]  # First, since psycopg cannot wait on a descriptor over 1023.
     with ThreadPoolExecutor(LOADS) as pool, ExitStack() as idle:  # Left open, they would fail all later tests.
         for client in pool.map(connect_and_read, range(5000)):
@@ -46,6 +50,7 @@ def test_loads_and_audits_go_on_beside_5000_connections_and_greedy_statements_ar
         list(pool.map(load, busy, range(LOADS)))
         assert list(pool.map(outcome_of, busy, [audit] * 6)) == [[(ROWS,)]] * 6
         assert list(pool.map(outcome_of, busy, greedy * 8)) == ["refused"] * 16
+        assert all(outcome in ("refused", [(ROWS,)]) for outcome in list(pool.map(outcome_of, busy, [borderline] * 8)))
 
     assert peak_resident_bytes(primary["pid"]) < (CACHE_MIB + 512) * MIB
     for connection in busy:
