@@ -12,6 +12,9 @@ namespace {
 constexpr size_t log_bytes_per_read = 256 * KiB;
 constexpr size_t most_edit_bytes_per_step = 4 * MiB;
 constexpr size_t edits_for_a_part = 128;
+// If the fold has emptied the overlay meanwhile, each part rewinds megabytes of rows in each of its three
+// readers.
+constexpr size_t most_parts_of_an_overlay = 4;
 
 RootId followed_base(Context& context, const Tree& tree) {
   const Draft* draft = context.writes().draft_of(tree);
@@ -159,9 +162,9 @@ Status LogFollower::cut_into_parts(size_t wanted_parts) {
   std::vector<std::string>& bounds = step_.bounds;
   bounds.clear();
   if (!step_.new_overlays.empty()) {
-    ASSIGN_OR_RETURN(bounds,
-                     engine_.forest().split_keys(step_.new_overlays.front(), {row_prefix, chunk_prefix},
-                                                 wanted_parts, context_.deadline()));
+    ASSIGN_OR_RETURN(bounds, engine_.forest().split_keys(
+                                 step_.new_overlays.front(), {row_prefix, chunk_prefix},
+                                 std::min(wanted_parts, most_parts_of_an_overlay), context_.deadline()));
   } else {
     const size_t parts = std::min(wanted_parts, step_.edits.size() / edits_for_a_part);
     for (size_t part = 1; part < parts; ++part)

@@ -28,7 +28,9 @@ StepReader::StepReader(const LogFollower& follower, size_t part)
       new_overlays_(follower.step().new_overlays),
       before_(follower.step().before, engine_),
       after_(follower.step().after, engine_),
-      overlay_reader_(engine_.forest().range_reader()) {}
+      overlay_reader_(engine_.forest().range_reader()) {
+  for (End* end : {&before_, &after_}) end->past.learn_no_further_than(keys_.upper);
+}
 
 Result<const ChangeFeed::Change*> StepReader::next() {
   while (true) {

@@ -63,7 +63,8 @@ Status PastRows::note_ascending_lookup(RootId root, Bytes key, Lsn position, con
   }
   share_.resize(memory_bytes_);
   if (!has_room()) return {};
-  const Bytes upper = next != blocks_.end() && next->first.first == root ? next->first.second : Bytes();
+  Bytes upper = next != blocks_.end() && next->first.first == root ? next->first.second : Bytes();
+  if (key < last_upper_ && page::KeySpan{key, upper}.is_below_upper(last_upper_)) upper = last_upper_;
   return learn(root, {key, upper}, btree::Order::ascending, deadline);
 }
 

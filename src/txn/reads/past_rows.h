@@ -38,6 +38,9 @@ class PastRows {
            Lookups lookups = Lookups::in_any_order)
       : forest_(forest), lookups_(lookups), share_(budget), file_(space) {}
 
+  // For ascending lookups that will end there. After a mass erasure, the rest of a leaf may be megabytes.
+  void learn_no_further_than(Bytes upper) { last_upper_ = upper; }
+
   // As Forest::get(), but it may leave out where the row is now.
   Result<btree::Lookup> get(RootId root, Bytes key, Lsn position, std::string& value, io::Deadline deadline,
                             PageId leaf_hint = btree::no_hint);
@@ -77,6 +80,7 @@ class PastRows {
 
   btree::Forest& forest_;
   const Lookups lookups_;
+  Bytes last_upper_;  // The caller keeps it alive.
   Lsn position_ = no_lsn;
   btree::EditGaps gaps_;
   std::optional<btree::RangeReader> reader_;
