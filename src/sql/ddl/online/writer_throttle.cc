@@ -16,6 +16,7 @@ constexpr io::Duration longest_short_lap = 250ms;
 constexpr io::Duration longest_lap_beside_bulk_work = 1s;
 constexpr io::Duration shortest_stretch = 1s;
 constexpr io::Duration longest_wait_for_folds = 1s;
+constexpr io::Duration longest_blame_on_bulk_work = 30s;
 // One setback may be a memory node that has frozen for a moment.
 constexpr int setbacks_to_hold_bulk_writers = 2;
 constexpr int setbacks_to_pause_writers = 3;
@@ -110,8 +111,12 @@ void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   // What is committed or folded during one lap is taken in by the next.
   constexpr int laps_with_its_traces = 3;
   trend.since_bulk_work = sees_bulk_work ? 0 : std::min(trend.since_bulk_work + 1, laps_with_its_traces);
+  if (sees_bulk_work) blames_bulk_work_until_ = io::after(longest_blame_on_bulk_work);
+  const bool lap_has_traces =
+      laps_.since_bulk_work < laps_with_its_traces || laps_.bulk_commits != bulk_commits;
+  const bool is_taking_it_in = lap_has_traces && io::now() < blames_bulk_work_until_;  // WT8.
 
-  const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces;
+  const bool is_without_bulk_work = trend.since_bulk_work == laps_with_its_traces && !is_taking_it_in;
   const io::Duration own_time = time - std::exchange(trend.time_for_others, {});
   const bool is_due_to_others = own_time < time / 4;                              // WT6.
   trend.setbacks = is_setback && own_time >= time / 16 ? trend.setbacks + 1 : 0;  // WT7.

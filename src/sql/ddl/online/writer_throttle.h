@@ -13,6 +13,8 @@
 //   WT7. Bulk writers are held for much less, but not for that log alone. A lap is long for them by the time
 //   that
 //        it takes besides, and a setback counts unless next to nothing of it was the table's.
+//   WT8. A feed that lags comes to bulk work long after that has ended. So it stays in sight until the laps
+//        that take it in are over, but for half a minute at most, because of WT5.
 #pragma once
 
 #include <optional>
@@ -71,6 +73,7 @@ class WriterThrottle {
   std::optional<Stretch> stretch_;
   bool holds_bulk_writers_ = false;
   io::Duration pause_for_a_row_{};
+  io::Deadline blames_bulk_work_until_ = io::Instant::min();
   io::Deadline about_to_end_until_ = io::Instant::min();
   io::Duration wait_for_lock_ = std::chrono::seconds(1);  // WT4.
   std::optional<io::Instant> folding_since_;

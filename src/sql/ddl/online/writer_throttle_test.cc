@@ -167,6 +167,31 @@ TEST_F(LongLap, PaymentsPauseBeforeItEndsButOnlyIfTheFeedFallsFurtherBehind) {
   });
 }
 
+TEST_F(LongLap, PaymentsDoNotPauseForABatchThatItTakesInUnlessThatGoesOnAndOn) {
+  tell([&] {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    throttle.begin_lap();
+    time_of_a_batch();
+    throttle.end_lap(1ms);
+
+    throttle.begin_lap();
+    uint64_t bytes_behind = 1 * GiB;
+    const auto payment_after = [&](int seconds) {
+      for (int second = 0; second < seconds; ++second) {
+        throttle.note_step(bytes_behind += 1000);
+        CHECK_OK(io::sleep_for(1s));
+      }
+      const io::Instant start = io::now();
+      commit_rows({{"payment", std::to_string(bytes_behind)}});
+      return io::now() - start;
+    };
+    EXPECT_LT(payment_after(25), 1ms);
+    EXPECT_GT(payment_after(25), 100ms);
+  });
+}
+
 TEST_F(LongLap, PaymentsDoNotPauseForTheLogOfOtherTables) {
   tell([&] {
     EXPECT_LT(payment_after_half_a_minute(1000, 900ms), 1ms);
