@@ -50,10 +50,37 @@ The 531 is a backlog from pgbench's start that drained slowly. So the cause was 
 
 Our wrong guess was that long work's quarter of each worker was the trouble. Beside reports the median rose by only 0.2 to 0.4 ms.
 
+## Builds beside bulk changes
+
+With only schema changes, bulk changes and `verify`, at 65,000 a second on three saturated workers, the p99 was 14 s, and one job ran out of memory.
+The runs below were at a load of 60 to 110 on 32 cores, so their latencies say nothing, and only counts were used.
+
+**The pauses.** A trace of `WriterThrottle`, with all jobs at 30,000 a second, showed an index build spend 11 s on one step after the large commits. Bulk work stayed in sight for three
+stretches of the present, although the feed was 15 s behind and had yet to read the folds. So payments were blamed, and paused 16 ms each for the index. They also paused up to 64 ms for a CHECK
+on another table, which had no bulk work.
+
+Bulk work now stays in sight until its laps are over, for 30 s at most (WT8). In one traced run, which also had the loan of priority below, nine setbacks in a row paused nobody.
+We stopped that run after 52 s, before its index was built. The price is that such a build ends later, and holds bulk writers for longer.
+
+**The memory.** After a large DELETE is folded, one leaf stands for megabytes of old rows, and each of a step's 16 parts rewound those for itself.
+A step with a large commit now asks for four parts, and no part learns rows beyond its own keys. Here a CHECK was stalled until the DELETE of a million rows had been folded.
+Each line is one run, and the two changes were not measured apart.
+
+| Program | Peak of the memory budget, MiB | CPU time to catch up, s |
+|---|---|---|
+| Before the changes of this page | 225 | Failed with `53200` |
+| Before these two | 187 | 22.2 |
+| After | 68 | 13.6 |
+
+**Not kept: lending the priority of short work to the tasks that follow the log.** With that alone, payments were still paused for 16 ms. A stalled CHECK beside 30 reports ended after
+6.6 s twice with it, and after 6.9 and 6.5 s without. Times so alike suggest that this test measured something else. It deserves a trial on quiet cores.
+
+**Joins.** Thirty joins of 300,000 numbers with a primary key each hash the numbers, which cannot spill. Twenty got `53200`, with the same plan
+before and after [hash joins were rewritten](planner-cliffs.md#choices).
+
 ## What is left
 
-- Schema changes beside bulk changes delay payments by seconds. With only those and `verify`, at 65,000 a second on three saturated workers, the p99 was 14 s. Commits took up to
-  65 ms while the log took under 1, which fits the fourth step of the pause that a [lagging build](bugs/txn-build-far-behind.md) imposes. One job then ran out of memory, as CREATE INDEX had with all jobs at once.
+- A [lagging build](bugs/txn-build-far-behind.md) still pauses payments if other long work starves it, or if bulk changes put it behind for over 30 s. All jobs at once have not been timed again.
 - A refill is worst in the first 0.3 s after the kill, and again as the node starts.
 - The threads that write temporary files share the workers' cores. With all jobs at once they kept one for up to 12 ms.
 - In that run, freeing some large map held a worker for 28 ms. We did not find which.
