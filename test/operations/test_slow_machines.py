@@ -9,6 +9,7 @@ import pytest
 
 from harness import eventually, read_metrics
 from harness.background import Background
+from harness.marks import known_bug
 from harness.writers import Writers
 
 pytestmark = [pytest.mark.timing, pytest.mark.slow]
@@ -81,6 +82,21 @@ def test_so_is_one_with_a_crowd_beside_a_frozen_standby_and_keeper(start_cluster
             pgbench.kill()
             for node in frozen:
                 os.kill(node["pid"], signal.SIGCONT)
+
+
+@known_bug("standby that has crawled", strict=False)
+def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluster):
+    def let_the_primary_crawl():
+        slow = cluster.primary()
+        with stuttering(slow):
+            eventually(lambda: cluster.primary()["name"] != slow["name"], timeout_s=15)
+        eventually(lambda: cluster.status()["health"] == "healthy")
+
+    cluster = start_cluster()
+    let_the_primary_crawl()
+    cluster.run("switchover")
+    let_the_primary_crawl()
+    let_the_primary_crawl()
 
 
 def test_it_stays_if_the_standby_is_as_slow(start_cluster):
