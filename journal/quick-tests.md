@@ -57,3 +57,16 @@ says the unit includes. Hashing the preprocessed text would miss `NOLINT` commen
 
 - That the 4,096 seeds need about a minute. With the sanitizers' tests, CTest needs several times the CPU of pytest.
 - That nine failures in the first run with 12 workers came from the load. A fake memory node still spoke an older version of the channel.
+
+## On two cores
+
+Each stage of tests ran on `fdec5275` as `make test` runs it on such a machine: confined to two cores, with `JOBS=2` and one pytest worker. All passed.
+The stages ran on three pairs of cores side by side, and other work shared those cores. The programs were already built, and memory was not limited.
+
+| Stage | Minutes |
+|---|---|
+| `cluster-test` | 114 |
+| `thread-test` | 66 |
+| `address-test` | 51 |
+| `unit-test` | 37 |
+| `timing-test` | 7 |

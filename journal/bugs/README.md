@@ -156,6 +156,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A build took minutes to follow a large commit whose rows were locked amid its fold](txn-build-behind-a-fold.md) |
 |  | [A build that had fallen far behind the log fell ever further, and nobody was slowed for it](txn-build-far-behind.md) |
 |  | [Under a cache of 1 MiB, a CREATE INDEX beside many clients takes up to a minute or more](txn-slow-rounds.md) |
+|  | [A writer with one snapshot walks a leaf's history for each row](txn-snapshot-writers-walk-history.md) |
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
 |  | [A snapshot read a table that had been truncated since, where `40001` is promised](txn-truncated-snapshot.md) |
