@@ -88,7 +88,68 @@ first run of the former and the first two of the latter. Rates in this section a
 
 In three pairs of runs before that, `wages` did 12,700 to 14,600 a second, and 7,400 to 11,800 on 0.2.0. After the work on scans, the audit took 1.4 to 2.1 s in eight runs, none of them the first after a load.
 
-## Behind the manual's figures for 0.3.0
+## The later build of 0.3.0
+
+The manual's main table is from `0587386e`, which had a fresh profile, in turn with `b691af1`. The medians' ratios are 1.36 flat out and 1.59 for the peak, and the best runs' are 1.53 and 1.31.
+
+| | `0587386e` | `b691af1` |
+|---|---|---|
+| Flat out, in the last 4 s | 263,445; 344,026; 302,517 | 165,163; 208,787; 211,779 |
+| The primary's CPU then, us | 54.5; 43.4; 48.5 | 75.4; 61.4; 60.6 |
+| The host took, flat out, % | 0.9; 1.0; 2.0 | 4.2; 0.1; 0.0 |
+| The p99 of the steps that failed, ms | None; 48, 24; 113, 35, 10.7 | Six, from 13 to 281; 14, 16, 12; none |
+
+### Did the main job get slower?
+
+The earlier build's ratio was 1.63. Since then, memory nodes move among their cores and idle workers offer theirs. So `fdec5275` and `25f9dcfa` ran in turn on the standard rig.
+The host was short of processors throughout, which makes this weak evidence. The books balanced. The batches came after the main job, and each was timed for 4 s.
+
+| | `25f9dcfa` | `fdec5275` |
+|---|---|---|
+| Loading, s | 45.5; 45.2; 38.4 | 40.4; 35.0; 36.6 |
+| Flat out, 2,560 clients | 172,883; 177,685; 147,168 | 121,029; 173,097; 173,763 |
+| The primary's CPU, us | 59.4; 60.0; 62.9 | 83.1; 70.6; 66.8 |
+| The host took, % | 21; 20; 25 | 27; 18; 20 |
+| `multi-row-batch`, 64 clients | 3,681; 3,596; 3,612 | 3,134; 3,787; 3,845 |
+| The host took, % | 11; 10; 12 | 15; 9; 7 |
+| The p99 of `paced-pay-beside-batches`, ms | 9.4; 8.3; 10.2 | 13.7; 10.3; 9.4 |
+| The host took, % | 18; 17; 21 | 25; 19; 15 |
+
+The rates follow the host, and not the build. So one earlier run with 376,000 payments a second in batches and a p99 of 10.05 ms does not show a regression either. But loading was slower in all three pairs, and we did not look for the cause.
+
+On another, quiet machine of 32 cores at scale 1024, `0587386e` did 490,596 and 449,765 flat out, in turn with 456,856 and 400,294 for `fdec5275`. Their primaries took 28.9 and 31.9 us, against 32.8 and 36.4.
+No audit is on record for those runs. The peaks were not compared in turn, so a loss there is not ruled out.
+
+The working day did not end within 330 s on the busy host, which took 15% of the processors, and left no figures. `bench/readers` ran just after it, when the host took nothing.
+
+## An earlier build of 0.3.0
+
+The host took up to 4% of the processors during the search for this version's second peak, and up to 2% during the first of 0.2.0.
+
+| | Clients | First run | Second run | Third run |
+|---|---|---|---|---|
+| Flat out for 10 s after a warm-up of 5, transactions a second | 2,560 | 299,000 | 284,000 | 301,000 |
+| The same for 0.2.0 | 512 | 184,000 | 187,000 | 181,000 |
+| Peak, in steps of 4 s | 1,280 | 244,000 | 90,000 | 246,000 |
+| The same for 0.2.0 | 512 | 140,000 | 157,000 | 152,000 |
+| Loading, s | 16 | 56 | 49 | 48 |
+| The same for 0.2.0 | 16 | 59 | 53 | 54 |
+| The audit just after loading, s | 6 | 1.9 | 1.9 | 1.8 |
+| The same for 0.2.0 | 6 | 6.8 | 7.6 | 7.0 |
+| With `--tls` at scale 1024, as a share of the plain rate. The 10 s include logging in | 1,280 | 67% | 70% | 60% |
+| The same for 0.2.0 | 512 | 19% | 20% | 23% |
+| That share in the last 4 s, with all clients logged in | 1,280 | 77% | 82% | 68% |
+| The same for 0.2.0 | 512 | 21% | 21% | 25% |
+
+CPU time is the median of those runs, over their last 4 s flat out. It includes spinning.
+
+| us for a transaction | This version | 0.2.0 |
+|---|---|---|
+| The primary | 46 | 66 |
+| Memory nodes | 7.7 | 11.5 |
+| Storage nodes | 6.8 | 9.4 |
+| pgbench | 27 | 30 |
+| The primary with four saturated workers and 512 clients, at scale 1024 on a second such machine | 39 | 47 |
 
 The main table is from `10451de3`, and the rest from `ec395255`, on two 32-core EPYCs of family 25.
 
@@ -119,7 +180,9 @@ The host took 1.5% of the processors during the workloads' first run on 0.2.0, 3
 | Transactions a second | 0.3.0 | 0.2.0 |
 |---|---|---|
 | `multi-row-batch` | 3,585; 3,540; 3,921 | 950; 1,289; 1,161 |
+| The same on `0587386e`, on another machine | 5,369; 5,404; 5,064 | 1,165; 1,250; 1,223 |
 | `interactive` | 105,097; 103,012; 98,379 | 59,859; 89,269; 86,527 |
+| The same on `0587386e`, on another machine | 104,264; 109,172; 104,923 | 77,415; 84,945; 89,400 |
 | `wages` | 28,183; 31,676; 31,677 | 5,822; 10,654; 10,110 |
 | `bank-orders` | 46,926; 67,940; 68,629 | 36,043; 35,379; 37,695 |
 | `bulk-insert` | 99; 137; 148 | 15; 16; 18 |
