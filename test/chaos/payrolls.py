@@ -23,8 +23,9 @@ _VIEWS = {"staff": _TOTALS.format("payments", "pay", "staff"),
 
 
 def create_tables(connection):
-    """The filler is short enough for the feed to send it although it has not changed."""
-    connection.run(["CREATE TABLE staff (id int PRIMARY KEY, pay bigint NOT NULL, payments bigint NOT NULL, token bigint, filler text)",
+    """Only columns that are NOT NULL are patched. The filler is short enough for the feed to send it although it has not changed."""
+    connection.run(["CREATE TABLE staff (id int PRIMARY KEY, pay bigint NOT NULL, payments bigint NOT NULL, token bigint NOT NULL, "
+                    "filler text)",
                     f"INSERT INTO staff SELECT id, 0, 0, 0, repeat(md5(id::text), 3) FROM generate_series(0, {STAFF - 1}) AS id",
                     "CREATE TABLE payslip (id int, token bigint, amount bigint, reference uuid UNIQUE DEFAULT gen_random_uuid(), "
                     "PRIMARY KEY (id, token))",
@@ -142,7 +143,7 @@ def read_final(connection):
     def ask(statement):
         return connection.run([statement])[0]
 
-    ask(f"UPDATE staff SET token = {_LAST_TOKEN} WHERE id = 0")
+    ask(f"UPDATE staff SET token = {_LAST_TOKEN}, filler = '' WHERE id = 0")  # Not a patch, since those are on trial.
     return {"fed": feed.read_until(connection.dsn, _SLOT, _SLOT, _updates, _LAST_TOKEN),
             "audit": [step for view in _VIEWS for step in _look(ask, view)],
             "entries": {token: int(count) for token, count in ask("SELECT token, count(*) FROM payslip WHERE token > 0 GROUP BY token")}}
