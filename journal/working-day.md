@@ -135,3 +135,24 @@ out. The standard rig has not been tried again.
 `verify` was not run at 110,000 a second.
 
 [Short work goes first](short-work-first.md) explains the design.
+
+## On a second machine
+
+This is one run of `ef10a1fa` on 32 cores, at scale 2048 with a million rows in each bulk change. Other tests may have shared the disk. The books balanced.
+The backup, COPY and DELETE did far worse than before, and waits for the log rose with them. We have not found out whether the disk or a later change is the cause.
+
+    job        rate  p50 ms   p99 ms  max ms   job s alone s   log  miss workers keepers memory steal
+    nothing  120000     0.8     2.1       8     3.0           1.5   0.5     0.0     0.1    4.8   0.1
+    index    120000     1.0     4.7      33     5.8           3.1   2.0     0.1     0.3    4.7   0.5
+    alter    120000     1.1     6.0      10     0.7           6.1   1.5     0.0     0.3    5.4   0.2
+    verify   120000     0.9     5.1     164    22.9           3.1   0.8     0.0     0.4    4.7   0.2
+    backup   120000     1.6   601.8*    621*    5.9          24.6   1.5     0.0     0.4    4.2   0.1
+    scans    120000     1.0     5.2      22     2.0           3.1   3.1     0.1     0.2    5.3   0.4
+    reports  120000     0.9     2.5      10     1.5           1.5   0.8     0.1     0.2    3.5   0.2
+    logins   120000     1.0     3.9      13     1.3           3.1   1.0     0.3     0.3    3.4   0.2
+    metrics  120000     0.8     5.8      15     6.3           4.1   2.0     0.1     0.5    4.3   0.0
+    refill   120000     0.8    12.9*     39     2.2           6.1   4.1     0.0     0.3    4.6   0.1
+    update   120000     1.0     4.3      15     4.9           4.1   1.0     0.0     0.4    5.0   0.1
+    copy     120000    28.0  2336.8*   2363*    8.3         131.1   2.0     0.0     0.2    2.5   0.3
+    delete   120000   207.2   883.7*    912*    4.5          24.6   8.2     2.5     0.3    2.0   0.2
+    all      120000  3520.4 12332.8*  12543*   74.5          65.5   3.1     0.4     0.4    3.0   0.1
