@@ -4,6 +4,7 @@
 #include <ctime>
 #include <nlohmann/json.hpp>
 
+#include "cli/commands/decimal.h"
 #include "io/real/environment.h"
 #include "load_generator/pool.h"
 
@@ -198,7 +199,9 @@ void add_flags(CLI::App& app, Settings& settings) {
   app.option_defaults()->always_capture_default();
   const auto add_count = [&](const std::string& flag, auto& count, int least, int most,
                              const std::string& help) {
-    app.add_option(flag, count, help)->check(CLI::Range(least, most).description(""));
+    app.add_option(flag, count, help)
+        ->transform(spillway::cli::as_decimal())
+        ->check(CLI::Range(least, most).description(""));
   };
   app.add_option("--mix", settings.mix)->check(CLI::IsMember({"uniform", "regulars"}));
   add_count("--scale", settings.scale, 1, 1 << 20, "The one with which the ledger was loaded");

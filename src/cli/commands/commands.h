@@ -11,6 +11,7 @@
 
 #include "backup/restore.h"
 #include "cli/admin/target.h"
+#include "cli/commands/decimal.h"
 #include "io/real/cores.h"
 
 namespace spillway::cli {
@@ -63,6 +64,7 @@ template <typename Number>
 CLI::Option* add_count(CLI::App& command, const std::string& flag, Number& count, int64_t least, int64_t most,
                        const std::string& help) {
   return command.add_option(flag, count, help)
+      ->transform(as_decimal())
       ->check(CLI::Range(least, most).description(""))
       ->type_name("N");
 }

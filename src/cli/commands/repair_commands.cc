@@ -26,7 +26,10 @@ void add_repair_commands(Commands& commands, const char* group) {
                                "End the quarantine of a page, by building its table or index anew",
                                {"spillway release-page --dir /var/tmp/ledger --page 4711"}},
                               [request](Target& target) { return release_page(target, *request); });
-  release.add_option("--page", request->page, "As `spillway status` names it")->required()->type_name("N");
+  release.add_option("--page", request->page, "As `spillway status` names it")
+      ->transform(as_decimal())
+      ->required()
+      ->type_name("N");
   add_consent_flags(release, *request);
   release.add_flag("--without-proof", request->is_proof_waived,
                    "After a refusal: take a page of the catalog as it is, at the risk that it names");
