@@ -13,6 +13,7 @@ using namespace storage;
 using testing::HasSubstr;
 
 constexpr const char* settings_path = "/node/settings";
+constexpr const char* copy_path = "/node/settings-copy";
 const std::string archive = BackupStory::on_servers("/archive");
 const std::string elsewhere = BackupStory::on_servers("/elsewhere");
 
@@ -164,7 +165,8 @@ TEST_F(Settings, KeepersWithThreeLimitsAndNoRecordGetTheMiddleOne) {
   tell(SimulatedFleet::small_options(), [&] {
     stop_coordinator();
     for (size_t keeper = 0; keeper < 3; ++keeper) {
-      ASSERT_OK(fleet().machine(keeper).disk().remove(settings_path));
+      for (const char* path : {settings_path, copy_path})
+        ASSERT_OK(fleet().machine(keeper).disk().remove(path));
       ASSERT_OK(fleet().machine(keeper).disk().sync_directory("/node"));
       fleet().options(keeper).log_limit_bytes = (3 + keeper) * MiB;
       restart(keeper);
@@ -194,6 +196,48 @@ TEST_F(Settings, AStorageNodeCanNeitherSendNorForgeARecordAndANewSecretKeepsIt) 
     EXPECT_EQ(settings().archive, archive);
     use_secret("the second secret");
     EXPECT_EQ(settings().archive, archive);
+  });
+}
+
+TEST_F(Settings, TheyOutliveTheLossOfEitherFileOnAllKeepers) {
+  tell(SimulatedFleet::small_options(), [&] {
+    must(change({.archive = archive}));
+    for (const bool is_removed : {false, true}) {
+      for (const char* path : {settings_path, copy_path}) {
+        stop_coordinator();
+        for (size_t keeper = 0; keeper < 3; ++keeper) {
+          fleet().machine(keeper).disk().flip_bits(path, 9);
+          if (is_removed) ASSERT_OK(fleet().machine(keeper).disk().remove(path));
+          restart(keeper);
+        }
+        fail_over();
+        ASSERT_EQ(settings().archive, archive);
+      }
+    }
+  });
+}
+
+TEST_F(Settings, KeepersThatHaveLostThemLetNoLogGoUntilTheyAreGivenAgain) {
+  tell(SimulatedFleet::small_options(), [&] {
+    must(change({.archive = archive}));
+    must(story().back_up_at_rest({.location = "/backup"}));
+    stop_coordinator();
+    for (size_t keeper = 0; keeper < 3; ++keeper) {
+      for (const char* path : {settings_path, copy_path}) fleet().machine(keeper).disk().flip_bits(path, 9);
+      restart(keeper);
+    }
+    fail_over();
+    EXPECT_CODE(change({}), Code::unavailable);
+    EXPECT_THAT(fleet().node(0).settings_trouble(), HasSubstr("damaged"));
+    const Lsn far = fleet().model().end() + fleet().options(0).log_limit_bytes / 2;
+    while (fleet().model().end() < far) story().write(20);
+    pass(10min);
+
+    must(change({.limit_bytes = 64 * MiB, .archive = archive}));
+    story().write(1);
+    pass(5s);
+    EXPECT_EQ(fleet().node(0).settings_trouble(), "");
+    EXPECT_EQ(must(story().rebuild({"/backup", archive})).position, fleet().model().end());
   });
 }
 

@@ -1,5 +1,7 @@
 #include "storage/node.h"
 
+#include <mutex>
+
 #include "io/channel/channel_server.h"
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
@@ -69,7 +71,12 @@ struct Node::Parts {
       remote = std::make_unique<RemoteSource>(environment, store_options(options), options.keepers);
     }
     RedoSource& source = keeper ? static_cast<RedoSource&>(*relay) : *remote;
-    ASSIGN_OR_RETURN(store, PageStore::open(environment, store_options(options, store_id), source));
+    StoreOptions of_store = store_options(options, store_id);
+    of_store.check_node_files = [this, &environment, directory = options.directory] {
+      const std::lock_guard one_at_a_time(checking_files);
+      return settings ? settings->check_files() : check_store_id(environment.disk(), directory, store_id);
+    };
+    ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
     if (relay)
       relay->serve(*server, [this, &environment](Bytes request) {
         return answer_about_settings(environment, request);
@@ -92,8 +99,8 @@ struct Node::Parts {
     feed = std::make_unique<ArchivingFeed>(environment, store_options(options), keeper->feed(),
                                            *options.backup_hooks);
     // A wrong flag should show at once. A wrong setting can be changed only while the keepers run.
-    if (Status started = feed->start(in_effect.archive); !started.ok() && in_effect.archive == flags.archive)
-      return started;
+    const Status started = feed->start(settings->is_lost() ? std::nullopt : std::optional(in_effect.archive));
+    if (settings->has_new_archive_flag()) RETURN_IF_ERROR(started);
     relay = std::make_unique<Relay>(environment, store_options(options), *feed);
     return {};
   }
@@ -113,6 +120,7 @@ struct Node::Parts {
   }
 
   NodeId store_id{};  // Unless it keeps the log.
+  io::Mutex checking_files;
   // Each uses the ones before it. A node has either a keeper and a relay, or a remote source.
   std::unique_ptr<SettingsReplica> settings;
   std::unique_ptr<log::Keeper> keeper;

@@ -18,6 +18,11 @@ using storage::StoreRole;
 // A command that was just killed keeps its directory for a moment.
 constexpr io::Duration time_to_get_directory = std::chrono::seconds(2);
 
+constexpr std::string_view lack_of_archive =
+    "The new cluster has no archive of its log, so it cannot be restored to a chosen time. Once it runs, "
+    "give "
+    "it one with `spillway configure --archive PLACE`, and then take a full backup.";
+
 // The directory holds nothing before `fill` runs, and again if that fails.
 Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
   RETURN_IF_ERROR(mark_unfinished_restore(disk, directory));
@@ -46,6 +51,7 @@ Status restore_cluster(io::Environment& environment, const backup::RestoreSource
   ASSIGN_OR_RETURN(const backup::RestorePoint point,
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
+  if (manifest.settings().archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
              backup::format_time(point.as_of), manifest.directory());
   return {};
@@ -82,6 +88,7 @@ Status restore_own_share(io::Environment& environment, const backup::RestoreOpti
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
                             : backup::mark_as_restored(environment.disk(), node.directory, point.position));
+  if (keeps_log && node.archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
              backup::format_time(point.as_of), point.position);
   return {};

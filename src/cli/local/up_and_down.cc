@@ -101,7 +101,9 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
     const auto make = [&](const std::string& path) {
       return environment.run([&] { return environment.disk().create_directories(path); });
     };
-    if (!settings.archive.empty()) RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
+    // A cluster that exists must start beside a failed archive, or nothing could move that.
+    if (!settings.archive.empty() && !Manifest::load(directory).ok())
+      RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
     RETURN_IF_ERROR(make(directory));
   }
   ASSIGN_OR_RETURN(const io::DirectoryLock lock,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/ids.h"
@@ -41,6 +42,9 @@ struct StoreOptions {
 
   // The same on all nodes of a cluster, for life. Only tests change it.
   Layout layout;
+
+  // Checks the files that the node has beside those of its store and its log, whenever those are checked.
+  std::function<Status()> check_node_files;
 };
 
 }  // namespace spillway::storage

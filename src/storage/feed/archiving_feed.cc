@@ -9,8 +9,9 @@ constexpr io::Duration rest_before_reopening = std::chrono::seconds(1);
 
 }  // namespace
 
-Status ArchivingFeed::start(const std::string& archive) {
-  archive_ = archive;
+Status ArchivingFeed::start(const std::optional<std::string>& archive) {
+  archive_ = archive.value_or("");
+  is_archive_known_ = archive.has_value();
   Status opened = reopen();
   task_.spawn(
       [this] {
@@ -23,13 +24,14 @@ Status ArchivingFeed::start(const std::string& archive) {
   return opened;
 }
 
-// The size of the files follows the limit, and must be the same on all keepers (AV5).
+// The size of the files follows the limit, so a new limit also opens the archive anew.
 void ArchivingFeed::change(const std::string& archive, uint64_t log_limit_bytes) {
   options_.log_limit_bytes = log_limit_bytes;
   must_reopen_ = true;
   changed_.notify();
   const std::lock_guard lock(latch_);
   archive_ = archive;
+  is_archive_known_ = true;
   pass_on_progress();
 }
 
@@ -62,8 +64,9 @@ void ArchivingFeed::report(const log::StoreProgress& progress) {
 
 void ArchivingFeed::pass_on_progress() {
   if (archiver_) return archiver_->report(progress_);
-  feed_.report(archive_.empty() ? progress_
-                                : held_back(progress_, feed_.oldest(), !trouble_.empty()));  // AF1.
+  feed_.report(is_archive_known_ && archive_.empty()
+                   ? progress_
+                   : held_back(progress_, feed_.oldest(), !trouble_.empty()));  // AF1, AF2.
 }
 
 std::string ArchivingFeed::trouble() const {

@@ -2,6 +2,7 @@
 // the node has an archive. That may change while the node runs.
 //   AF1. From the moment that it is given an archive, no log is let go until it is there. A new archive
 //        begins with the oldest log that the keeper has, so it overlaps the one before.
+//   AF2. Nor is any let go while it is not known whether there is an archive.
 // It is made and destroyed in a task of the keeper's worker.
 #pragma once
 
@@ -22,8 +23,8 @@ class ArchivingFeed final : public log::RedoFeed {
         task_(environment) {}
 
   // Both are for the keeper's worker. `archive` is a Location, or empty. One that cannot be opened is tried
-  // again and again, also after start() has failed.
-  Status start(const std::string& archive);
+  // again and again, also after start() has failed. None means that it is not known until change() (AF2).
+  Status start(const std::optional<std::string>& archive);
   void change(const std::string& archive, uint64_t log_limit_bytes);
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
@@ -57,6 +58,7 @@ class ArchivingFeed final : public log::RedoFeed {
 
   mutable Latch latch_;
   std::string archive_;
+  bool is_archive_known_ = false;
   std::string trouble_;  // While there is no archiver.
   log::StoreProgress progress_;
   std::unique_ptr<LogArchive> archiver_;

@@ -16,6 +16,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "storage/common/small_file.h"
 
 namespace spillway::storage {
 namespace {
@@ -30,6 +31,14 @@ struct IdFile {
 static_assert(sizeof(IdFile) == 16 && Plain<IdFile>);
 
 uint32_t checksum_of(Bytes file) { return crc32c(file.substr(sizeof(uint32_t))); }
+
+std::string path_of_id(const std::string& node_directory) { return node_directory + "/id"; }
+
+std::string file_of_id(NodeId id) {
+  IdFile file{0, id_file_version, id};
+  file.checksum = checksum_of(bytes_of(file));
+  return std::string(bytes_of(file));
+}
 
 // no_node if the file is damaged.
 Result<NodeId> read_id(io::Disk& disk, const std::string& path) {
@@ -46,7 +55,7 @@ Result<NodeId> read_id(io::Disk& disk, const std::string& path) {
 
 Result<NodeId> open_store_id(io::Environment& environment, const std::string& node_directory) {
   io::Disk& disk = environment.disk();
-  const std::string path = node_directory + "/id";
+  const std::string path = path_of_id(node_directory);
   RETURN_IF_ERROR(disk.create_directories(node_directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(node_directory));
   const bool has_pages = std::ranges::count(names, "pages") > 0;
@@ -57,10 +66,13 @@ Result<NodeId> open_store_id(io::Environment& environment, const std::string& no
     spdlog::error("{} is damaged, so this node gets a new id; check this disk", path);
   }
   const uint64_t upgraded_bit = has_pages && !has_file ? 1 : 0;
-  IdFile file{0, id_file_version, NodeId{(environment.random() | 1) << 1 | upgraded_bit}};
-  file.checksum = checksum_of(bytes_of(file));
-  RETURN_IF_ERROR(disk.replace_file(path, bytes_of(file)));
-  return file.id;
+  const NodeId id{(environment.random() | 1) << 1 | upgraded_bit};
+  RETURN_IF_ERROR(disk.replace_file(path, file_of_id(id)));
+  return id;
+}
+
+Status check_store_id(io::Disk& disk, const std::string& node_directory, NodeId id) {
+  return check_and_repair_file(disk, path_of_id(node_directory), file_of_id(id));
 }
 
 }  // namespace spillway::storage

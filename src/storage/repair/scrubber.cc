@@ -22,10 +22,13 @@ void scrub(PageReader& reader, ExtentId id) {
 
 }  // namespace
 
-Status check_files(BlockFile& file, Checkpointer& checkpointer, RedoSource& source) {
+Status check_files(const StoreOptions& options, BlockFile& file, Checkpointer& checkpointer,
+                   RedoSource& source) {
   const Status manifests = checkpointer.check_manifests();
+  const Status of_node = options.check_node_files ? options.check_node_files() : Status();
   RETURN_IF_ERROR(file.check_name());
   RETURN_IF_ERROR(source.check_files());
+  RETURN_IF_ERROR(of_node);
   return manifests;
 }
 
@@ -42,11 +45,11 @@ void scrub_doubtful_extents(ExtentTable& table, PageReader& reader) {
   }
 }
 
-void scrub_continually(ExtentTable& table, PageReader& reader, BlockFile& file, Checkpointer& checkpointer,
-                       RedoSource& source, uint64_t seed) {
+void scrub_continually(ExtentTable& table, PageReader& reader, absl::FunctionRef<Status()> check_other_files,
+                       uint64_t seed) {
   // In a random order, so that frequent restarts do not leave the same extents out.
   for (io::Random random(seed); io::sleep_for(pause_between_rounds).ok();) {
-    check_files(file, checkpointer, source).ignore();
+    check_other_files().ignore();
     std::vector<ExtentId> ids;
     for (const auto& [id, extent] : table.extents()) ids.push_back(id);
     std::ranges::shuffle(ids, random);

@@ -39,8 +39,9 @@ struct SettingsReport {
   LogSettings flags;
   uint64_t limit_bytes = 0;  // That which it goes by.
   bool is_told = false;      // A primary has sent it the record since it started.
+  bool is_lost = false;      // It has had a record, and cannot read it. So `saved` proves nothing.
 
-  static auto fields(auto& r) { return std::tie(r.saved, r.flags, r.limit_bytes, r.is_told); }
+  static auto fields(auto& r) { return std::tie(r.saved, r.flags, r.limit_bytes, r.is_told, r.is_lost); }
 };
 
 }  // namespace spillway::storage

@@ -81,10 +81,12 @@ Status SettingsCoordinator::run_round(const SettingsChange& change) {
   if (!shared_by_majority([](const SettingsReport&) { return true; }))
     return error(Code::unavailable, "most keepers do not answer");
   if (!find_record() && (change.limit_bytes == 0 || !change.archive)) {
-    return error(Code::unavailable,
-                 "the keepers' copies differ, and are of another secret; give both the log limit and the "
-                 "archive to `spillway configure`");
+    return error(
+        Code::unavailable,
+        "too few keepers have an intact copy that is of this secret or like the others; start any that are "
+        "down, or give both --log-limit and --archive or --no-archive to `spillway configure`");
   }
+  is_record_latest_ = true;
   if (SettingsRecord next = next_record(change); next != record_ || !is_record_signed_) {
     if (record_.epoch > epoch_) return error(Code::unavailable, "another primary has taken over");
     next.epoch = epoch_;
@@ -136,6 +138,10 @@ bool SettingsCoordinator::find_record() {
     record_ = report->saved;
     is_record_signed_ = true;
   }
+  const auto remembers = [this](const io::Address& keeper) {
+    return report_of(keeper) != nullptr && !report_of(keeper)->is_lost;
+  };
+  if (!is_record_latest_ && !membership_.majority(remembers)) return false;  // SC4.
   if (is_record_signed_) return true;
   const auto shared = shared_by_majority([](const SettingsReport& report) { return report.saved; });
   if (shared) record_ = *shared;

@@ -5,6 +5,8 @@
 //   SC2. A record counts only if a primary has signed it, or if a majority shows it, as after a change of the
 //        secret. So one storage node can change nothing for the others.
 //   SC3. A flag that a majority has becomes the cluster's setting, once. A missing flag changes nothing.
+//   SC4. A keeper that has lost its record does not count towards the majority from which the latest is
+//        learnt. Example: A and B saved an archive while C was away. B's files are damaged, and A is down.
 // Only tasks of the worker that made it may call it.
 #pragma once
 
@@ -65,6 +67,7 @@ class SettingsCoordinator {
   std::map<io::Address, Keeper> keepers_;
   SettingsRecord record_;
   bool is_record_signed_ = false;
+  bool is_record_latest_ = false;  // SC4.
   Status last_round_;
   io::Instant succeeded_at_ = io::now();
   io::TaskGroup task_;

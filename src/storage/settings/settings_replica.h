@@ -3,9 +3,12 @@
 //   SR2. A new --archive, or a new and higher --log-limit, counts from the start until a primary has sent the
 //        record. Example: the archive was moved while all were down, so the saved place is the wrong one.
 //   SR3. If the cluster has no archive, a keeper with a new --archive writes one alone, and says so.
+//   SR4. The record is in two files, and either will do. If there are files but none is intact, the record
+//        is lost, which is not the same as having none: the cluster may have an archive.
 // Any task may call it.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 
@@ -20,9 +23,14 @@ class SettingsReplica {
   SettingsReplica(io::Disk& disk, const std::string& node_directory, LogSettings flags,
                   uint64_t default_limit_bytes);
   Status load();
+  // Writes again a file that is damaged or missing, and then fails.
+  Status check_files();
 
   LogSettings in_effect() const;
   SettingsReport report() const;
+  bool is_lost() const { return report().is_lost; }
+  // Whether the node has an --archive that has not been the cluster's yet.
+  bool has_new_archive_flag() const;
   // The rest of a sentence that begins with the node's name. It is empty if all is well.
   std::string trouble() const;
 
@@ -30,10 +38,11 @@ class SettingsReplica {
   void accept(const SettingsRecord& record, const std::function<void(const LogSettings&)>& apply);
 
  private:
-  bool has_new_archive_flag() const;
+  bool is_archive_flag_unspent() const;
+  Status save(const SettingsRecord& record);
 
   io::Disk& disk_;
-  const std::string path_;
+  const std::array<std::string, 2> paths_;
   const LogSettings flags_;
   const uint64_t default_limit_bytes_;
 
@@ -43,6 +52,8 @@ class SettingsReplica {
   SettingsRecord saved_;
   Status last_save_;
   bool is_told_ = false;
+  bool is_lost_ = false;
+  bool has_both_files_ = false;  // Under `accepting_`.
 };
 
 }  // namespace spillway::storage

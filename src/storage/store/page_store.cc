@@ -87,7 +87,7 @@ PageStore::PageStore(io::Environment& environment, StoreOptions options, std::un
       repairer_(environment, options_, *table_, reader_, source),
       copier_(environment, options_, *table_, *file_, source),
       service_(environment, options_, *table_, reader_, source,
-               [this, &source] { return check_files(*file_, checkpointer_, source); }),
+               [this, &source] { return check_files(options_, *file_, checkpointer_, source); }),
       figures_(take_figures()),
       tasks_(environment) {}
 
@@ -114,7 +114,8 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { copier_.run(); });
   tasks_.spawn([this, &source] {
-    scrub_continually(*table_, reader_, *file_, checkpointer_, source, environment_.random());
+    const auto check = [&] { return check_files(options_, *file_, checkpointer_, source); };
+    scrub_continually(*table_, reader_, check, environment_.random());
   });
   tasks_.spawn([this] { scrub_doubtful_extents(*table_, reader_); });
   tasks_.spawn([this, &source] { learn_end_after_each_outage(source); });
