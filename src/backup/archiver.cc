@@ -28,6 +28,13 @@ constexpr io::Duration longest_wait_for_local_disk = 10s;
 constexpr io::Duration longest_wait_at_start = 3s;
 // A node has 15 s to stop.
 constexpr io::Duration longest_stop = 10s;
+// A stretch goes by the layout because that is the same on all nodes, for life.
+constexpr uint64_t stretch_bytes_for(const storage::Layout& layout) {
+  return std::min(uint64_t{2} * layout.extent_pages * page::page_bytes, archive_file_bytes);
+}
+static_assert(stretch_bytes_for({}) == archive_file_bytes);
+
+Lsn next_multiple(Lsn position, uint64_t bytes) { return Lsn{(raw(position) / bytes + 1) * bytes}; }
 
 }  // namespace
 
@@ -52,6 +59,7 @@ Archiver::Archiver(io::Environment& environment, const storage::StoreOptions& op
     : environment_(environment),
       cluster_(options.cluster),
       self_(options.self.address),
+      stretch_bytes_(stretch_bytes_for(options.layout)),
       file_bytes_(std::clamp<uint64_t>(options.log_limit_bytes / 4, 1, archive_file_bytes)),
       most_gathered_bytes_(std::min(options.log_limit_bytes / 32, 8 * MiB)),
       burst_bytes_(most_gathered_bytes_),
@@ -87,6 +95,7 @@ Archiver::~Archiver() {
 }
 
 void Archiver::run() {
+  if (keeps_two_copies()) own_servers_from_ = feed_.held();  // AV5.
   watching_disk([&] {
     const log::Lineage lineage = feed_.lineage();
     gathered_ = ArchiveBatch::at(find_end(lineage, /*finds_strays=*/keeps_two_copies()));
@@ -154,7 +163,8 @@ Lsn Archiver::find_end(const log::Lineage& lineage, bool finds_strays) {
         writer_.follow(server, file.name);
       }
       // Whether the node had made the second copy before it was restarted is not worth finding out.
-      if (finds_strays && feed_.oldest() < next_file_boundary(start) && server != servers_for(start).front())
+      if (finds_strays && feed_.oldest() < next_multiple(start, stretch_bytes_) &&
+          server != servers_for(start).front())
         strays.push_back({start, intact_end(file).value_or(max_lsn), server});
     }
   }
@@ -301,7 +311,7 @@ Lsn Archiver::end_of_timeline_at(Lsn position) const {
 }
 
 Lsn Archiver::next_file_boundary(Lsn position) const {
-  return Lsn{(raw(position) / file_bytes_ + 1) * file_bytes_};
+  return std::min(next_multiple(position, file_bytes_), next_multiple(position, stretch_bytes_));
 }
 
 bool Archiver::ends_file(const ArchiveBatch& batch) const {
@@ -316,13 +326,13 @@ Result<size_t> Archiver::write(ArchiveWriter& writer, const ArchiveBatch& batch,
   return server;
 }
 
-// AV3. Its own comes first, which is another for each keeper, and moves on with each file.
+// AV3. Its own comes first, which is another for each keeper, and moves on with each stretch.
 std::vector<size_t> Archiver::servers_for(Lsn position) const {
   const size_t rank =
       std::ranges::count_if(feed_.peers(), [this](const io::Address& peer) { return peer < self_; });
   std::vector<size_t> servers(archive_.repositories.size());
   for (size_t index = 0; index < servers.size(); ++index)
-    servers[index] = (rank + raw(position) / file_bytes_ + index) % servers.size();
+    servers[index] = (rank + raw(position) / stretch_bytes_ + index) % servers.size();
   return servers;
 }
 

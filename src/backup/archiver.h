@@ -7,6 +7,9 @@
 //   AV4. A file has log of one timeline, and says which. Files of another history count for nothing.
 //   AV5. Of three servers or more, log is let go only when two have it. Each keeper has its own server for a
 //        stretch of the log, so a majority make two. What a keeper has put on any other, it writes twice.
+//        No setting has a say in the stretches, since the keepers do not hear of a change at the same moment.
+//        It also writes twice what it had yet to archive when it was opened: the others may have had other
+//        ranks or servers when they archived that.
 //   AV6. A client learns before the keepers that its commit is durable. So a keeper that has no writer also
 //        archives the log that it holds beyond what it knows to be durable, in a file of its own.
 //   AV7. Before it is destroyed, it archives all that the node has, or says that it could not.
@@ -79,6 +82,7 @@ class Archiver final : public storage::LogArchive {
   io::Environment& environment_;
   const ClusterId cluster_;
   const io::Address self_;
+  const uint64_t stretch_bytes_;  // After so much log, each keeper moves on to its next server.
   const uint64_t file_bytes_;
   const uint64_t most_gathered_bytes_;
   uint64_t burst_bytes_;  // The same, while it keeps up with the log.

@@ -5,6 +5,7 @@
 
 #include "backup/server/local_repository.h"
 #include "backup/testing/backup_story.h"
+#include "storage/common/location.h"
 #include "storage/testing/memory_feed.h"
 
 namespace spillway::backup {
@@ -225,6 +226,54 @@ TEST(Archiver, TwoKeepersAreEnoughToPutAllLogOnTwoServersWhileTheThirdServerIsDo
       expect_archive_can_spare_any_server(story);
     });
   }
+}
+
+TEST(Archiver, TwoKeepersPutAllLogOnTwoServersThoughTheyGoByDifferentLimits) {
+  with_archive_on_servers([](BackupStory& story) {
+    story.fleet().stop(0);
+    story.fleet().options(0).log_limit_bytes *= 2;
+    ASSERT_OK(story.fleet().start(0));
+    pass(15s);
+    story.fleet().crash(2);
+    story.write_until_log_is_freed([&] { story.write(20); });
+    pass(1s);
+    expect_archive_can_spare_any_server(story);
+  });
+}
+
+TEST(Archiver, ACheckNamesLogOfWhichAllCopiesAreOnOneServer) {
+  with_archive_on_servers([](BackupStory& story) {
+    story.write(20);
+    pass(1min);
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().stop(node);
+    for (const size_t server : {1, 2}) {
+      for (const std::string& path : BackupStory::paths_on(story.server(server), "/archive/")) {
+        ArchiveFileName name = ArchiveFileName::parse(last_name_of_path(path)).value_or(ArchiveFileName());
+        name.attempt += 10 * server;
+        ASSERT_OK(story.server(0).disk().append(path_in(parent_of_path(path), name.to_string()), 0,
+                                                must(story.server(server).disk().read_file(path))));
+      }
+      story.wipe_server(server);
+    }
+    const RestoreSource source{from_servers.backup, from_servers.archive, {.accepts_archive_end = true}};
+    EXPECT_THAT(
+        must(story.tool().run([&] { return check_backup(story.tool(), source, quietly); })).archive_damage,
+        testing::ElementsAre(HasSubstr("only one server")));
+  });
+}
+
+TEST(Archiver, AnArchiveThatGrowsFasterThanItIsReadIsNotChased) {
+  with_archive_on_servers([](BackupStory& story) {
+    story.write(20);
+    story.simulation().network().slow_down(story.tool().name(), {100ms, 100ms});
+    for (const bool accepts_end : {false, true}) {
+      const io::Instant began = io::now();
+      const RestoreSource source{
+          from_servers.backup, from_servers.archive, {.accepts_archive_end = accepts_end}};
+      EXPECT_EQ(must(story.rebuild(source)).position, story.fleet().model().end());
+      EXPECT_LT(io::now() - began, 1min);
+    }
+  });
 }
 
 TEST(Archiver, LogThatOnlyOneServerCouldTakeIsCopiedOnceAnotherIsBack) {

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "backup/common/log_end.h"
+#include "backup/common/next_tick.h"
 #include "backup/common/parallel.h"
 #include "backup/repository/catalog.h"
+#include "backup/retention.h"
 #include "backup/server/local_repository.h"
 #include "storage/common/location.h"
 
@@ -17,31 +19,32 @@ constexpr io::Duration order_interval = 100ms;
 constexpr io::Duration obstacle_shown_after = 5s;
 constexpr io::Duration patience_with_server = 5s;
 
-Status refuse_complete(const Destination& destination) {
-  return error(Code::already_exists, "{} is not empty: it holds a complete backup, so it is left alone",
-               destination.repositories.front()->describe(destination.path));
-}
-
 Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination,
                                                   const BackupOptions& options) {
-  const Status labels = read_labels(destination, destination.path).status();
-  if (!labels.is(Code::not_found)) return labels.ok() ? refuse_complete(destination) : labels;
-  std::optional<BackupPlan> found;
-  for (const auto& repository : destination.repositories) {
-    Result<BackupPlan> plan = read_plan(*repository, destination.path);
-    if (plan.status().is(Code::not_found)) continue;
-    RETURN_IF_ERROR(plan.status());
-    if (!found || plan->is_incremental()) found = *std::move(plan);
+  ASSIGN_OR_RETURN(const std::optional<CatalogEntry> found,
+                   find_backup(destination, destination.path, FileCheck::none));
+  if (!found) return std::optional<BackupPlan>();
+  std::vector<CatalogEntry> neighbours;
+  if (found->predates_unfinished_mark) {
+    ASSIGN_OR_RETURN(neighbours,
+                     list_backups(destination, storage::parent_of_path(destination.path), FileCheck::none));
   }
-  if (found && (found->cluster != options.cluster || found->part_count != destination.repositories.size() ||
-                (!options.base.empty() && found->is_incremental() && found->base_name != options.base) ||
-                (options.copies != 0 && options.copies != found->extra_copies + 1U))) {
-    return error(Code::already_exists,
-                 "{} holds an unfinished backup of another cluster, base, number of servers or of copies, so "
-                 "it is left alone",
-                 destination.repositories.front()->describe(destination.path));
+  // BL3. Its command was killed at the last moment, and this one is about to call it complete.
+  if (found->is_complete && found->is_marked_unfinished)
+    RETURN_IF_ERROR(destination.commit_backup(destination.path));
+  const std::string place = destination.repositories.front()->describe(destination.path);
+  RETURN_IF_ERROR(check_may_resume(*found, neighbours, place));
+
+  const BackupPlan& plan = found->plan;
+  if (plan.cluster != options.cluster ||
+      (!options.base.empty() && plan.is_incremental() && plan.base_name != options.base) ||
+      (options.copies != 0 && options.copies != plan.extra_copies + 1U)) {
+    return error(
+        Code::already_exists,
+        "{} holds an unfinished backup of another cluster, base or number of copies, so it is left alone",
+        place);
   }
-  return found;
+  return std::optional(plan);
 }
 
 // An incremental backup goes by versions, and in another history the same version is another page.
@@ -88,6 +91,7 @@ Result<BackupPlan> make_plan(io::Environment& environment, const Destination& de
     return error(Code::invalid_argument, "{} is only a link, which may be moved; name the base itself",
                  plan.base_name);
   }
+  RETURN_IF_ERROR(destination.commit_backup(base_directory));  // BL3.
   if (options.copies == 0) plan.extra_copies = label.plan.extra_copies;
   plan.base = label.plan.id;
   plan.began_at = std::max(plan.began_at, label.position);
@@ -138,6 +142,7 @@ class BackupCoordinator {
  private:
   // Fails as unavailable for as long as it is too early.
   Result<BackupSummary> try_to_finish() {
+    if (has_all_labels_) return commit_and_summarize();
     // The order of a command that was killed may still be on its way, with a plan of its own. The first part
     // decides between them, before any other hears of ours.
     if (!is_plan_accepted_) RETURN_IF_ERROR(advance_parts(1));
@@ -198,22 +203,39 @@ class BackupCoordinator {
     const Lsn recorded = std::ranges::max(states_, {}, &PartState::recorded).recorded;
     if (recorded < least_end_) {
       // Any later answer will do as well. It is lower if a new writer has cut off what never became durable.
-      ASSIGN_OR_RETURN(const LogEnd end, find_end_and_keepers(environment_, options_));
-      least_end_ = std::min(least_end_, end.synced);
+      ASSIGN_OR_RETURN(log_end_, find_end_and_keepers(environment_, options_));
+      least_end_ = std::min(least_end_, log_end_.synced);
     }
     if (recorded >= least_end_) return recorded;
     return error(Code::unavailable, "the log is not known to be durable up to position {}", least_end_);
   }
 
-  Result<BackupSummary> seal_parts(Lsn position) {
-    ASSIGN_OR_RETURN(const LogEnd end, find_end_and_keepers(environment_, options_));
-    sealed_at_ = end.latest_time;
+  // The backup ends just after a tick, so its time is that of its data, however long anybody takes to answer.
+  // Only a log that stands still has no next tick. The last one then dates it.
+  Result<PartEnd> date_end(Lsn earliest) {
+    const std::optional<LoggedTick> next =
+        find_next_tick(environment_, options_.cluster, log_end_.keepers, earliest);
+    const page::ClusterTime time_before = log_end_.cluster_time;
+    ASSIGN_OR_RETURN(log_end_, find_end_and_keepers(environment_, options_));
+    if (!next && (log_end_.synced > earliest || log_end_.cluster_time != time_before))
+      return error(Code::unavailable, "no keeper sends the log after position {}", earliest);
+    return PartEnd{.command = command_,
+                   .position = next ? next->end : earliest,
+                   .taken_at = next && next->tick.is_agreed ? next->tick.time.wall() : log_end_.latest_time,
+                   .cluster_time = next ? next->tick.time : log_end_.cluster_time,
+                   .keepers = log_end_.members,
+                   .cluster_directory = options_.cluster_directory};
+  }
+
+  Result<BackupSummary> seal_parts(Lsn earliest) {
+    ASSIGN_OR_RETURN(const PartEnd end, date_end(earliest));
+    sealed_at_ = end.taken_at;
     RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
-      return destination_.repositories[part]->seal_part(
-          destination_.path, {command_, states_[part].copy, position, sealed_at_, end.cluster_time,
-                              end.members, options_.cluster_directory});
+      PartEnd own = end;
+      own.copy = states_[part].copy;
+      return destination_.repositories[part]->seal_part(destination_.path, own);
     }));
-    return summarize();
+    return commit_and_summarize();
   }
 
   // Some parts have labels, from an attempt to end whose outcome nobody has heard. All parts have just taken
@@ -221,7 +243,8 @@ class BackupCoordinator {
   Result<BackupSummary> settle_labels() {
     const io::WallTime label = states_.front().label;
     if (std::ranges::all_of(states_, [&](const PartState& state) { return state.label == label; })) {
-      return label == sealed_at_ ? summarize() : refuse_complete(destination_);
+      if (label == sealed_at_) return commit_and_summarize();
+      return error(Code::already_exists, "another command has finished the backup");
     }
     std::ranges::transform(states_, void_labels_.begin(), &PartState::label);
     return error(Code::unavailable, "not all parts have reached the end");
@@ -229,18 +252,22 @@ class BackupCoordinator {
 
   // Its bases were whole when it began, but that may be days ago.
   Status check_nothing_is_missing() const {
-    for (const auto& repository : destination_.repositories) {
-      const Result<BackupPart> part = BackupPart::open(*repository, destination_.path);
-      const Status whole = part.ok() ? part->check_has_all_pieces() : Status();
+    ASSIGN_OR_RETURN(const OpenedBackup backup, open_backup(destination_, destination_.path));
+    for (const BackupPart& part : backup.parts) {
+      const Status whole = part.check_has_all_pieces();
       if (whole.is(Code::corrupt)) return error(Code::corrupt, "{}, so take another backup", whole.message());
+      if (may_pass(whole)) return whole;
     }
     return {};
   }
 
-  Result<BackupSummary> summarize() const {
+  // From here on no part gets an order, which would make one that has lost its disk begin again.
+  Result<BackupSummary> commit_and_summarize() {
+    has_all_labels_ = true;
+    RETURN_IF_ERROR(destination_.commit_backup(destination_.path));
     RETURN_IF_ERROR(check_nothing_is_missing());
     ASSIGN_OR_RETURN(const std::vector<BackupLabel> labels, read_labels(destination_, destination_.path));
-    BackupSummary summary{labels.front().position, labels.front().taken_at};
+    BackupSummary summary{labels.front().position, labels.front().as_of()};
     for (const BackupLabel& label : labels) {
       summary.size_bytes += label.size_bytes;
       if (label.plan.is_incremental()) summary.base = label.plan.base_name;
@@ -259,6 +286,8 @@ class BackupCoordinator {
   std::vector<io::WallTime> void_labels_;  // For the next order to each part.
   io::WallTime sealed_at_;
   bool is_plan_accepted_ = false;
+  bool has_all_labels_ = false;
+  LogEnd log_end_;  // What the keepers said last.
   std::vector<uint64_t> surveyed_copies_;
   Lsn least_end_ = max_lsn;
 

@@ -3,6 +3,7 @@
 // docs/guide/backup.md explains it. Only tasks may call it.
 //   BK1. A backup has every transaction that was acknowledged before it began, and all or none of each other.
 //   BK2. It never starts over. After any fault, the same call goes on with the files that are there.
+//   BK3. If it succeeds, it has itself written or read every file that the backup needs.
 #pragma once
 
 #include <string>
@@ -34,7 +35,7 @@ struct BackupOptions {
 
 struct BackupSummary {
   Lsn position{};
-  io::WallTime taken_at;
+  io::WallTime as_of;  // See BackupLabel.
   uint64_t size_bytes = 0;
   std::string base;  // Empty for a full backup.
 };

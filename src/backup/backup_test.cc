@@ -103,7 +103,7 @@ TEST(Backup, AnIncrementalOneCostsWhatChangedAndFreedPagesStayFree) {
   });
 }
 
-// Running the command again ends such a base anew, under its old id, with the pages as they are by then.
+// A base whose only disk is rolled back can be ended anew, under its old id, with the pages as they are then.
 TEST(Backup, APageThatItsBaseNoLongerHasIsMissedAndNotTakenForAFreedOne) {
   BackupStory::tell([](BackupStory& story) {
     for (const uint64_t page : {1, 2}) story.change(PageId{page});
@@ -113,7 +113,7 @@ TEST(Backup, APageThatItsBaseNoLongerHasIsMissedAndNotTakenForAFreedOne) {
 
     story.free(PageId{1});
     story.write_until_log_is_freed([&] { story.change(PageId{2}); });
-    ASSERT_OK(story.tool().disk().remove("/backups/monday/label"));
+    story.undo_end(story.tool(), "/backups/monday");
     must(story.back_up_at_rest({.location = "/backups/monday"}));
     const Status checked =
         story.tool().run([&] { return check_backup(story.tool(), {"/backups/tuesday"}, quietly).status(); });
@@ -192,7 +192,7 @@ TEST(Backup, ResumedAfterItsLogWasFreedItFetchesOnlyWhatChanged) {
     for (const uint64_t page : {1, 2}) story.change(PageId{page});
     must(story.back_up_at_rest({.location = "/backup"}));
     const uint64_t full_bytes = bytes_sent_by_stores(story);
-    ASSERT_OK(story.tool().disk().remove("/backup/label"));  // As if the command had died just before.
+    story.undo_end(story.tool(), "/backup");
 
     story.free(PageId{1});
     story.write_until_log_is_freed([&] { story.change(PageId{2}); });
@@ -262,7 +262,7 @@ TEST(Backup, ACommandThatKnowsOfNoKeeperDoesNotSpoilTheNext) {
   BackupStory::tell([](BackupStory& story) {
     const std::string location = BackupStory::on_servers("/monday");
     must(story.back_up_under_load({.location = location}));
-    ASSERT_OK(story.server(1).disk().remove("/srv/monday/label"));
+    story.undo_end(story.server(1), "/srv/monday");
     const BackupOptions ignorant{.cluster = story.fleet().options(0).cluster, .location = location};
     EXPECT_CODE(story.tool().run([&] { return take_backup(story.tool(), ignorant, quietly); }),
                 Code::unavailable);
@@ -332,7 +332,7 @@ TEST(Backup, OneThatOnlySomeServersEndedIsIncompleteAndIsEndedAnew) {
   BackupStory::tell([](BackupStory& story) {
     const std::string location = BackupStory::on_servers("/monday");
     must(story.back_up_under_load({.location = location, .copies = 1}));
-    ASSERT_OK(story.server(1).disk().remove("/srv/monday/label"));
+    story.undo_end(story.server(1), "/srv/monday");
     EXPECT_CODE(story.rebuild({location}), Code::not_found);
     story.write(100);
     const Lsn acknowledged = story.fleet().model().end();
@@ -346,7 +346,7 @@ TEST(Backup, APartWhoseLogWasFreedIsNotEndedBeforeItHasStartedAgain) {
     BackupStory::tell([&](BackupStory& story) {
       const std::string location = BackupStory::on_servers("/monday");
       must(story.back_up_under_load({.location = location}));
-      ASSERT_OK(story.server(unlabelled).disk().remove("/srv/monday/label"));
+      story.undo_end(story.server(unlabelled), "/srv/monday");
       story.write_until_log_is_freed([&] { story.change(PageId{2}); });
       const io::Instant began = io::now();
       must(story.back_up_at_rest({.location = location}));
@@ -354,6 +354,68 @@ TEST(Backup, APartWhoseLogWasFreedIsNotEndedBeforeItHasStartedAgain) {
       EXPECT_OK(story.rebuild({location}));
     });
   }
+}
+
+TEST(Backup, ItHasJustTheCommitsFromBeforeItsTimeThoughAKeeperIsFrozen) {
+  for (size_t frozen = 0; frozen < SimulatedFleet::keeper_count; ++frozen) {
+    const std::string archive = BackupStory::on_servers("/archive");
+    BackupStory::tell(
+        [&](BackupStory& story) {
+          story.change(PageId{1});
+          story.fleet().machine(frozen).pause();
+          std::vector<std::tuple<io::WallTime, io::WallTime, Lsn>> commits;
+          for (story.begin_backup({.location = "/backup"}); !story.outcome(); pass(20ms)) {
+            const io::WallTime sent = io::wall_time();
+            story.change(PageId{1});
+            commits.emplace_back(sent, io::wall_time(), story.fleet().model().end());
+          }
+          story.fleet().machine(frozen).resume();
+          const RestorePoint point = must(story.rebuild({"/backup"}));
+          EXPECT_EQ(story.outcome().value()->as_of, point.as_of);
+          for (const auto& [sent, acknowledged, end] : commits)
+            ASSERT_TRUE(end <= point.position ? sent <= point.as_of + 1ms
+                                              : acknowledged >= point.as_of - 1ms);
+          EXPECT_OK(story.rebuild({"/backup", archive, {point.as_of}}));
+        },
+        BackupStory::archiving_to(archive));
+  }
+}
+
+TEST(Backup, FilesThatAreDamagedWhileServersGoOnWithoutTheCommandAreReplaced) {
+  BackupStory::tell([](BackupStory& story) {
+    const BackupOptions options{.location = BackupStory::on_servers("/monday"), .copies = 1};
+    story.write(200);
+    story.begin_backup(options);
+    while (BackupStory::paths_on(story.server(1), "/pages-").empty()) pass(100us);
+    story.tool().crash();
+    story.write(200);
+    pass(12s);
+    story.server(0).disk().flip_bits(BackupStory::paths_on(story.server(0), "/pages-").at(0), 100);
+    story.server(1).disk().flip_bits(BackupStory::paths_on(story.server(1), "/redo-").at(1), 100);
+    ASSERT_OK(story.back_up_at_rest(options));
+    EXPECT_OK(story.rebuild({options.location}));
+  });
+}
+
+TEST(Backup, AnUnfinishedOneOfAFormatWithoutMarksIsResumedUnlessAnotherRestsOnIt) {
+  BackupStory::tell([](BackupStory& story) {
+    io::Disk& disk = story.tool().disk();
+    story.write(20);
+    for (const char* location : {"/daily/1", "/daily/2"})
+      must(story.back_up_at_rest({.location = location, .is_incremental = true}));
+    must(story.back_up_at_rest({.location = "/daily/3"}));
+    for (const std::string location : {"/daily/1", "/daily/3"}) {
+      std::string plan = must(disk.read_file(location + "/plan"));
+      plan[Bytes("SPILLBAK").size()] = 3;
+      plan.resize(plan.size() - sizeof(uint32_t));
+      Encoder(plan).put(crc32c(plan));
+      ASSERT_OK(disk.replace_file(location + "/plan", plan));
+      ASSERT_OK(disk.remove(location + "/label"));
+    }
+    EXPECT_CODE(story.back_up_at_rest({.location = "/daily/1"}), Code::already_exists);
+    EXPECT_OK(story.back_up_at_rest({.location = "/daily/3"}));
+    EXPECT_OK(story.rebuild({"/daily/3"}));
+  });
 }
 
 // Each of these fails if one of the syncs is taken out. A power cut keeps a random part of what was not
@@ -413,7 +475,11 @@ TEST(BackupAndPowerCut, TheLabelOfAPartThatWasTakenUpAgainStaysAway) {
   BackupStory::tell([](BackupStory& story) {
     for (int cut = 0; cut < power_cuts; ++cut) {
       const std::string location = fmt::format("/backup-{}", cut);
-      order_part_again(story, location, must(story.back_up_at_rest({.location = location})).taken_at);
+      must(story.back_up_at_rest({.location = location}));
+      io::Disk& disk = story.tool().disk();
+      ASSERT_OK(disk.replace_file(path_in(location, unfinished_mark_name), ""));
+      order_part_again(story, location,
+                       must(BackupLabel::decode(must(disk.read_file(location + "/label")))).taken_at);
       story.tool().crash();
       ASSERT_TRUE(BackupStory::paths_on(story.tool(), location + "/label").empty());
     }

@@ -1,5 +1,5 @@
 // Removes the backups in one directory that a policy no longer wants, and the log that only they needed.
-// Only tasks may call it.
+// retention.h decides which those are. Only tasks may call it.
 //   BE1. What is kept can be restored as before: the bases of a kept backup are kept, and so is the archive
 //        from the end of the oldest.
 //   BE2. A backup is marked before it is removed, and spared if another has begun to rest on it meanwhile.
@@ -14,42 +14,14 @@
 //        backup, say so. So no jump of any clock removes more.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "backup/common/progress_meter.h"
-#include "backup/restore.h"
+#include "backup/retention.h"
 #include "io/environment.h"
 
 namespace spillway::backup {
-
-// It holds for each cluster by itself. A backup stays if either rule wants it.
-struct ExpiryPolicy {
-  size_t keep_newest = 1;
-  // Enough is kept to restore to any time in so many days, which includes the last backup before them (BE6).
-  // It is off because only the operator knows how far back that must reach; the room that it takes was not
-  // measured. Turn it on if you owe restores for a number of days (journal/backups.md).
-  std::chrono::days keep_days{};
-};
-
-enum class BackupFate : uint8_t {
-  kept,
-  kept_as_base,
-  unfinished,
-  lacking_a_label,
-  broken,
-  quarantined,
-  linked,
-  expired
-};
-
-// Of the backups that have been read, by name.
-using SoundnessByName = std::map<std::string, Soundness>;
-
-// One for each of `backups`, which are oldest first. It does no I/O, and presumes that unread ones are sound.
-std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
-                                     io::WallTime now, const SoundnessByName& findings = {});
 
 struct ExpiryOptions {
   std::string backups;  // The directory that holds them. See Location.

@@ -29,6 +29,7 @@ CatalogEntry backup_of_day(int number, int base = 0, ClusterId cluster = Cluster
 CatalogEntry unfinished_backup(int number, int base) {
   CatalogEntry backup = backup_of_day(number, base);
   backup.is_complete = false;
+  backup.is_marked_unfinished = true;
   return backup;
 }
 
@@ -92,7 +93,7 @@ TEST(ExpiryPolicy, ABaseThatWasRenamedIsKeptSinceRenamingItBackMendsTheChain) {
 TEST(ExpiryPolicy, ALinkIsNeitherRemovedNorCountedButKeepsItsBase) {
   std::vector backups{backup_of_day(1), backup_of_day(2), backup_of_day(3), backup_of_day(4, 2)};
   backups[0].is_link = backups[3].is_link = true;
-  EXPECT_THAT(decide_fates(backups, {1}, day(0)), ElementsAre(linked, kept_as_base, kept, linked));
+  EXPECT_THAT(decide_fates(backups, {1}, day(0)), ElementsAre(linked_and_old, kept_as_base, kept, linked));
 }
 
 TEST(ExpiryPolicy, ABackupFromASlowClockDoesNotEndTheWindow) {
@@ -167,7 +168,7 @@ TEST(Expiry, AnUnfinishedBackupGoesOnceALaterOneHasOvertakenIt) {
     story.write(100);
     must(story.back_up_at_rest({.location = "/backups/1"}));
     must(story.back_up_at_rest({.location = "/backups/2", .is_incremental = true}));
-    ASSERT_OK(story.tool().disk().remove("/backups/2/label"));
+    story.undo_end(story.tool(), "/backups/2");
     pass(2min);
     EXPECT_THAT(must(expire(story, {"/backups"})).fates, ElementsAre(unfinished, kept));
     story.write(100);

@@ -69,6 +69,46 @@ TEST(LostServer, TheNextIncrementalBackupIsWholeAgain) {
   }
 }
 
+TEST(LostServer, OneThatComesBackWithAnEarlierBackupOfTheSameNameStopsNothing) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(20);
+    must(story.back_up_at_rest({.location = daily("monday")}));
+    const io::SimulatedDisk::Snapshot last_week = story.server(0).disk().snapshot();
+    story.wipe_server(0);
+    must(story.back_up_at_rest({.location = daily("sunday")}));
+    expire_all_but_one(story);
+    story.write(20);
+    const Lsn position = must(story.back_up_at_rest({.location = daily("monday")})).position;
+    story.server(0).crash();
+    story.server(0).disk().restore(last_week);
+    story.start_server(0);
+
+    EXPECT_EQ(must(story.rebuild({daily("monday")})).position, position);
+    EXPECT_THAT(must(check(story, "monday")).loss.to_string(), HasSubstr("earlier backup"));
+    EXPECT_EQ(must(story.back_up_at_rest({.location = daily("tuesday"), .is_incremental = true})).base,
+              "monday");
+    EXPECT_THAT(expire_all_but_one(story),
+                ElementsAre(BackupFate::expired, BackupFate::kept_as_base, BackupFate::kept));
+    EXPECT_OK(must(check(story, "tuesday")).loss);
+  });
+}
+
+TEST(LostServer, OneOfTwoIsSparedIfTheOtherProvesWhereTheRestoreEnds) {
+  const std::string archive = "spillway://server-0:7300,server-1:7300/archive";
+  BackupStory::tell(
+      [&](BackupStory& story) {
+        must(story.back_up_at_rest({.location = "/backup"}));
+        story.write(20);
+        pass(10ms);
+        const io::WallTime time = io::wall_time();
+        pass(1s);
+        story.server(1).crash();
+        EXPECT_EQ(must(story.rebuild({"/backup", archive, {time}})).position, story.fleet().model().end());
+        EXPECT_CODE(story.rebuild({"/backup", archive, {.accepts_archive_end = true}}), Code::unavailable);
+      },
+      BackupStory::archiving_to(archive));
+}
+
 TEST(LostServer, ABackupThatItHasBrokenPushesOutNoOther) {
   BackupStory::tell([](BackupStory& story) {
     story.write(100);

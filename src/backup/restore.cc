@@ -130,7 +130,7 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
   const BackupLabel& label = opened.parts.front().label();
 
-  BackupCheck check{.end_of_backup = {label.position, label.taken_at}, .loss = opened.loss};
+  BackupCheck check{.end_of_backup = {label.position, label.as_of()}, .loss = opened.loss};
   ASSIGN_OR_RETURN(const std::vector<ShardCheck> shards, check_every_copy(environment, opened.parts, show));
   for (const ShardCheck& shard : shards) {
     check.page_bytes += shard.page_bytes;

@@ -15,7 +15,7 @@ def damage(file):
 def test_verify_finds_and_mends_a_small_file(start_cluster, file):
     cluster = start_cluster(memory_nodes=0, standbys=0, storage_nodes=4)
     path = cluster.directory / file
-    eventually(lambda: path.exists() and cluster.metrics(path.parent.name)["spillway_store_shards"] > 0)
+    eventually(lambda: path.exists() and cluster.metrics("storage-0")["spillway_store_shards"] < 256)  # Then the fourth node holds some.
     cluster.run("configure")  # It returns when every keeper that answers has saved the settings.
     intact = path.read_bytes()
     for harm in damage, type(path).unlink:

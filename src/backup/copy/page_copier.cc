@@ -45,17 +45,25 @@ Status PageCopier::keep_only_newest(const PieceName& piece) {
   if (is_first) return {};
   CHECK(entry->second < piece.as_of);  // Names are listed in order, and the redo's start only rises.
   const PieceName older{piece.extent, std::exchange(entry->second, piece.as_of)};
-  return environment_.disk().remove(path_in(directory_, older.to_string()));
+  return remove_if_present(environment_.disk(), path_in(directory_, older.to_string()));
+}
+
+void PageCopier::doubt_pieces() {
+  for (const auto& [extent, as_of] : pieces_) in_doubt_.insert(extent);
+}
+
+bool PageCopier::has_current_piece(storage::ExtentId extent) const {
+  return pieces_.contains(extent) && pieces_.at(extent) >= redo_start_ && !in_doubt_.contains(extent);
 }
 
 Status PageCopier::copy_all(RedoRecorder& recorder, storage::Pacer* pacer) {
   while (!recorder.has_heard_a_keeper()) RETURN_IF_ERROR(io::sleep_for(rest_before_first_pass));
-  const Lsn redo_start = recorder.start();
+  redo_start_ = recorder.start();
   // The work is listed only once. An extent that comes later has all its pages in the redo.
   for (bool is_listed = false; !is_listed || !to_copy_.empty();) {
     Result<Pass> pass = begin_pass(recorder);
     Status status = pass.status();
-    if (status.ok() && !is_listed) status = list_work(pass->survey, redo_start);
+    if (status.ok() && !is_listed) status = list_work(pass->survey);
     if (!status.ok() && !status.is(Code::unavailable)) return status;
     if (!status.ok()) {
       progress_.obstacle = status.message();
@@ -108,7 +116,7 @@ Result<PageCopier::Pass> PageCopier::begin_pass(RedoRecorder& recorder) {
   return pass;
 }
 
-Status PageCopier::list_work(const StoreSurvey& survey, Lsn redo_start) {
+Status PageCopier::list_work(const StoreSurvey& survey) {
   storage::ShardSet unlisted = plan_.shards();
   std::set<storage::ExtentId> extents;
   Status silence;
@@ -124,14 +132,14 @@ Status PageCopier::list_work(const StoreSurvey& survey, Lsn redo_start) {
                  silence.ok() ? "" : ": ", silence.message());
   }
 
-  const auto is_current = [&](storage::ExtentId extent) {
-    return pieces_.contains(extent) && pieces_[extent] >= redo_start;
-  };
   for (const PieceName& piece : pieces()) {
-    if (extents.contains(piece.extent) || is_current(piece.extent)) continue;
+    if (piece.as_of >= redo_start_) extents.insert(piece.extent);
+    if (extents.contains(piece.extent)) continue;
     pieces_.erase(piece.extent);  // All its pages were freed while nobody recorded the log.
-    RETURN_IF_ERROR(environment_.disk().remove(path_in(directory_, piece.to_string())));
+    in_doubt_.erase(piece.extent);
+    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, piece.to_string())));
   }
+  const auto is_current = [this](storage::ExtentId extent) { return has_current_piece(extent); };
   to_copy_.clear();
   std::ranges::remove_copy_if(extents, std::back_inserter(to_copy_), is_current);
   progress_.extents = extents.size();
@@ -181,8 +189,27 @@ Result<bool> PageCopier::can_read(const PieceChain& pieces, size_t worker) const
   return false;
 }
 
+// PC4.
+Status PageCopier::drop_piece_if_damaged(storage::ExtentId extent, size_t worker) {
+  const PieceName piece{extent, pieces_.at(extent)};
+  PieceChain chain = base_.pieces_of(extent);
+  chain.links.insert(chain.links.begin(), {storage::last_name_of_path(directory_), plan_, piece});
+  ASSIGN_OR_RETURN(const bool is_intact, can_read(chain, worker));
+  if (!is_intact) {
+    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, piece.to_string())));
+    pieces_.erase(extent);
+  }
+  in_doubt_.erase(extent);
+  return {};
+}
+
 Status PageCopier::copy_extent(const Pass& pass, storage::ExtentId extent, storage::Peers& links,
                                size_t worker) {
+  if (in_doubt_.contains(extent)) RETURN_IF_ERROR(drop_piece_if_damaged(extent, worker));
+  if (has_current_piece(extent)) {
+    ++progress_.copied_extents;
+    return {};
+  }
   PieceDownload download{directory_, plan_, {extent, pass.position}, pass.pacer};
   if (pieces_.contains(extent)) download.earlier = PieceName{extent, pieces_[extent]};
   if (const PieceChain in_bases = base_.pieces_of(extent); !in_bases.links.empty()) {

@@ -4,10 +4,12 @@
 //   PC2. A piece that is older than the start of the redo is not thrown away. Only the pages that have
 //        changed since are fetched, and merged into it.
 //   PC3. A piece refers only to pages of the bases that have just been read, so it inherits no damage.
+//   PC4. A piece that is in doubt counts as copied only once it has been read. Otherwise it is fetched anew.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "backup/common/store_survey.h"
 #include "backup/copy/redo_recorder.h"
@@ -37,6 +39,9 @@ class PageCopier {
   // `pacer` may be null.
   Status copy_all(RedoRecorder& recorder, storage::Pacer* pacer);
 
+  // PC4. Not while copy_all() runs.
+  void doubt_pieces();
+
   const Progress& progress() const { return progress_; }
   std::vector<PieceName> pieces() const;
 
@@ -64,10 +69,12 @@ class PageCopier {
 
   storage::Peers::Vet vet_with(RedoRecorder& recorder);
   Result<Pass> begin_pass(RedoRecorder& recorder);
-  Status list_work(const StoreSurvey& survey, Lsn redo_start);
+  Status list_work(const StoreSurvey& survey);
   Status run_stream(Pass& pass, RedoRecorder& recorder, size_t worker);
   std::vector<io::Address> holders_in_order(const Pass& pass, storage::ExtentId extent);
   Result<bool> can_read(const PieceChain& pieces, size_t worker) const;
+  Status drop_piece_if_damaged(storage::ExtentId extent, size_t worker);
+  bool has_current_piece(storage::ExtentId extent) const;
   Status copy_extent(const Pass& pass, storage::ExtentId extent, storage::Peers& links, size_t worker);
   Status keep_only_newest(const PieceName& piece);
 
@@ -77,6 +84,8 @@ class PageCopier {
   const BackupPart base_;
 
   std::map<storage::ExtentId, Lsn> pieces_;  // The `as_of` of each.
+  std::set<storage::ExtentId> in_doubt_;
+  Lsn redo_start_{};
   std::deque<storage::ExtentId> to_copy_;
   std::map<io::Address, Source> sources_;
   Lsn position_{};  // Of the latest pass.

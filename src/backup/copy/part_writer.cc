@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/format/fields.h"
+#include "backup/repository/archive_files.h"
 #include "storage/common/location.h"
 
 namespace spillway::backup {
@@ -45,11 +46,12 @@ Status PartWriter::prepare_directory() {
   ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
   if (std::ranges::count(files, plan_file_name) == 0) {
     const auto is_harmless = [](const std::string& file) {
-      return file == "plan.new" || file == "lost+found";
+      return file == "plan.new" || file == unfinished_mark_name || file == "lost+found";
     };
     if (!std::ranges::all_of(files, is_harmless)) {
       return error(Code::already_exists, "{} is not empty, so it is left alone", directory_);
     }
+    RETURN_IF_ERROR(mark_as_unfinished());
     return save_backup_file(disk, directory_, plan_file_name, encode_fields(plan_));
   }
 
@@ -58,6 +60,13 @@ Status PartWriter::prepare_directory() {
   if (!found.ok() || *found != plan_ || std::ranges::count(files, expiry_mark_name) != 0) {
     return error(Code::already_exists, "{} holds another backup, so it is left alone", directory_);
   }
+  if (std::ranges::count(files, unfinished_mark_name) == 0) {
+    // BL3. The command has checked this for all parts, but its order may have been held up.
+    if (std::ranges::count(files, label_file_name) != 0 ||
+        version_of_backup_file(plan_file) >= first_version_with_unfinished_mark)
+      return error(Code::already_exists, "{} is not known to be unfinished, so it is left alone", directory_);
+    RETURN_IF_ERROR(mark_as_unfinished());
+  }
   // A label here was written for an end that not all parts reached. It must be gone for good before any
   // file that it names is.
   for (const std::string& file : files) {
@@ -65,6 +74,14 @@ Status PartWriter::prepare_directory() {
   }
   return disk.sync_directory(directory_);
 }
+
+Status PartWriter::mark_as_unfinished() {
+  RETURN_IF_ERROR(
+      environment_.disk().open(path_in(directory_, unfinished_mark_name), {.create = true}).status());
+  return environment_.disk().sync_directory(directory_);
+}
+
+void PartWriter::check_files_again() { must_check_files_ = true; }
 
 Result<BackupLabel> PartWriter::read_base() const {
   if (!plan_.is_incremental()) return BackupLabel();
@@ -82,15 +99,21 @@ Result<BackupLabel> PartWriter::read_base() const {
 void PartWriter::run() {
   while (!io::is_cancelled() && failure_.ok()) {
     const Lsn start = recorder_->start();
+    if (std::exchange(must_check_files_, false)) {
+      copy_ = 0;
+      recorder_->doubt_segments();
+      copier_->doubt_pieces();
+    }
     io::TaskGroup copying(environment_);
     copying.spawn([&] {
-      const Status copied = copier_->copy_all(*recorder_, pace_ ? &pace_->pacer() : nullptr);
+      Status copied = recorder_->check_segments();
+      if (copied.ok()) copied = copier_->copy_all(*recorder_, pace_ ? &pace_->pacer() : nullptr);
       if (io::is_cancelled()) return;
       if (!copied.ok()) return fail(copied);
       copy_ = environment_.random() | 1U;
       copied_for_ = start;
     });
-    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start) {
+    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start && !must_check_files_) {
       fail(recorder_->record_more());
       if (pace_) pace_->note_end_of_log(recorder_->recorded());
     }
@@ -107,10 +130,11 @@ Result<PartState> PartWriter::state() const {
   // Example: a part is taken up again after its log was freed. Were it to count as ready, its seal would
   // fail, and the parts that had ended would record nothing meanwhile, and be in that same state next time.
   const bool is_ready = has_all_pages() && !recorder_->may_start_again();
+  // Each segment that is read counts as an extent, or the command would take hours of them for a standstill.
   return PartState{.copy = is_ready ? copy_ : 0,
                    .recorded = recorder_->recorded(),
-                   .extents = progress.extents,
-                   .copied_extents = progress.copied_extents,
+                   .extents = progress.extents + recorder_->checked_segments(),
+                   .copied_extents = progress.copied_extents + recorder_->checked_segments(),
                    .copied_bytes = progress.copied_bytes,
                    .obstacle = progress.obstacle};
 }
@@ -160,16 +184,25 @@ Status PartWriter::check_has_not_expired() const {
   return error(Code::not_found, "{} has expired, since a later backup had overtaken it", directory_);
 }
 
-// Removes the drafts of the downloads that failed, and returns the size of what is left.
+// Removes the drafts of the downloads that failed, and returns the size of what is left. If a file has
+// gone since it was written, the next order opens the part again, and that replaces it.
 Result<uint64_t> PartWriter::tidy_and_measure() const {
   io::Disk& disk = environment_.disk();
   ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
-  uint64_t bytes = 0;
   for (const std::string& name : files) {
     if (is_draft(name)) RETURN_IF_ERROR(disk.remove(path_in(directory_, name)));
-    if (!PieceName::parse(name) && !SegmentName::parse(name)) continue;
-    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path_in(directory_, name), {}));
-    ASSIGN_OR_RETURN(const uint64_t size, file->size());
+  }
+  std::vector<std::string> needed;
+  for (const PieceName& piece : copier_->pieces()) needed.push_back(path_in(directory_, piece.to_string()));
+  for (const SegmentName& segment : recorder_->segments())
+    needed.push_back(path_in(directory_, segment.to_string()));
+  uint64_t bytes = 0;
+  for (const std::string& path : needed) {
+    const Result<std::unique_ptr<io::File>> file = disk.open(path, {.read_only = true});
+    const Status whole = file.ok() ? check_end_of_backup_file(**file) : file.status();
+    if (is_unreadable(whole)) return error(Code::unavailable, "{}: {}", path, whole.message());
+    RETURN_IF_ERROR(whole);
+    ASSIGN_OR_RETURN(const uint64_t size, (*file)->size());
     bytes += size;
   }
   return bytes;

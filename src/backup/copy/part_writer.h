@@ -18,6 +18,8 @@ class PartWriter {
 
   // It fails for good once a file could not be written.
   Result<PartState> state() const;
+  // It is not ready until it has read all the files that it has so far, and replaced the damaged ones.
+  void check_files_again();
   // Whether or not this succeeds, the writer is of no further use.
   Status seal(const PartEnd& end);
 
@@ -29,11 +31,12 @@ class PartWriter {
         task_(environment) {}
 
   Status prepare_directory();
+  Status mark_as_unfinished();
   Result<BackupLabel> read_base() const;
   Status check_has_not_expired() const;
   void run();
   void fail(Status reason);
-  bool has_all_pages() const { return copy_ != 0 && copied_for_ == recorder_->start(); }
+  bool has_all_pages() const { return copy_ != 0 && !must_check_files_ && copied_for_ == recorder_->start(); }
   Result<uint64_t> tidy_and_measure() const;
 
   io::Environment& environment_;
@@ -44,6 +47,7 @@ class PartWriter {
   std::optional<storage::LogAwarePacer> pace_;
   uint64_t copy_ = 0;  // See PartState.
   Lsn copied_for_{};   // The start of the redo on which that copy rests.
+  bool must_check_files_ = true;
   Status failure_;
 
   io::TaskGroup task_;

@@ -9,6 +9,8 @@
 #include "backup/common/log_end.h"
 #include "backup/format/backup_file.h"
 #include "backup/format/fields.h"
+#include "backup/repository/archive_files.h"
+#include "io/tasks/run_task.h"
 
 namespace spillway::backup {
 namespace {
@@ -110,7 +112,38 @@ Result<log::Lineage> RedoRecorder::confirm_lineage() {
   return error(Code::unavailable, "the keepers' log does not include what {} has", directory_);
 }
 
+// The newest first, since none before a damaged one is of use.
+Status RedoRecorder::check_segments() {
+  while (!unchecked_.empty() && unchecked_.back().start >= start()) {
+    if (io::is_cancelled()) return error(Code::cancelled, "the backup was stopped");
+    const SegmentName segment = unchecked_.back();
+    const std::string path = path_in(directory_, segment.to_string());
+    const Status read = io::run_task(environment_, io::worker_index() + 1, [&]() -> Status {
+      ASSIGN_OR_RETURN(const std::string file, environment_.disk().read_file(path));
+      RETURN_IF_ERROR(body_of_backup_file(file).status());
+      return read_segment(environment_.disk(), directory_, plan_.id, segment, {}).status();
+    });
+    if (is_unreadable(read)) {
+      spdlog::warn("{} is of no use, so the pages that have changed will be copied again: {}", path,
+                   read.message());
+      damaged_until_ = segment.end;
+      break;
+    }
+    RETURN_IF_ERROR(read);
+    unchecked_.pop_back();
+    ++checked_segments_;
+  }
+  unchecked_.clear();
+  return {};
+}
+
 Status RedoRecorder::record_more() {
+  if (const std::optional<Lsn> position = damaged_until_) {
+    RETURN_IF_ERROR(save_point(*position));  // The segments that tell the position may be about to go.
+    if (*position >= start()) RETURN_IF_ERROR(drop_segments_until(*position));
+    damaged_until_.reset();
+    return {};
+  }
   storage::RedoBatch batch;
   const Status read = source_.read(recorded_, shards_, batch, io::after(1s));
   if (read.is(Code::conflict)) {
@@ -173,16 +206,26 @@ Status RedoRecorder::skip_freed_log() {
   return start_at(end->durable);
 }
 
-// An empty segment marks the place. It is written before the old ones go, so some start is always on disk.
 Status RedoRecorder::start_at(Lsn position) {
   unsaved_ = ExcerptsByShard(storage::shard_count);
   unsaved_bytes_ = 0;
+  return drop_segments_until(position);
+}
+
+// An empty segment marks the place. It is written before the old ones go, so some start is always on disk.
+Status RedoRecorder::drop_segments_until(Lsn position) {
   const SegmentName mark{position, position};
-  RETURN_IF_ERROR(write_segment(environment_.disk(), directory_, plan_.id, mark, unsaved_).status());
-  recorded_ = position;
+  RETURN_IF_ERROR(
+      write_segment(environment_.disk(), directory_, plan_.id, mark, ExcerptsByShard(storage::shard_count))
+          .status());
+  recorded_ = std::max(recorded_, position);
+  std::vector<SegmentName> dropped;
   for (const SegmentName& old : std::exchange(segments_, {mark})) {
-    RETURN_IF_ERROR(environment_.disk().remove(path_in(directory_, old.to_string())));
+    if (old != mark) (old.end > position ? segments_ : dropped).push_back(old);
   }
+  CHECK(segments_.size() == 1 || segments_[1].start == position);  // RR2.
+  for (const SegmentName& old : dropped)
+    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, old.to_string())));
   return {};
 }
 

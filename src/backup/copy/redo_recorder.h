@@ -5,6 +5,7 @@
 //   RR2. Its segments have no gap. If the log that it needs has been freed, it drops them and starts
 //        again at the end of the log.
 //   RR3. The part, and its base, are of one history, however often it is resumed (PV1, PV2).
+//   RR4. A damaged segment is dropped with all before it, so the start rises.
 #pragma once
 
 #include "backup/format/redo_segment.h"
@@ -27,8 +28,13 @@ class RedoRecorder {
   // Makes all that is recorded durable.
   Status save();
   bool is_saving() const { return is_saving_; }
-  // It has yet to ask for the log that comes next, or has been told that that is freed (RR2).
-  bool may_start_again() const { return !has_asked_ || times_found_freed_ > 0; }
+  // It has yet to ask for the log that comes next, or is about to drop segments (RR2, RR4).
+  bool may_start_again() const { return !has_asked_ || times_found_freed_ > 0 || damaged_until_; }
+
+  void doubt_segments() { unchecked_ = segments_; }
+  // Reads those that are in doubt, while another task goes on recording (RR4).
+  Status check_segments();
+  uint64_t checked_segments() const { return checked_segments_; }
 
   Lsn start() const { return segments_.front().start; }
   Lsn recorded() const { return recorded_; }
@@ -47,6 +53,7 @@ class RedoRecorder {
   Status resume_provenance(const std::vector<std::string>& files, const log::TimelinePoint& base);
   Status save_point(Lsn at_least);
   Status start_at(Lsn position);
+  Status drop_segments_until(Lsn position);
   Status take(const storage::RedoBatch& batch);
   Status skip_freed_log();
   void report();
@@ -59,6 +66,9 @@ class RedoRecorder {
   storage::RemoteSource source_;
 
   std::vector<SegmentName> segments_;  // Never empty, once it is open.
+  std::vector<SegmentName> unchecked_;
+  uint64_t checked_segments_ = 0;
+  std::optional<Lsn> damaged_until_;
   Lsn recorded_{};
   std::optional<log::TimelinePoint> saved_point_;
   io::Mutex saving_point_;

@@ -1,8 +1,9 @@
 // Sizes in brackets are in bytes. Numbers are little-endian, and checksums are CRC-32C.
 //
-// Every file has the same frame: `SPILLBAK`, the format version (4), which is 3, the body, zeros up to a
+// Every file has the same frame: `SPILLBAK`, the format version (4), which is 4, the body, zeros up to a
 // multiple of 4 KiB, the body's size (8), and a checksum of all the rest (4). Version 2, of 0.1.0 and 0.2.0,
-// is read too. Its label ends with the lineage, or before it.
+// is read too. Its label ends with the lineage, or before it. Version 3, of 0.3.0, differs only in that
+// nothing marks its unfinished parts.
 #include "backup/format/backup_file.h"
 
 #include <algorithm>
@@ -15,7 +16,7 @@ namespace spillway::backup {
 namespace {
 
 constexpr Bytes backup_magic = "SPILLBAK";
-constexpr uint32_t backup_format_version = 3;
+constexpr uint32_t backup_format_version = 4;
 constexpr uint32_t oldest_backup_format_version = 2;  // Only its label differs.
 constexpr size_t trailer_bytes = sizeof(uint64_t) + sizeof(uint32_t);
 constexpr const char* draft_suffix = ".new";
@@ -112,6 +113,11 @@ Status check_end_of_backup_file(io::File& file) {
     if (body_bytes != 0 && body_bytes < size && io::align_up(framed_bytes) == size) return {};
   }
   return error(Code::corrupt, "it is damaged: it has been cut short");
+}
+
+Status remove_if_present(io::Disk& disk, const std::string& path) {
+  const Status removed = disk.remove(path);
+  return removed.is(Code::not_found) ? Status() : removed;
 }
 
 bool is_draft(std::string_view name) { return name.ends_with(draft_suffix); }

@@ -13,6 +13,7 @@
 namespace spillway::backup {
 
 inline constexpr size_t backup_file_header_bytes = 12;
+inline constexpr uint32_t first_version_with_unfinished_mark = 4;
 
 // It writes past the kernel's cache. Otherwise gigabytes would gather there, and reach the disk in a burst
 // behind which a commit's sync has to wait.
@@ -46,6 +47,9 @@ uint32_t version_of_backup_file(Bytes file);
 
 // Whether the file ends as its frame says, which takes one small read. Fails as corrupt if it does not.
 Status check_end_of_backup_file(io::File& file);
+
+// It is no error if the file has gone already.
+Status remove_if_present(io::Disk& disk, const std::string& path);
 
 // Whether it is what a writer leaves behind when it is interrupted.
 bool is_draft(std::string_view name);

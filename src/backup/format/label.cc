@@ -1,7 +1,9 @@
 // The files of one part of a backup:
 //
 //   File                    Holds                                    Written
-//   plan                    The backup's random id, the cluster,     First
+//   unfinished              Nothing. It is removed once all parts    First
+//                           have their labels
+//   plan                    The backup's random id, the cluster,     Second
 //                           the layout, which part this is, the
 //                           number of copies, the position at which
 //                           it began, and the id and name of its
@@ -112,12 +114,18 @@ std::optional<SegmentName> SegmentName::parse(std::string_view name) {
 bool is_file_of_backup(std::string_view name) {
   if (is_draft(name)) name = name.substr(0, name.rfind('.'));
   return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||
-         name == point_file_name || PieceName::parse(name) || SegmentName::parse(name);
+         name == unfinished_mark_name || name == point_file_name || PieceName::parse(name) ||
+         SegmentName::parse(name);
 }
 
 Result<log::TimelinePoint> decode_point_file(Bytes file) {
   ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
   return decode_fields<log::TimelinePoint>(body, "history of a backup");
+}
+
+io::WallTime BackupLabel::as_of() const {
+  const bool has_ticks = cluster_time != page::ClusterTime();
+  return std::chrono::ceil<std::chrono::milliseconds>(has_ticks ? cluster_time.wall() : taken_at);
 }
 
 const PieceName* BackupLabel::find_piece(storage::ExtentId extent) const {

@@ -4,6 +4,8 @@
 //        It stays so when a machine loses its part, and can be restored while each shard is in some other.
 //   BL2. The redo of a part has no gap from the `as_of` of each of its pieces up to that position, and no
 //        piece shows a change at or after that position.
+//   BL3. A part is marked as unfinished before it gets its plan. The marks go once the backup is complete,
+//        and before anybody is told so. A missing label proves nothing: it may have been lost since.
 #pragma once
 
 #include <optional>
@@ -27,6 +29,8 @@ inline constexpr std::string_view plan_file_name = "plan";
 inline constexpr std::string_view label_file_name = "label";
 // Says of which log the pieces and the redo were made so far (PV1).
 inline constexpr std::string_view point_file_name = "history";
+// An empty file, which says that nobody relies on the backup yet (BL3).
+inline constexpr std::string_view unfinished_mark_name = "unfinished";
 // An empty file, which says that the backup is about to be removed.
 inline constexpr std::string_view expiry_mark_name = "expired";
 
@@ -95,12 +99,15 @@ struct BackupLabel {
   std::vector<SegmentName> segments;
   log::Lineage lineage;
   // The rest is zero or empty in a label of format 2.
-  page::ClusterTime cluster_time;  // Of the latest tick when it ended.
+  page::ClusterTime cluster_time;  // Of the last tick before its end.
   // Who can confirm the end of the archive, and where their keys are if `spillway up` made the cluster.
   std::vector<io::Address> keepers;
   std::string cluster_directory;
 
   log::TimelinePoint point() const { return lineage.point_at(position); }
+  // The time for people, in whole milliseconds. It has every commit that was acknowledged a millisecond
+  // before.
+  io::WallTime as_of() const;
   const PieceName* find_piece(storage::ExtentId extent) const;
 
   static Result<BackupLabel> decode(Bytes file);

@@ -4,7 +4,7 @@ namespace spillway::backup {
 
 // The label's time covers what lies between the backup and the first tick, unless the log had no ticks then.
 ArchiveClock::ArchiveClock(const BackupLabel& backup)
-    : time_(backup.taken_at),
+    : time_(backup.as_of()),
       latest_(backup.cluster_time.wall()),
       undated_from_(backup.cluster_time == page::ClusterTime() ? backup.position : max_lsn) {}
 

@@ -132,6 +132,31 @@ Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, c
                                    newest.node, whole->end, newest.describe()));
 }
 
+// AV5. Several keepers' copies are as one if they share a disk. A second copy may still be on its way.
+Result<std::optional<std::string>> find_log_on_one_server(const ArchivedLog& log,
+                                                          const std::vector<FileCopy>& copies, Lsn from,
+                                                          Lsn end) {
+  const std::optional<std::string> none;
+  if (log.archive->repositories.size() < 3) return none;
+  std::map<const Repository*, std::vector<FileCopy>> servers;
+  for (const FileCopy& copy : copies) servers[copy.file->repository].push_back(copy);
+  std::set<Lsn> positions{from};  // Only there can the number of copies fall.
+  for (const FileCopy& copy : copies) positions.insert(copy.end);
+  for (const Lsn position : positions) {
+    const auto has_it = [&](const auto& server) { return has_position(server.second, position); };
+    if (position >= end || std::ranges::count_if(servers, has_it) != 1) continue;
+    const ArchiveFile& file = *std::ranges::find_if(copies, [&](const FileCopy& copy) {
+                                 return copy.start <= position && position < copy.end;
+                               })->file;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt first,
+                     log.probe(file, {.from = position, .stamped_until = io::WallTime::min()}));
+    if (log.listed_at - first.next_stamp <= longest_lead_of_one_node) continue;
+    return std::optional(
+        fmt::format("only one server has the log at position {}, in {}", position, file.describe()));
+  }
+  return none;
+}
+
 std::optional<std::string> find_lost_node(const ArchivedLog& log, size_t keeper_count) {
   std::set<std::string> nodes;
   for (const ArchiveFile& file : log.files) nodes.insert(file.node);
@@ -194,6 +219,9 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
     ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, end));
   }
   if (!loss) loss = find_lost_node(log, keeper_count);
+  if (!loss) {
+    ASSIGN_OR_RETURN(loss, find_log_on_one_server(log, copies, from, end));
+  }
   if (loss) damage.push_back(*std::move(loss));
   return damage;
 }

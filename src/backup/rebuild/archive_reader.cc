@@ -70,7 +70,9 @@ class ArchiveReader {
     return has_time() && std::chrono::abs(target_.until - io::wall_time()) < time_to_be_archived;
   }
 
+  // A file is read to its end only once. Those of a running cluster may grow faster than that takes.
   Status read_all_listed() {
+    exhausted_.clear();
     for (Lsn position = max_lsn; !later_tick_ && position != end_.read_until;) {
       position = end_.read_until;
       has_later_stamp_ = false;
@@ -93,7 +95,7 @@ class ArchiveReader {
     size_t most_files = archive_files_at_once;
     for (const ArchiveFile& file : log_.files_around(position) | std::views::reverse) {
       if (later_tick_ || end_.read_until != position) break;
-      if (file.name.has_ticks() == has_ticks)
+      if (file.name.has_ticks() == has_ticks && !exhausted_.contains(&file))
         RETURN_IF_ERROR(read_from(&file - files_.data(), std::exchange(most_files, 1)));
     }
     return {};
@@ -102,6 +104,7 @@ class ArchiveReader {
   // AR2, AR7. No file goes on from where the reading stands.
   Status settle_end(const Result<LogEnd>& live) {
     if (live.ok() && has_reached(*live)) return {};
+    if (log_.archive->repositories.size() < 3) RETURN_IF_ERROR(log_.lost_server);  // AR5.
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());
     if (goes_on_later_ || hidden) {
       return error(
@@ -210,6 +213,7 @@ class ArchiveReader {
         break;
       }
       const ArchiveExcerpt& excerpt = *excerpts[index];
+      if (excerpt.stop == ArchiveExcerpt::Stop::end_of_file) exhausted_.insert(batch[index]);
       has_later_stamp_ |= excerpt.stop == ArchiveExcerpt::Stop::later_stamp;
       goes_on_later_ |= excerpt.stop == ArchiveExcerpt::Stop::gap;
       const bool goes_on = excerpt.end > end_.read_until;
@@ -244,6 +248,7 @@ class ArchiveReader {
   ArchiveEnd end_;
   ArchiveClock clock_;
   std::map<std::string, std::string> unreadable_;  // Why, by file.
+  std::set<const ArchiveFile*> exhausted_;
   ProgressMeter meter_;
   std::optional<page::Tick> later_tick_;
   bool goes_on_later_ = false;

@@ -7,7 +7,8 @@
 //        copy of those will do.
 //   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.
 //   AR5. Of three servers or more, it does without one that does not answer, and says so. The keepers put
-//        their copies of a stretch on different ones.
+//        their copies of a stretch on different ones. Of two, the lost one may have more, so it then ends
+//        only where a tick or the keepers prove the end.
 //   AR6. It yields only log that continues the backup's, whatever other histories the archive holds.
 //   AR7. No file can show that nothing follows it. So it ends with the archive only on the word of the
 //        keepers or of the operator.

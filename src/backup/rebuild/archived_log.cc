@@ -61,12 +61,13 @@ Result<std::vector<ArchivedTimeline>> without_later_forks(const ArchivedLog& log
 Result<ArchiveListing> list_archive(ArchivedLog& log, const ShowProgress& show) {
   const Destination& archive = *log.archive;
   const Repository*& lost = log.lost_repository;
+  log.listed_at = io::wall_time();
   ArchiveListing listing;
   for (const auto& repository : archive.repositories) {
     if (repository.get() == lost) continue;
     const Status listed = listing.add_cluster(*repository, archive_directory_of(archive.path, log.cluster));
     if (listed.ok()) continue;
-    const bool can_spare_one = archive.repositories.size() >= 3 && lost == nullptr;
+    const bool can_spare_one = archive.repositories.size() >= 2 && lost == nullptr;
     if (!can_spare_one || !(may_pass(listed) || is_unreadable(listed))) return listed;
     lost = repository.get();
     log.lost_server = listed;

@@ -16,12 +16,13 @@ struct ArchivedLog {
   std::vector<ArchiveFile> files;  // Never empty, and in the order of their names.
   ArchivedLineage continuation;
   std::map<std::string, Status> unreadable_directories;  // By node.
-  Status lost_server;                                    // Of three or more, it does without one.
+  Status lost_server;                                    // Of several, it does without one.
   const Destination* archive = nullptr;
   const Repository* lost_repository = nullptr;
   log::TimelinePoint backup;
   io::WallTime until = io::WallTime::max();
   std::vector<ArchiveFile> tails;
+  io::WallTime listed_at;
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,

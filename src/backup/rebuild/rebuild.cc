@@ -66,7 +66,7 @@ class Rebuild {
 
   Result<RestorePoint> sort_redo_of_archive() {
     if (options_.archive == nullptr)
-      return RestorePoint{label_.position, label_.taken_at, label_.point().timeline};
+      return RestorePoint{label_.position, label_.as_of(), label_.point().timeline};
     const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
     ASSIGN_OR_RETURN(ArchivedLog log, ArchivedLog::open(*options_.archive, label_.plan.cluster,
                                                         label_.point(), show_, options_.target.until));

@@ -59,6 +59,43 @@ Status check_agree(const Destination& where, const std::string& directory, const
   return ends_alike ? Status() : describe_incomplete(repository, directory);
 }
 
+// Example: a server dies, and an empty one stands in. `monday` expires and is taken anew. Then the first
+// server comes back with last week's.
+template <typename Part, typename GetPlan>
+std::vector<Part> take_outdated_parts(std::vector<Part>& parts, GetPlan plan_of) {
+  std::vector<BackupPlan> plans;
+  std::ranges::transform(parts, std::back_inserter(plans), plan_of);
+  const auto count = [&](const BackupPlan& plan) {
+    return std::ranges::count(plans, plan.id, &BackupPlan::id);
+  };
+  const auto is_outdated = [&](const Part& part) {
+    const BackupPlan own = plan_of(part);
+    return std::ranges::any_of(plans, [&](const BackupPlan& other) {
+      return other.cluster == own.cluster && other.began_at > own.began_at && count(other) >= count(own);
+    });
+  };
+  std::vector<Part> outdated;
+  std::ranges::copy_if(parts, std::back_inserter(outdated), is_outdated);
+  std::erase_if(parts, is_outdated);
+  return outdated;
+}
+
+// What one machine has in a backup's directory.
+struct ListedPart {
+  size_t index = 0;
+  std::vector<std::string> names;
+  BackupPlan plan;  // Empty unless it can be read.
+
+  bool has(std::string_view name) const { return std::ranges::count(names, name) != 0; }
+  bool has_plan() const { return plan.id != BackupId{}; }
+  bool has_data() const {
+    return std::ranges::any_of(
+        names, [](const std::string& name) { return PieceName::parse(name) || SegmentName::parse(name); });
+  }
+  // Otherwise it has marks at most, as at the very beginning of a backup and the very end of an expiry.
+  bool has_begun() const { return has(plan_file_name) || has(label_file_name) || has_data(); }
+};
+
 Lsn end_of_segments(const std::vector<std::string>& names) {
   Lsn end{};
   for (const std::string& name : names) {
@@ -84,18 +121,19 @@ void note_missing_files(const BackupLabel& label, const std::vector<std::string>
 }
 
 // Fills in what the labels say, if they make a backup that has ended (BL1).
-Status note_labels(const Destination& where, const std::string& directory, FileCheck files,
-                   CatalogEntry& entry) {
+Status note_labels(const Destination& where, const std::string& directory,
+                   const std::vector<ListedPart>& parts, FileCheck files, CatalogEntry& entry) {
   std::vector<BackupLabel> labels;
   storage::ShardSet labelled;
   bool has_unfinished_part = false;
   bool has_damaged_label = false;
-  for (size_t index = 0; index < where.repositories.size(); ++index) {
-    Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
+  for (const ListedPart& part : parts) {
+    Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, part.index, directory);
     if (label.status().is(Code::not_found)) {
       has_unfinished_part = true;
     } else if (is_damaged(label.status())) {
       has_damaged_label = true;
+      entry.damage = label.status();
     } else {
       ASSIGN_OR_RETURN(std::optional<BackupLabel> intact, std::move(label));
       if (intact) labels.push_back(*std::move(intact));
@@ -109,7 +147,6 @@ Status note_labels(const Destination& where, const std::string& directory, FileC
   const bool has_all_shards = labelled == storage::ShardSet::all();
   if (!has_all_shards && (has_unfinished_part || has_damaged_label || labels.empty())) {
     entry.is_damaged |= has_damaged_label;
-    if (entry.is_damaged) entry.position = entry.recorded;
     return {};
   }
 
@@ -119,6 +156,7 @@ Status note_labels(const Destination& where, const std::string& directory, FileC
   entry.point = labels.front().point();
   entry.lineage = labels.front().lineage;
   entry.taken_at = labels.front().taken_at;
+  entry.as_of = labels.front().as_of();
   entry.running_time = labels.front().cluster_time.running();
   for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
   for (const BackupLabel& label : labels) {
@@ -145,56 +183,88 @@ Result<bool> is_link_on_any(const Destination& where, const std::string& path) {
 // The label has a copy of it.
 Result<BackupPlan> read_plan_or_its_copy(Repository& repository, const std::string& directory) {
   Result<BackupPlan> plan = read_plan(repository, directory);
-  if (!is_damaged(plan.status())) return plan;
+  const bool is_missing = plan.status().is(Code::not_found);
+  if (!is_missing && !is_damaged(plan.status())) return plan;
   const Result<BackupLabel> label = read_label(repository, directory);
-  if (may_pass(label.status())) return label.status();
-  return label.ok() ? label->plan : plan;
+  if (label.ok()) return label->plan;
+  if (label.status().is(Code::invalid_argument)) return error(Code::corrupt, "{}", label.status().message());
+  return is_missing || may_pass(label.status()) ? label.status() : plan.status();
 }
 
-// Nothing if no machine has a backup of this format there.
-Result<std::optional<CatalogEntry>> read_entry(const Destination& where, const std::string& directory,
-                                               FileCheck files) {
-  CatalogEntry entry{storage::last_name_of_path(directory)};
-  bool has_any_plan = false;
-  bool has_any_label = false;
-  Status damage;
+// Notes in `entry` what it cannot read.
+Result<std::vector<ListedPart>> list_parts(const Destination& where, const std::string& directory,
+                                           CatalogEntry& entry) {
+  std::vector<ListedPart> parts;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
-    const Result<std::vector<std::string>> names = repository.list(directory);
-    if (may_pass(names.status())) return names.status();
-    if (!names.ok()) continue;  // It is a file, or missing on this machine.
-    // Without a plan it is what an expiry has left of a backup, or something else with a file of that name.
-    const bool has_plan = std::ranges::count(*names, plan_file_name) != 0;
-    if (!has_plan && !std::ranges::all_of(*names, is_file_of_backup)) continue;
-    entry.has_expiry_mark |= std::ranges::count(*names, expiry_mark_name) != 0;
-    if (!has_plan) continue;
-    has_any_label |= std::ranges::count(*names, label_file_name) != 0;
-    Result<BackupPlan> read = read_plan_or_its_copy(repository, directory);
-    if (is_damaged(read.status())) {
-      damage = read.status();
+    Result<std::vector<std::string>> names = repository.list(directory);
+    if (names.status().is(Code::not_found)) continue;
+    ListedPart part{index};
+    if (names.ok()) part.names = *names;
+    // Something else may have a file with the name of a mark or a label.
+    if (!part.has(plan_file_name) && !part.has_data() && !std::ranges::all_of(part.names, is_file_of_backup))
       continue;
+    Result<BackupPlan> plan = names.ok() ? read_plan_or_its_copy(repository, directory) : names.status();
+    if (is_damaged(plan.status())) {
+      entry.damage = plan.status();
+      // With a corrupt plan and no label it can never be finished, and so needs no other.
+      entry.is_unreadable |= part.has(label_file_name) || !names.ok() || !plan.status().is(Code::corrupt);
+    } else if (!plan.status().is(Code::not_found) && part.has_begun()) {
+      ASSIGN_OR_RETURN(part.plan, std::move(plan));
+      RETURN_IF_ERROR(check_place(where, index, directory, part.plan));
     }
-    ASSIGN_OR_RETURN(const BackupPlan plan, std::move(read));
-    RETURN_IF_ERROR(check_place(where, index, directory, plan));
-    if (!std::exchange(has_any_plan, true) || plan.is_incremental()) entry.plan = plan;
-    if (!plan.is_incremental()) entry.parts_without_base.insert(index);
-    entry.recorded = std::max({entry.recorded, plan.began_at, end_of_segments(*names)});
-    const Result<std::string> file = repository.read(path_in(directory, point_file_name));
-    if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
-      entry.point = *point;
+    parts.push_back(std::move(part));
   }
-  if (!has_any_plan && !damage.ok()) {
-    // Otherwise it can never be finished, and so needs no other.
-    if (has_any_label || !damage.is(Code::corrupt)) return damage;
-    entry.is_damaged = true;
-  }
-  if (!has_any_plan && !entry.has_expiry_mark && !entry.is_damaged) return std::optional<CatalogEntry>();
+  take_outdated_parts(parts, [](const ListedPart& part) { return part.plan; });
+  return parts;
+}
 
-  RETURN_IF_ERROR(note_labels(where, directory, files, entry));
-  return std::optional(entry);
+void note_marks(const Destination& where, const std::string& directory, const std::vector<ListedPart>& parts,
+                CatalogEntry& entry) {
+  const auto is_marked = [](const ListedPart& part) {
+    return part.has(unfinished_mark_name) || !part.has_begun();
+  };
+  const auto predates_mark = [&](const ListedPart& part) {
+    if (part.has(label_file_name)) return false;
+    if (is_marked(part)) return true;
+    const Result<std::string> plan = where.repositories[part.index]->read(path_in(directory, plan_file_name));
+    return plan.ok() && version_of_backup_file(*plan) < first_version_with_unfinished_mark;
+  };
+  entry.is_marked_unfinished = std::ranges::all_of(parts, is_marked);
+  entry.predates_unfinished_mark = !entry.is_marked_unfinished && std::ranges::all_of(parts, predates_mark);
+  for (const ListedPart& part : parts) entry.has_expiry_mark |= part.has(expiry_mark_name);
+}
+
+void note_plan(Repository& repository, const std::string& directory, const ListedPart& part,
+               CatalogEntry& entry) {
+  if (entry.plan.id == BackupId{} || part.plan.is_incremental()) entry.plan = part.plan;
+  if (!part.plan.is_incremental()) entry.parts_without_base.insert(part.index);
+  entry.recorded = std::max({entry.recorded, part.plan.began_at, end_of_segments(part.names)});
+  const Result<std::string> file = repository.read(path_in(directory, point_file_name));
+  if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
+    entry.point = *point;
 }
 
 }  // namespace
+
+Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const std::string& directory,
+                                                FileCheck files) {
+  CatalogEntry entry{storage::last_name_of_path(directory)};
+  ASSIGN_OR_RETURN(const std::vector<ListedPart> parts, list_parts(where, directory, entry));
+  note_marks(where, directory, parts, entry);
+  if (entry.damage.ok() && !entry.has_expiry_mark && std::ranges::none_of(parts, &ListedPart::has_begun))
+    return std::optional<CatalogEntry>();
+  for (const ListedPart& part : parts) {
+    if (part.has_plan()) note_plan(*where.repositories[part.index], directory, part, entry);
+  }
+  RETURN_IF_ERROR(note_labels(where, directory, parts, files, entry));
+
+  const bool has_any_plan = std::ranges::any_of(parts, &ListedPart::has_plan);
+  entry.is_unreadable &= !has_any_plan;
+  entry.is_damaged |= !has_any_plan || (!entry.has_ended() && !entry.is_marked_unfinished);  // BL3.
+  if (entry.is_damaged) entry.position = entry.recorded;
+  return std::optional(entry);
+}
 
 Result<BackupPlan> read_plan(Repository& repository, const std::string& directory) {
   return read_record_file<BackupPlan>(repository, path_in(directory, plan_file_name));
@@ -207,23 +277,14 @@ Result<BackupLabel> read_label(Repository& repository, const std::string& direct
 }
 
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::optional<CatalogEntry> backup, find_backup(where, directory, FileCheck::none));
+  if (backup && !backup->has_ended()) RETURN_IF_ERROR(backup->damage);
+  if (!backup || !backup->is_complete) return describe_incomplete(*where.repositories.front(), directory);
   std::vector<BackupLabel> labels;
-  storage::ShardSet labelled;
-  Status damage;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
-    Result<std::optional<BackupLabel>> read = read_label_unless_lost(where, index, directory);
-    if (is_damaged(read.status())) {
-      damage = read.status();
-      continue;
-    }
-    ASSIGN_OR_RETURN(std::optional<BackupLabel> label, std::move(read));
-    if (!label) continue;
-    labelled = labelled | label->plan.shards();
-    labels.push_back(*std::move(label));
-    RETURN_IF_ERROR(check_agree(where, directory, labels.front(), labels.back()));
+    if (backup->lost_parts.contains(index)) continue;
+    ASSIGN_OR_RETURN(labels.emplace_back(), read_label(*where.repositories[index], directory));
   }
-  if (labelled != storage::ShardSet::all()) RETURN_IF_ERROR(damage);
-  if (labels.empty()) return describe_incomplete(*where.repositories.front(), directory);
   return labels;
 }
 
@@ -269,7 +330,6 @@ Status BackupPart::check_has_all_pieces() const {
 
 Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory) {
   OpenedBackup backup;
-  storage::ShardSet found;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
     const Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
@@ -279,9 +339,16 @@ Result<OpenedBackup> open_backup(const Destination& where, const std::string& di
       if (backup.loss.ok()) backup.loss = part.status();
       continue;
     }
-    found = found | part->label().plan.shards();
     backup.parts.push_back(*std::move(part));
-    RETURN_IF_ERROR(check_agree(where, directory, backup.parts.front().label(), backup.parts.back().label()));
+  }
+  for (const BackupPart& part :
+       take_outdated_parts(backup.parts, [](const BackupPart& one) { return one.label().plan; }))
+    backup.loss = error(Code::corrupt, "{} is part of an earlier backup of that name",
+                        part.repository->describe(directory));
+  storage::ShardSet found;
+  for (const BackupPart& part : backup.parts) {
+    RETURN_IF_ERROR(check_agree(where, directory, backup.parts.front().label(), part.label()));
+    found = found | part.label().plan.shards();
   }
   if (found == storage::ShardSet::all()) return backup;
   CHECK(!backup.loss.ok());
@@ -297,11 +364,12 @@ Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const s
     RETURN_IF_ERROR(listed.status());
     names.insert(listed->begin(), listed->end());
   }
+  names.erase("lost+found");  // Only root can read it.
   std::vector<CatalogEntry> entries;
   for (const std::string& name : names) {
     const std::string path = path_in(directory, name);
     ASSIGN_OR_RETURN(const bool is_link, is_link_on_any(where, path));
-    Result<std::optional<CatalogEntry>> read = read_entry(where, path, files);
+    Result<std::optional<CatalogEntry>> read = find_backup(where, path, files);
     if (is_link && !read.ok() && !may_pass(read.status())) continue;
     ASSIGN_OR_RETURN(std::optional<CatalogEntry> entry, std::move(read));
     if (entry) entries.emplace_back(*std::move(entry)).is_link = is_link;

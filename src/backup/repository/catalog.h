@@ -12,7 +12,7 @@ namespace spillway::backup {
 Result<BackupPlan> read_plan(Repository& repository, const std::string& directory);
 Result<BackupLabel> read_label(Repository& repository, const std::string& directory);
 
-// The labels of the parts that have not been lost. It fails as not_found unless the backup is complete (BL1).
+// The labels of the parts that have not been lost. It fails unless the backup is complete (BL1).
 // A damaged label counts as the loss of its part, if the others have all shards.
 Result<std::vector<BackupLabel>> read_labels(const Destination& where, const std::string& directory);
 
@@ -48,13 +48,19 @@ struct CatalogEntry {
   std::string name;
   BackupPlan plan;  // It names a base if that of any part does.
   bool is_complete = false;
+  bool is_marked_unfinished = false;  // Every part that there is has the mark (BL3).
+  // No part has a label, and those without the mark are of a format that has none.
+  bool predates_unfinished_mark = false;
   bool has_expiry_mark = false;
   bool is_link = false;  // On any machine. The backup itself is in another directory.
   // It is not complete, but the parts that have their labels have every shard.
   bool lacks_only_a_label = false;
-  // It has not ended as far as can be told, since a label or its only plan is damaged. In the latter case
-  // `plan` is empty. `position` is as far as it has followed the log.
+  // It has not ended as far as can be told, since a label or its only plan is damaged or lost. In the latter
+  // case `plan` is empty. `position` is as far as it has followed the log.
   bool is_damaged = false;
+  // It may be of use, but neither a plan nor a label can be read. So nobody can tell what it needs.
+  bool is_unreadable = false;
+  Status damage;  // Of any plan, label or directory.
   std::set<size_t> parts_without_base;
   Lsn recorded{};            // How far any part has followed the log.
   log::TimelinePoint point;  // Of the log that it has, so far.
@@ -64,6 +70,7 @@ struct CatalogEntry {
   std::map<size_t, storage::ShardSet> shards_lacking_pieces;  // Of each part that lacks any.
   Lsn position{};
   io::WallTime taken_at;
+  io::WallTime as_of;
   io::Duration running_time{};  // The cluster's.
   uint64_t size_bytes = 0;
   log::Lineage lineage;
@@ -79,9 +86,12 @@ struct CatalogEntry {
 // Whether to find out which redo and pieces each backup lacks, which means opening all its files.
 enum class FileCheck : uint8_t { none, sizes };
 
-// Oldest first by the log, and not by the clocks of whoever took them. It passes over whatever is not a
-// backup of this format, but fails at one that may be of use and of which neither a plan nor a label can be
-// read, since nobody could then tell which others it needs.
+// Nothing only if every machine shows that it has no backup there. A part that is left of an earlier backup
+// of that name, on a machine that has come back with an old disk, counts as lost.
+Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const std::string& directory,
+                                                FileCheck files);
+
+// Oldest first by the log, and not by the clocks of whoever took them.
 Result<std::vector<CatalogEntry>> list_backups(const Destination& where, const std::string& directory,
                                                FileCheck files);
 

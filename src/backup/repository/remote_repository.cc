@@ -62,6 +62,9 @@ class RemoteRepository final : public Repository {
   Status seal_part(const std::string& directory, const PartEnd& end) override {
     return tell(RepositoryMessage::seal_part, directory, end);
   }
+  Status commit_part(const std::string& directory) override {
+    return tell(RepositoryMessage::commit_part, directory);
+  }
   Result<ShardCheck> check_shard(const std::string& directory, storage::Shard shard) override {
     return ask<ShardCheck>(RepositoryMessage::check_shard, directory, shard);
   }

@@ -75,6 +75,7 @@ class Repository {
   // For people: the path, and the server if there is one.
   virtual std::string describe(const std::string& path) const = 0;
 
+  // Fails as not_found only if there is no directory of that name.
   virtual Result<std::vector<std::string>> list(const std::string& directory) = 0;
   // The pieces and segments of a part that has a label, in order, without those that have been cut short.
   virtual Result<std::vector<std::string>> list_whole_files(const std::string& directory) = 0;
@@ -95,6 +96,8 @@ class Repository {
   virtual Result<PartState> advance_part(const std::string& directory, const PartOrder& order) = 0;
   // Writes the label.
   virtual Status seal_part(const std::string& directory, const PartEnd& end) = 0;
+  // Removes the mark of an unfinished part, if that has a label. It can then never be taken up again (BL3).
+  virtual Status commit_part(const std::string& directory) = 0;
   // Builds each page of the shard as a restore would.
   virtual Result<ShardCheck> check_shard(const std::string& directory, storage::Shard shard) = 0;
 
@@ -112,6 +115,12 @@ inline bool may_pass(const Status& status) {
 struct Destination {
   std::vector<std::unique_ptr<Repository>> repositories;
   std::string path;
+
+  // For a backup that is complete, before anybody relies on it.
+  Status commit_backup(const std::string& directory) const {
+    for (const auto& repository : repositories) RETURN_IF_ERROR(repository->commit_part(directory));
+    return {};
+  }
 };
 
 }  // namespace spillway::backup

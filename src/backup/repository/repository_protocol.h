@@ -23,6 +23,7 @@ enum class RepositoryMessage : io::MessageType {
   remove_from_archive,
   is_link,
   list_whole_files,
+  commit_part,
 
   result = 64,
   refusal,  // A Code and a text.

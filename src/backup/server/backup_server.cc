@@ -10,8 +10,8 @@
 //   link; read a file, the pages of an extent, some shards of a segment, or
 //   some shards of a file of the archive
 //   Append to a file of the archive; sync one                                 storage
-//   Advance or seal a part; check a shard; mark or remove a part; remove a    backup, administrator
-//   file of the archive
+//   Advance, seal or commit a part; check a shard; mark or remove a part;     backup, administrator
+//   remove a file of the archive
 #include "backup/server/backup_server.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -43,6 +43,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
       return io::Right::archive_log;
     case RepositoryMessage::advance_part:
     case RepositoryMessage::seal_part:
+    case RepositoryMessage::commit_part:
     case RepositoryMessage::check_shard:
     case RepositoryMessage::set_expiry_mark:
     case RepositoryMessage::remove_part:
@@ -189,6 +190,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return call(&Repository::advance_part, request);
     case RepositoryMessage::seal_part:
       return call(&Repository::seal_part, request);
+    case RepositoryMessage::commit_part:
+      return call(&Repository::commit_part, request);
     case RepositoryMessage::check_shard:
       return call(&Repository::check_shard, request);
     case RepositoryMessage::set_expiry_mark:

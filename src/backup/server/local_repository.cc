@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <mutex>
 
 #include "backup/common/parallel.h"
@@ -40,6 +42,27 @@ std::string temporary_directory_of_system() {
   return chosen != nullptr ? chosen : "/var/tmp";
 }
 
+Result<ShardCheck> build_shard(io::Environment& environment, const BackupPart& part, storage::Shard shard,
+                               const std::string& temporary_directory) {
+  RebuildOptions options{.temporary_directory = temporary_directory,
+                         .redo_memory_bytes = redo_memory_for_check};
+  options.shards.insert(shard);
+  ShardCheck check;
+  const auto page = std::make_unique<page::Page>();
+  const auto open_each = [&](storage::ExtentId, const std::vector<std::string>& images) -> Status {
+    for (const std::string& image : images) {
+      if (image.empty()) continue;
+      RETURN_IF_ERROR(page->read_image(image));
+      check.page_bytes += image.size();
+      check.quarantined_pages += page->is_quarantined();
+      RETURN_IF_ERROR(io::preemption_point(steps_to_open_image));
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(rebuild_pages(environment, {part}, options, open_each, [](const std::string&) {}).status());
+  return check;
+}
+
 }  // namespace
 
 LocalRepository::LocalRepository(io::Environment& environment, ArchiveCache* archive_cache)
@@ -51,6 +74,14 @@ LocalRepository::LocalRepository(io::Environment& environment, ArchiveCache* arc
 LocalRepository::~LocalRepository() {
   tasks_.cancel_and_join();
   if (!jobs_.empty()) io::run_task(environment_, 0, [this] { jobs_.clear(); });
+}
+
+Result<std::vector<std::string>> LocalRepository::list(const std::string& directory) {
+  Result<std::vector<std::string>> names = disk_.list(directory);
+  // It has the same code as a disk that fails. To open the path instead would hang on a named pipe.
+  if (names.status().message().ends_with(std::strerror(ENOTDIR)))
+    return error(Code::not_found, "{}", names.status().message());
+  return names;
 }
 
 // A part may have 100,000 files, so none is read as long as their sizes add up to that in the label.
@@ -124,7 +155,9 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
         io::now() - job.ordered_at < command_presumed_alive_for) {
       return error(Code::unavailable, "another command is taking the backup in {}", directory);
     }
-    job.command = order.command;
+    // BK3. The part has gone on without a command, perhaps for an hour.
+    if (std::exchange(job.command, order.command) != order.command && job.writer)
+      job.writer->check_files_again();
     job.ordered_at = io::now();
     if (!job.writer || job.backup != order.plan.id) {
       job.writer.reset();
@@ -151,9 +184,11 @@ BackupPlan LocalRepository::adapt_plan(const std::string& directory, const Backu
   const Result<BackupPart> base =
       BackupPart::open(*this, path_in(storage::parent_of_path(directory), ordered.base_name));
   const Status usable = base.ok() ? base->check_has_all_pieces() : base.status();
-  if (usable.ok() && base->label().plan.shards() == ordered.shards()) return ordered;
+  if (usable.ok() && base->label().plan.id == ordered.base && base->label().plan.shards() == ordered.shards())
+    return ordered;
   spdlog::warn("{} gets all its pages, since its base {}", directory,
-               usable.ok() ? "has other shards" : fmt::format("is of no use here: {}", usable.message()));
+               usable.ok() ? "is another backup here, or has other shards"
+                           : fmt::format("is of no use here: {}", usable.message()));
   return ordered.without_base();
 }
 
@@ -179,30 +214,30 @@ Status LocalRepository::seal_part(const std::string& directory, const PartEnd& e
   });
 }
 
+Status LocalRepository::commit_part(const std::string& directory) {
+  return with_job(directory, [&](Job&) -> Status {
+    const Result<std::vector<std::string>> files = disk_.list(directory);
+    if (is_unreadable(files.status())) return {};  // The part is lost.
+    RETURN_IF_ERROR(files.status());
+    if (std::ranges::count(*files, label_file_name) == 0 ||
+        std::ranges::count(*files, unfinished_mark_name) == 0)
+      return {};
+    RETURN_IF_ERROR(disk_.remove(path_in(directory, unfinished_mark_name)));
+    return disk_.sync_directory(directory);
+  });
+}
+
 Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, storage::Shard shard) {
   ASSIGN_OR_RETURN(BackupPart part, BackupPart::open(*this, directory));
   if (shard >= storage::shard_count || !part.label().plan.shards().contains(shard)) {
     return error(Code::invalid_argument, "shard {} does not belong in {}", shard, directory);
   }
-  const bool is_writable = disk_.open_temporary(directory).ok();
-  RebuildOptions options{.temporary_directory = is_writable ? directory : temporary_directory_of_system(),
-                         .redo_memory_bytes = redo_memory_for_check};
-  options.shards.insert(shard);
-  ShardCheck check;
-  const auto page = std::make_unique<page::Page>();
-  const auto open_each = [&](storage::ExtentId, const std::vector<std::string>& images) -> Status {
-    for (const std::string& image : images) {
-      if (image.empty()) continue;
-      RETURN_IF_ERROR(page->read_image(image));
-      check.page_bytes += image.size();
-      check.quarantined_pages += page->is_quarantined();
-      RETURN_IF_ERROR(io::preemption_point(steps_to_open_image));
-    }
-    return {};
-  };
-  RETURN_IF_ERROR(
-      rebuild_pages(environment_, {std::move(part)}, options, open_each, [](const std::string&) {}).status());
-  return check;
+  if (disk_.open_temporary(directory).ok()) {
+    // Expiry checks what it keeps before it removes anything, and is needed most when this disk is full.
+    Result<ShardCheck> check = build_shard(environment_, part, shard, directory);
+    if (!check.status().is(Code::disk_full)) return check;
+  }
+  return build_shard(environment_, part, shard, temporary_directory_of_system());
 }
 
 Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {
@@ -238,8 +273,7 @@ Status LocalRepository::remove_part(const std::string& directory) {
 
 Status LocalRepository::remove_from_archive(const std::string& path) {
   RETURN_IF_ERROR(check_is_archive_file(path));
-  const Status removed = disk_.remove(path);
-  return removed.is(Code::not_found) ? Status() : removed;
+  return remove_if_present(disk_, path);
 }
 
 Result<Destination> open_destination(io::Environment& environment, const std::string& location,

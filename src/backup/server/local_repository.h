@@ -20,9 +20,7 @@ class LocalRepository final : public Repository {
   ~LocalRepository() override;
 
   std::string describe(const std::string& path) const override { return path; }
-  Result<std::vector<std::string>> list(const std::string& directory) override {
-    return disk_.list(directory);
-  }
+  Result<std::vector<std::string>> list(const std::string& directory) override;
   Result<std::vector<std::string>> list_whole_files(const std::string& directory) override;
   Result<bool> is_link(const std::string& path) override { return disk_.is_link(path); }
   Result<std::string> read(const std::string& path) override { return disk_.read_file(path); }
@@ -37,6 +35,7 @@ class LocalRepository final : public Repository {
   Status sync_archive(const std::string& path) override;
   Result<PartState> advance_part(const std::string& directory, const PartOrder& order) override;
   Status seal_part(const std::string& directory, const PartEnd& end) override;
+  Status commit_part(const std::string& directory) override;
   Result<ShardCheck> check_shard(const std::string& directory, storage::Shard shard) override;
   Status set_expiry_mark(const std::string& directory, bool is_marked) override;
   Status remove_part(const std::string& directory) override;

@@ -148,6 +148,14 @@ Result<BackupSummary> BackupStory::back_up_at_rest(const BackupOptions& options)
   return outcome_.value();
 }
 
+void BackupStory::undo_end(io::Machine& unlabelled, const std::string& directory) {
+  CHECK_OK(unlabelled.disk().remove(path_in(directory, label_file_name)));
+  for (io::Machine* machine : &unlabelled == &tool_ ? std::vector{&tool_} : servers_) {
+    if (paths_on(*machine, directory).empty()) continue;
+    CHECK_OK(machine->disk().replace_file(path_in(directory, unfinished_mark_name), ""));
+  }
+}
+
 storage::PageModel BackupStory::model_at(Lsn position) const {
   std::map<PageId, page::Page> pages;
   for (auto group = groups_.begin(); group != groups_.lower_bound(position); ++group) {

@@ -40,6 +40,9 @@ class BackupStory {
   Result<BackupSummary> back_up_under_load(const BackupOptions& options);
   Result<BackupSummary> back_up_at_rest(const BackupOptions& options);
 
+  // Leaves a finished backup as if its command had died before that machine wrote its label.
+  void undo_end(io::Machine& unlabelled, const std::string& directory);
+
   // Builds all pages, and compares them with what had been written up to the position that it reaches.
   Result<RestorePoint> rebuild(const RestoreSource& source);
   storage::PageModel model_at(Lsn position) const;

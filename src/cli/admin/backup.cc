@@ -49,6 +49,8 @@ std::string_view describe(backup::BackupFate fate, bool is_dry_run) {
       return "kept, but not counted: it has a QUARANTINED page";
     case backup::BackupFate::linked:
       return "only a link, so it is left alone and not counted";
+    case backup::BackupFate::linked_and_old:
+      return "only a link, so it is left alone and not counted; no log is kept for it";
     case backup::BackupFate::expired:
       return is_dry_run ? "would be removed" : "removed";
   }
@@ -58,7 +60,7 @@ std::string_view describe(backup::BackupFate fate, bool is_dry_run) {
 std::string describe(const backup::CatalogEntry& backup) {
   if (!backup.has_ended()) return backup.is_damaged ? "damaged" : "unfinished";
   return fmt::format(
-      "{}, {}, {}{}", backup::format_time(backup.taken_at), format_size(backup.size_bytes),
+      "{}, {}, {}{}", backup::format_time(backup.as_of), format_size(backup.size_bytes),
       backup.plan.is_incremental() ? "on top of " + backup.plan.base_name : "full",
       backup.lost_parts.empty() ? "" : fmt::format(", lost on {} of the servers", backup.lost_parts.size()));
 }
@@ -77,7 +79,7 @@ Status back_up(Target& target, const BackupRequest& request) {
   ASSIGN_OR_RETURN(const backup::BackupSummary backup,
                    backup::take_backup(target.environment(), options, show_progress));
   fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,
-             backup::format_time(backup.taken_at), format_size(backup.size_bytes),
+             backup::format_time(backup.as_of), format_size(backup.size_bytes),
              backup.base.empty() ? "" : " on top of " + backup.base);
   return {};
 }
