@@ -44,3 +44,14 @@ def test_a_restore_says_that_the_new_cluster_has_no_archive(start_cluster, tmp_p
     done, rows = restore_and_ask("SELECT 1", "--from", tmp_path / "monday", "--archive", tmp_path / "another")
     assert rows == [(1,)] and "no archive" not in done.stdout
     assert list((tmp_path / "another").glob("*/*/*"))
+
+
+def test_keepers_start_beside_a_failed_archive(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive")
+    cluster.run("configure")
+    cluster.run("down")
+    (tmp_path / "archive").rename(tmp_path / "elsewhere")
+    (tmp_path / "archive").touch()
+    cluster.up()
+    cluster.run("configure", "--archive", tmp_path / "elsewhere")
+    eventually(lambda: cluster.status()["health"] == "healthy")
