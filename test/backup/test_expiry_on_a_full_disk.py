@@ -21,7 +21,8 @@ def test_expiry_makes_room_beside_a_backup_with_much_redo(start_cluster, tmp_pat
     with contextlib.closing(Volume(tmp_path / "disk", "600M")) as disk:
         cluster.run("backup", "--to", disk.root / "monday")
         (disk.root / "tuesday").mkdir()
-        with subprocess.Popen([SPILLWAY, "backup", "--dir", cluster.directory, "--to", disk.root / "tuesday"], start_new_session=True) as backup:
+        command = [SPILLWAY, "backup", "--dir", cluster.directory, "--to", disk.root / "tuesday"]
+        with subprocess.Popen(command, start_new_session=True) as backup:
             try:
                 with freeze_at_next_write(-backup.pid, disk.root / "tuesday"):
                     eventually(lambda: is_frozen(backup.pid))
