@@ -5,6 +5,7 @@
 #include "io/channel/channel_server.h"
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
+#include "storage/common/small_file.h"
 #include "storage/feed/archiving_feed.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
@@ -74,7 +75,8 @@ struct Node::Parts {
     StoreOptions of_store = store_options(options, store_id);
     of_store.check_node_files = [this, &environment, directory = options.directory] {
       const std::lock_guard one_at_a_time(checking_files);
-      return settings ? settings->check_files() : check_store_id(environment.disk(), directory, store_id);
+      if (settings) return settings->check_files();
+      return check_and_repair_file(environment.disk(), store_id_path(directory), encode_store_id(store_id));
     };
     ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
     if (relay)

@@ -16,7 +16,6 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "storage/common/small_file.h"
 
 namespace spillway::storage {
 namespace {
@@ -32,14 +31,6 @@ static_assert(sizeof(IdFile) == 16 && Plain<IdFile>);
 
 uint32_t checksum_of(Bytes file) { return crc32c(file.substr(sizeof(uint32_t))); }
 
-std::string path_of_id(const std::string& node_directory) { return node_directory + "/id"; }
-
-std::string file_of_id(NodeId id) {
-  IdFile file{0, id_file_version, id};
-  file.checksum = checksum_of(bytes_of(file));
-  return std::string(bytes_of(file));
-}
-
 // no_node if the file is damaged.
 Result<NodeId> read_id(io::Disk& disk, const std::string& path) {
   const Result<std::string> bytes = disk.read_file(path);
@@ -53,9 +44,17 @@ Result<NodeId> read_id(io::Disk& disk, const std::string& path) {
 
 }  // namespace
 
+std::string store_id_path(const std::string& node_directory) { return node_directory + "/id"; }
+
+std::string encode_store_id(NodeId id) {
+  IdFile file{0, id_file_version, id};
+  file.checksum = checksum_of(bytes_of(file));
+  return std::string(bytes_of(file));
+}
+
 Result<NodeId> open_store_id(io::Environment& environment, const std::string& node_directory) {
   io::Disk& disk = environment.disk();
-  const std::string path = path_of_id(node_directory);
+  const std::string path = store_id_path(node_directory);
   RETURN_IF_ERROR(disk.create_directories(node_directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(node_directory));
   const bool has_pages = std::ranges::count(names, "pages") > 0;
@@ -67,12 +66,8 @@ Result<NodeId> open_store_id(io::Environment& environment, const std::string& no
   }
   const uint64_t upgraded_bit = has_pages && !has_file ? 1 : 0;
   const NodeId id{(environment.random() | 1) << 1 | upgraded_bit};
-  RETURN_IF_ERROR(disk.replace_file(path, file_of_id(id)));
+  RETURN_IF_ERROR(disk.replace_file(path, encode_store_id(id)));
   return id;
-}
-
-Status check_store_id(io::Disk& disk, const std::string& node_directory, NodeId id) {
-  return check_and_repair_file(disk, path_of_id(node_directory), file_of_id(id));
 }
 
 }  // namespace spillway::storage

@@ -15,7 +15,8 @@ constexpr bool is_upgraded(NodeId id) { return (raw(id) & 1) != 0; }
 
 // Draws one if the directory has none, or has lost its pages.
 Result<NodeId> open_store_id(io::Environment& environment, const std::string& node_directory);
-// Writes the file again if it is damaged or missing, and then fails.
-Status check_store_id(io::Disk& disk, const std::string& node_directory, NodeId id);
+
+std::string store_id_path(const std::string& node_directory);
+std::string encode_store_id(NodeId id);
 
 }  // namespace spillway::storage
