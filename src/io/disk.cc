@@ -1,14 +1,20 @@
 #include "io/disk.h"
 
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
 
 #include "base/units.h"
+#include "io/log_throttle.h"
+#include "io/tasks/task.h"
 
 namespace spillway::io {
 namespace {
 
 // The largest that we write are those of an archive. A longer one is damaged or forged, and may be all holes.
 constexpr uint64_t max_whole_file_bytes = 384 * MiB;
+constexpr Duration retry_interval = std::chrono::milliseconds(10);
+constexpr Duration complaint_interval = std::chrono::seconds(10);
 
 std::string directory_of(const std::string& path) {
   const std::string directory = std::filesystem::path(path).parent_path();
@@ -16,6 +22,19 @@ std::string directory_of(const std::string& path) {
 }
 
 }  // namespace
+
+Result<std::unique_ptr<File>> Disk::open(const std::string& path, OpenOptions options) {
+  if (options.read_only) return open_at_once(path, options);
+  LogThrottle complaints(complaint_interval);
+  while (true) {
+    ASSIGN_OR_RETURN(std::unique_ptr<File> file, open_at_once(path, options));
+    ASSIGN_OR_RETURN(const bool has_other_writer, file->has_other_writer());
+    if (!has_other_writer) return file;
+    file.reset();  // Or two that came at once would wait for each other.
+    if (complaints.allows()) spdlog::warn("waiting until another process's writes to {} have ended", path);
+    RETURN_IF_ERROR(sleep_for(retry_interval));
+  }
+}
 
 Result<std::string> Disk::read_file(const std::string& path) {
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open(path, {.read_only = true}));

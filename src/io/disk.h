@@ -8,6 +8,9 @@
 //   D5. But what can be done without is not waited for. open_temporary(), free_bytes() and the calls of a
 //       temporary file may fail when the task is cancelled or interrupted, and as io_error if the disk hangs.
 //   D6. A disk that hangs holds up only the tasks that call it, and never their workers.
+//   D7. A direct write may land after its process has died. So open() gives a file for writing only once no
+//       other process, living or dead, can still write to it directly. All other calls end with their
+//       process.
 #pragma once
 
 #include <cstdint>
@@ -57,13 +60,16 @@ class File {
   virtual Result<uint64_t> size() = 0;
   // Whether the path by which it was opened still leads to it. If not, it works until it is closed.
   virtual Result<bool> has_its_name() = 0;
+  // Whether another process can still write to it directly (D7).
+  virtual Result<bool> has_other_writer() = 0;
 };
 
 class Disk {
  public:
   virtual ~Disk() = default;
 
-  virtual Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) = 0;
+  // It waits for as long as D7 takes, unless the task is cancelled.
+  Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options);
   // A buffered file without a name, which vanishes when closed or in a crash. Nothing checks its content:
   // see io/scratch_file.h.
   virtual Result<std::unique_ptr<File>> open_temporary(const std::string& directory) = 0;
@@ -94,6 +100,9 @@ class Disk {
   // missing directories.
   static constexpr uint64_t wherever_it_ends = UINT64_MAX;
   Status append(const std::string& path, uint64_t offset, Bytes bytes);
+
+ private:
+  virtual Result<std::unique_ptr<File>> open_at_once(const std::string& path, OpenOptions options) = 0;
 };
 
 }  // namespace spillway::io

@@ -20,6 +20,18 @@ const std::vector<World::Fault>& World::faults() {
          node.crash();
          node.start_if_down();
        }},
+      {"kill a node in a write, and restart it", 4,
+       [](World& world) {
+         StorageMachine& node = world.any_node();
+         node.kill_in_a_write(world.random_);
+         node.start_if_down();
+       }},
+      {"kill every node in a write, and restart it", 2,
+       [](World& world) {
+         for (StorageMachine& node : world.nodes_) node.machine().disk().set_hung(true);
+         for (StorageMachine& node : world.nodes_) node.kill_in_a_write(world.random_);
+         for (StorageMachine& node : world.nodes_) node.start_if_down();
+       }},
       {"cut the power to everything", 1,
        [](World& world) {
          for (StorageMachine& node : world.nodes_) node.crash();

@@ -31,6 +31,14 @@ void StorageMachine::crash() {
   machine_.crash();
 }
 
+void StorageMachine::kill_in_a_write(io::Random& random) {
+  using namespace std::chrono_literals;
+  machine_.disk().set_hung(true);
+  io::sleep_for(20ms).ignore();
+  machine_.kill_process(random.between(10ms, 1500ms));
+  machine_.disk().set_hung(false);
+}
+
 void StorageMachine::set_flusher_paused(bool paused) {
   if (node_ != nullptr) node_->set_flusher_paused(paused);
 }

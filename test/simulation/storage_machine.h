@@ -18,6 +18,8 @@ class StorageMachine {
   void create(const std::vector<io::Address>& members);
   void start_if_down();
   void crash();
+  // With a write under way, if it soon begins one. That write lands when the next process may be running.
+  void kill_in_a_write(io::Random& random);
   bool is_admitted() const { return node_ != nullptr && machine_.is_up() && node_->is_admitted(); }
   bool keeps_log() const { return options_.keepers.empty(); }
   // With all the shards that it holds.

@@ -12,6 +12,7 @@
 #include "io/real/ring.h"
 #include "io/real/system_calls.h"
 #include "io/real/temporary_files.h"
+#include "io/real/writer_mark.h"
 #include "io/tasks/task.h"
 
 namespace spillway::io {
@@ -55,12 +56,20 @@ bool is_link_to_neighbour(const fs::directory_entry& entry) {
 
 class RealFile final : public File {
  public:
-  RealFile(BlockingCalls& calls, Descriptor file, std::string path)
-      : calls_(calls), file_(std::move(file)), path_(std::move(path)) {}
+  RealFile(BlockingCalls& calls, WriterMark mark, Descriptor file, std::string path)
+      : calls_(calls), mark_(mark), file_(std::move(file)), path_(std::move(path)) {}
 
   // Closing a removed file frees its blocks, which takes too long to do on a worker.
   ~RealFile() override {
+    if (is_marked_) mark_.take_off(file_);
     if (in_task()) Ring::of_this_task().start(operation::Close{file_.release()}, nullptr);
+  }
+
+  Status mark_as_written_directly() {
+    int result = 0;
+    perform_aside(calls_, [&] { result = mark_.put_on(file_); });
+    is_marked_ = result == 0;
+    return check_disk_call(result, "locking", path_);
   }
 
   Status read(uint64_t offset, std::span<char> buffer) override {
@@ -140,6 +149,13 @@ class RealFile final : public File {
     return own.st_dev == named.st_dev && own.st_ino == named.st_ino;
   }
 
+  Result<bool> has_other_writer() override {
+    int result = 0;
+    perform_aside(calls_, [&] { result = mark_.find_other_on(file_); });
+    RETURN_IF_ERROR(check_disk_call(result, "looking for locks on", path_));
+    return result > 0;
+  }
+
  private:
   Status write_all(uint64_t offset, Bytes bytes, int flags) {
     while (!bytes.empty()) {
@@ -152,8 +168,10 @@ class RealFile final : public File {
   }
 
   BlockingCalls& calls_;
+  const WriterMark mark_;
   Descriptor file_;
   const std::string path_;
+  bool is_marked_ = false;
 };
 
 Result<Descriptor> open_path(const std::string& path, int flags) {
@@ -166,12 +184,7 @@ Result<Descriptor> open_path(const std::string& path, int flags) {
 
 class FileSystemDisk final : public Disk {
  public:
-  Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options) override {
-    const int flags = (options.read_only ? O_RDONLY : O_RDWR) | (options.create ? O_CREAT : 0) |
-                      (options.direct ? O_DIRECT : 0);
-    ASSIGN_OR_RETURN(Descriptor file, open_path(path, flags));
-    return std::make_unique<RealFile>(calls_, std::move(file), path);
-  }
+  explicit FileSystemDisk(uint64_t random) : mark_(random) {}
 
   Result<std::unique_ptr<File>> open_temporary(const std::string& directory) override {
     return temporary_files_.open(directory);
@@ -237,12 +250,24 @@ class FileSystemDisk final : public Disk {
   }
 
  private:
+  Result<std::unique_ptr<File>> open_at_once(const std::string& path, OpenOptions options) override {
+    const int flags = (options.read_only ? O_RDONLY : O_RDWR) | (options.create ? O_CREAT : 0) |
+                      (options.direct ? O_DIRECT : 0);
+    ASSIGN_OR_RETURN(Descriptor opened, open_path(path, flags));
+    auto file = std::make_unique<RealFile>(calls_, mark_, std::move(opened), path);
+    if (options.direct && !options.read_only) RETURN_IF_ERROR(file->mark_as_written_directly());
+    return file;
+  }
+
+  const WriterMark mark_;
   BlockingCalls calls_{most_threads};
   TemporaryFiles temporary_files_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_file_system_disk() { return std::make_unique<FileSystemDisk>(); }
+std::unique_ptr<Disk> make_file_system_disk(uint64_t random) {
+  return std::make_unique<FileSystemDisk>(random);
+}
 
 }  // namespace spillway::io

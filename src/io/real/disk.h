@@ -6,6 +6,7 @@
 
 namespace spillway::io {
 
-std::unique_ptr<Disk> make_file_system_disk();
+// `random` tells this process's writes from those of others.
+std::unique_ptr<Disk> make_file_system_disk(uint64_t random);
 
 }  // namespace spillway::io

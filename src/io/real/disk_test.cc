@@ -70,6 +70,28 @@ TEST_F(RealDisk, ADurableWriteLeavesNothingInTheKernelsCache) {
   });
 }
 
+// Each environment stands for a process.
+TEST_F(RealDisk, AFileIsNotOpenedForWritingWhileAnotherProcessMayWriteToItDirectly) {
+  RealEnvironment predecessor({.workers = 1});
+  auto held =
+      predecessor.run([&] { return must(predecessor.disk().open(path_, {.create = true, .direct = true})); });
+  predecessor.run([&] { EXPECT_OK(predecessor.disk().open(path_, {.direct = true})); });
+
+  RealEnvironment successor({.workers = 1});
+  successor.run([&] {
+    EXPECT_OK(successor.disk().open(path_, {.read_only = true}));
+    TaskGroup opening(successor);
+    int opened = 0;
+    for (const bool direct : {false, true})
+      opening.spawn([&, direct] { opened += successor.disk().open(path_, {.direct = direct}).ok(); });
+    EXPECT_CODE(opening.join_until(after(std::chrono::milliseconds(100))), Code::timed_out);
+    EXPECT_EQ(opened, 0);
+    held.reset();
+    opening.join();
+    EXPECT_EQ(opened, 2);
+  });
+}
+
 // The kernel would wait half a minute.
 TEST_F(RealDisk, UpkeepWritesAFileBackAndCutsItDownOnlyWhenItIsDoneWith) {
   const auto comes_true = [](auto condition) {

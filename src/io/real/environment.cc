@@ -49,7 +49,7 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
     : credentials_(options.credentials),
       network_(options.has_private_network ? make_private_network()
                                            : make_tcp_network(*this, options.zone_distance)),
-      disk_(make_file_system_disk()),
+      disk_(make_file_system_disk(RealEnvironment::random())),
       worker_count_(options.workers),
       standby_cores_(options.standby_cores) {
   CHECK(options.workers > 0);

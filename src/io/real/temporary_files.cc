@@ -102,6 +102,7 @@ class TemporaryFile final : public File {
   }
 
   Result<bool> has_its_name() override { return false; }
+  Result<bool> has_other_writer() override { return false; }
 
  private:
   template <typename Call>

@@ -23,6 +23,7 @@ class SimulatedFile final : public File {
   Status truncate(uint64_t size) override;
   Result<uint64_t> size() override;
   Result<bool> has_its_name() override;
+  Result<bool> has_other_writer() override;
 
  private:
   Result<std::shared_ptr<Inode::Change>> change(uint64_t offset, Bytes bytes);

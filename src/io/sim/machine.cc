@@ -28,6 +28,11 @@ void Machine::crash() {
   programs_->cancel_and_join();
 }
 
+void Machine::kill_process(Duration last_writes_take) {
+  if (go_down()) disk_.end_process(last_writes_take);
+  programs_->cancel_and_join();
+}
+
 void Machine::restart() {
   if (up_) return;
   programs_->cancel_and_join();
@@ -43,10 +48,16 @@ void Machine::halt(const Status& reason) {
   cut_power();
 }
 
-void Machine::cut_power() {
+// False if it was down already.
+bool Machine::go_down() {
   paused_ = false;
-  if (!std::exchange(up_, false)) return;
+  if (!std::exchange(up_, false)) return false;
   card_.power_off();
+  return true;
+}
+
+void Machine::cut_power() {
+  if (!go_down()) return;
   disk_.power_off();
   programs_->cancel();
 }

@@ -36,6 +36,9 @@ class Machine final : public Environment {
 
   // Cuts the power, and waits for the tasks given to start() to end.
   void crash();
+  // As crash(), but the power stays on. So nothing on the disk is lost, and the direct writes that were under
+  // way land only after the given time.
+  void kill_process(Duration last_writes_take);
   void restart();
   bool is_up() const { return up_; }
   // Why the machine last stopped itself, if it has since it was restarted.
@@ -70,6 +73,7 @@ class Machine final : public Environment {
 
  private:
   void cut_power();
+  bool go_down();
 
   Timeline& timeline_;
   const std::string name_;
