@@ -80,19 +80,23 @@ void Balancer::offer_tunnels() {
   tunnels_.set_nodes(nodes);
 }
 
-// B3. Until the pages are spread every keeper's node holds them all, and the writer sees to the newcomer's.
 void Balancer::steer_replacement() {
-  if (!change_) return writer_.permit_removal(std::nullopt);
-  const auto holds_shards = [&](const io::Address& store) {
-    const std::optional<size_t> index = placement_->index_of(store);
-    return index && !placement_->shards_of(placement_->stores[*index].identity).empty();
-  };
-  const auto& [leaving, joining] = *change_;
-  const bool may_go = !holds_shards(leaving) || health_of(leaving) == Health::lost;
-  writer_.permit_removal(may_go && !is_cancelling_change_ ? std::optional(leaving) : std::nullopt);
-  if (is_cancelling_change_ && (!holds_shards(joining) || health_of(joining) != Health::up)) {
-    writer_.cancel_replacement();
-  }
+  const bool may_finish = change_ && !is_cancelling_change_ && may_leave_log(change_->leaving);
+  writer_.permit_removal(may_finish ? std::optional(change_->leaving) : std::nullopt);
+  if (change_ && is_cancelling_change_ && may_leave_log(change_->joining)) writer_.cancel_replacement();
+}
+
+// B3. Until the pages are spread every keeper's node holds them all, and the writer sees to the newcomer's.
+bool Balancer::may_leave_log(const io::Address& node) const {
+  const std::optional<size_t> index = placement_->index_of(node);
+  if (!index || placement_->shards_of(placement_->stores[*index].identity).empty()) return true;
+  if (health_of(node) != Health::lost) return false;
+  // Log may have been freed on its word, up to here. Example: of a shard's holders, X has fallen behind the
+  // freed log and Y has lost its disk. The lost node may yet come back, with the only copy that can be
+  // brought up to date.
+  const std::vector<StoreState> states = states_of(*placement_);
+  const Lsn vouched_for = std::max(states[*index].report.replay_from, writer_.tail().start());
+  return is_dispensable(*placement_, states, *index, vouched_for);
 }
 
 bool Balancer::is_leaving(const Placement& placement, const StoreIdentity& store) const {

@@ -3,9 +3,9 @@
 //   B1. It starts from the placement as of the settled end of the log, so it goes on with whatever an
 //       earlier primary began. Until it has that, the page client asks the keepers' nodes.
 //   B2. A store joins by reporting to the keepers. Nothing is written before the first one does.
-//   B3. A keeper is replaced only once its node holds no shard or is lost, and a learner is sent away
-//       only once it holds none or is silent. A node that has left the log gets no more redo, so each
-//       shard that it still held would be one copy short until that was made again.
+//   B3. A node that has left the log gets no more redo, and its copies are of no use. So a keeper is
+//   replaced,
+//       or a learner sent away, only once its node holds no shard, or is lost and no shard needs it.
 //   B4. A store that is being removed is forgotten as soon as it has been drained. So is a former keeper. The
 //       next node at that address inherits nothing. The reports of a removed directory count for nothing, so
 //       it never joins again, and a successor's place that it takes counts as silent.
@@ -72,6 +72,7 @@ class Balancer {
   void learn_keepers();
   void offer_tunnels();
   void steer_replacement();
+  bool may_leave_log(const io::Address& node) const;
   bool counts(const StoreReport& report);
   bool may_join(const StoreReport& report) const;
   bool is_removed(const StoreReport& report) const;

@@ -404,6 +404,73 @@ TEST(Spreading, ALearnerIsSentAwayOnlyAfterItsShardsHaveMovedBack) {
   });
 }
 
+// Until the log is freed beyond all that a store had which is down from now on.
+void leave_behind(SimulatedFleet& fleet, size_t store) {
+  fleet.crash(store);
+  log::Tail& tail = fleet.writer().tail();
+  const Lsn end = tail.end() + 2 * fleet.options(0).log_limit_bytes;
+  while (tail.end() < end) {
+    log::Tail::Reservation reservation = must(tail.reserve(2 * page::page_bytes, io::after(10s)));
+    fleet.model().skip_to(tail.end());
+    tail.append(reservation, fleet.model().format(PageId{7}, 80));
+    pass(1ms);
+  }
+  ASSERT_OK(fleet.write(1));
+}
+
+// Of the three holders of each shard, only `keeper` is left with a good copy, and it is down.
+void spoil_all_copies_but_those_of(SimulatedFleet& fleet, size_t keeper) {
+  leave_behind(fleet, 3);
+  fleet.crash(keeper);
+  fleet.crash(4);
+  fleet.machine(4).disk().wipe();
+  ASSERT_OK(fleet.start(3));
+  ASSERT_OK(fleet.start(4));
+}
+
+void spread_over_first_keeper_and_two_stores(SimulatedFleet& fleet) {
+  ASSERT_OK(fleet.write(2000));
+  for (int added = 0; added < 2; ++added) fleet.add_store();
+  ASSERT_TRUE(fleet.settle_on(5));
+  for (const size_t keeper : {1, 2})
+    ASSERT_OK(fleet.balancer().drain(fleet.address(keeper), io::after(1min)));
+}
+
+TEST(Spreading, ALostKeeperIsNotReplacedWhileItHasTheLastGoodCopyOfAShard) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_first_keeper_and_two_stores(fleet);
+    spoil_all_copies_but_those_of(fleet, 0);
+    const io::Address joining = fleet.address(fleet.add_keeper());
+    EXPECT_CODE(
+        fleet.balancer().replace_keeper(fleet.address(0), joining, io::after(4 * SimulatedFleet::lost_after)),
+        Code::timed_out);
+
+    ASSERT_OK(fleet.start(0));
+    EXPECT_OK(fleet.balancer().replace_keeper(fleet.address(0), joining, io::after(1min)));
+    fleet.crash(0);
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, ALearnerThatRestartsIsNotSentAwayWithItsShards) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    spread_over_six(fleet);
+    const size_t joining = begin_to_replace_first_keeper(fleet);
+    ASSERT_TRUE(fleet.write_until([&] { return shards_on(fleet, 0) < 100; }));
+    for (size_t node = 0; node < joining; ++node) fleet.node(node).set_flusher_paused(true);
+    ASSERT_OK(fleet.write(400));
+    fleet.crash(joining);
+    fleet.balancer().cancel_replacement(fleet.address(joining));
+    pass(SimulatedFleet::lost_after - 1s);
+    EXPECT_TRUE(fleet.writer().replacement().has_value());
+
+    for (size_t node = 0; node < joining; ++node) fleet.node(node).set_flusher_paused(false);
+    ASSERT_TRUE(fleet.write_until([&] { return !fleet.writer().replacement(); }));
+    EXPECT_TRUE(fleet.settle_on(6));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
 TEST(Spreading, TheLogIsNotFreedWhileTwoHoldersOfAShardCannotFlush) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

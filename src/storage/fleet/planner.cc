@@ -206,4 +206,20 @@ Placement plan_moves(Placement placement, std::span<const StoreState> states) {
   return placement;
 }
 
+bool is_dispensable(const Placement& placement, std::span<const StoreState> states, size_t store,
+                    Lsn position) {
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    const StoreSet& holders = placement.shards[shard].current;
+    if (!holders.contains(store)) continue;
+    size_t copies = 0;
+    holders.for_each([&](size_t other) {
+      const StoreState& state = states[other];
+      copies += other != store && state.health == Health::up && state.report.sound.contains(shard) &&
+                state.report.replay_from >= position;
+    });
+    if (copies < majority_of(holders)) return false;
+  }
+  return true;
+}
+
 }  // namespace spillway::storage

@@ -25,4 +25,9 @@ struct StoreState {
 // `states` has one entry for each of the placement's stores.
 Placement plan_moves(Placement placement, std::span<const StoreState> states);
 
+// Whether each shard of `store` has a majority of its holders without it, which answer and have checkpointed
+// the shard at `position` or later.
+bool is_dispensable(const Placement& placement, std::span<const StoreState> states, size_t store,
+                    Lsn position);
+
 }  // namespace spillway::storage

@@ -83,6 +83,18 @@ TEST(FleetTracker, ReportsOfBackupsAreBoundedAndNeitherPassedOnNorTakenForAStore
   EXPECT_EQ(view.others[0].report.applied, Lsn{900});
 }
 
+TEST_F(Planning, AStoreIsDispensableOnlyBesideAMajorityOfSoundAndCurrentCopies) {
+  add_stores({"", "", ""});
+  settle();
+  EXPECT_TRUE(is_dispensable(placement_, states_, 0, end_));
+  EXPECT_FALSE(is_dispensable(placement_, states_, 0, end_ + 1));
+  states_[1].report.sound.erase(200);
+  EXPECT_FALSE(is_dispensable(placement_, states_, 0, end_));
+  EXPECT_TRUE(is_dispensable(placement_, states_, 1, end_));
+  states_[2].health = Health::away;
+  EXPECT_FALSE(is_dispensable(placement_, states_, 1, end_));
+}
+
 TEST_F(Planning, TwentyFourStoresEndUpEvenWithEachCopyInAnotherZone) {
   for (int round = 0; round < 8; ++round) add_stores({"a", "b", "c"});
   settle();
