@@ -125,7 +125,7 @@ sql::Failure ExtendedQuery::describe_statement(std::string_view name) {
   const auto* statement = prepared_.statement(name);
   if (statement == nullptr) return no_such_statement(name);
   session_.depend_on(**statement);
-  responder_.reply(Dependency::log).parameter_description((*statement)->parameter_types());
+  responder_.reply(Dependency::log).parameter_description((*statement)->plan().declared_parameter_types());
   responder_.describe_rows((*statement)->columns(), {});
   return nullptr;
 }

@@ -78,10 +78,9 @@ bool ParseRequest::decode(Bytes body) {
 std::optional<uint32_t> ParseRequest::resolve_types(ParameterTypes& types) const {
   types.clear();
   for (const uint32_t oid : parameter_oids) {
-    const std::optional<sql::Type> type = oid == 0 ? sql::Type()
-                                          : oid >= sql::first_user_oid
-                                              ? sql::Type(sql::TypeId::enumeration, static_cast<int32_t>(oid))
-                                              : sql::type_with_oid(oid);
+    const std::optional<sql::Type> type = oid == 0                     ? sql::Type()
+                                          : oid >= sql::first_user_oid ? sql::type_to_look_up(oid)
+                                                                       : sql::type_with_oid(oid);
     if (!type) return oid;
     types.push_back(*type);
   }

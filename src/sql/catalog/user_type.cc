@@ -72,6 +72,19 @@ std::vector<CompositeField> row_fields_in(const Schema& schema, Type type) {
   return fields;
 }
 
+ObjectId domain_of_field(const Schema& schema, Type row, size_t position) {
+  if (std::cmp_less(std::abs(row.modifier), first_user_oid)) return {};
+  const auto id = static_cast<ObjectId>(std::abs(row.modifier));
+  if (const auto* table = schema.find<Table>(id); table != nullptr && position < table->columns.size())
+    return table->columns[position].domain;
+  if (const auto* function = schema.find<StoredFunction>(id)) {
+    for (const FunctionParameter& parameter : function->parameters) {
+      if (parameter.is_output() && position-- == 0) return parameter.declared.domain;
+    }
+  }
+  return {};
+}
+
 std::optional<Type> user_type_with_oid(const Schema& schema, uint32_t oid) {
   if (const Object* type = type_with_id(schema, oid)) return type_defined_by(*type).type;
   for (const uint32_t id : {oid - 1, oid & ~row_array_oid_bit}) {

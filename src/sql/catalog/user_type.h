@@ -1,7 +1,8 @@
 // An enum, a domain or a composite type. Its name lies among those of the relations.
 //   UT1. An enum takes two ids. The second is the OID of its array type.
-//   UT2. The values of a domain have the type that it is based on. Only columns and casts know of the domain.
-//   UT3. Stored text names it by its id, as pg_catalog."16390", so it follows a rename (see references.h).
+//   UT2. The values of a domain have the type that it is based on. Only columns, casts and parameters know of
+//   the domain. UT3. Stored text names it by its id, as pg_catalog."16390", so it follows a rename (see
+//   references.h).
 #pragma once
 
 #include "sql/catalog/search_path.h"
@@ -66,6 +67,8 @@ EnumCatalog::Definition enum_in(const Schema& schema, Type type);
 
 // As EnumCatalog::row_fields().
 std::vector<CompositeField> row_fields_in(const Schema& schema, Type type);
+// Zero unless that field of such a row is declared with a domain.
+ObjectId domain_of_field(const Schema& schema, Type row, size_t position);
 // The type of the values of the enum, the row type, the array of either, or the domain that has this OID.
 std::optional<Type> user_type_with_oid(const Schema& schema, uint32_t oid);
 

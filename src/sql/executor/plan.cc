@@ -21,6 +21,13 @@ void Plan::add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const
   for (const KeyHint& hint : hints) hint.add_to(keys, evaluation.context, *this);
 }
 
+std::vector<Type> Plan::declared_parameter_types() const {
+  std::vector<Type> types = parameter_types;
+  for (const DomainParameter& parameter : domain_parameters)
+    types[parameter.index] = type_to_look_up(parameter.domain);
+  return types;
+}
+
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {
   ParameterEvaluation evaluation(parameters);
   try {

@@ -26,11 +26,20 @@ class PartitionMap;
 class SystemCatalog;
 struct SystemRelation;
 
+struct DomainParameter {
+  uint32_t index;
+  uint32_t domain;
+  const Expression* check;  // It fails if the value does not fit the domain.
+};
+
 struct Plan : std::enable_shared_from_this<Plan> {
   void add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const;
 
   // Whether the parts that would be constants, if the parameters were, can be computed without an error.
   bool folds_cleanly(std::span<const Value> parameters) const;
+
+  // As a client would declare them, so with type_to_look_up() for a domain.
+  std::vector<Type> declared_parameter_types() const;
 
   // For a simple index, or one that the planner has been asked about.
   IndexFormat format_of(const Table& table, const Index& index) const {
@@ -56,7 +65,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::shared_ptr<const OperationList> operations;  // If it has them, they are tried before the command.
   std::unique_ptr<PlanVariants> variants;           // If it has any, one of them runs in its place.
   std::vector<Assumption> assumptions;              // Of a variant.
-  std::vector<Type> parameter_types;
+  std::vector<Type> parameter_types;                // Of their values.
+  std::vector<DomainParameter> domain_parameters;
   size_t slots = 0;
   std::vector<TreeId> tables;          // To be locked before it runs.
   std::vector<TreeId> written_tables;  // Those of them whose rows it may change or lock.

@@ -73,6 +73,11 @@ void Run::fetch_hints(const Plan& plan) const {
   keys.fetch();
 }
 
+void Run::start(const Plan& plan, std::span<const Value> parameters) {
+  execution_.start(plan, parameters, literal_time_);
+  for (const DomainParameter& parameter : plan.domain_parameters) Evaluation{execution_}(*parameter.check);
+}
+
 Completion Run::run(const Plan& plan, RowSink& sink) {
   state_ = State::spent;
   fetch_hints(plan);
@@ -86,7 +91,7 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
   if (plan.variants) variant = plan.variants->choose(plan, execution_.session(), parameters);
   const Plan& chosen = variant ? *variant : plan;
   execution_.borrow_scratch(chosen);
-  execution_.start(chosen, parameters, literal_time_);
+  start(chosen, parameters);
   const std::optional<Completion> listed =
       chosen.operations ? chosen.operations->run(execution_, sink) : std::nullopt;
   completion_ = listed ? *listed : chosen.command->run(execution_, sink);
@@ -115,7 +120,7 @@ void Run::open(const Plan& plan, const Command& command) {
   plan_ = plan.shared_from_this();
   command_ = &command;
   fetch_hints(plan);
-  execution_.start(plan, parameters_, literal_time_);
+  start(plan, parameters_);
   if (const auto* query = dynamic_cast<const Query*>(&command)) {
     rows_ = query->root().open(execution_);
     row_ = query->row_in(execution_);

@@ -62,6 +62,7 @@ class Run {
 
  private:
   void fetch_hints(const Plan& plan) const;
+  void start(const Plan& plan, std::span<const Value> parameters);
   void close();
 
   State state_ = State::ready;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/user_type.h"
 #include "sql/executor/query.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/logic.h"
@@ -168,6 +169,8 @@ const Expression* Clause::pass_from(const Names& names, const Expression* value,
 }
 
 const Expression* Clause::constrain(const Expression* value, uint32_t domain) {
+  if (const auto* defined = planner_.schema().find<UserType>(ObjectId{domain}))
+    value = make_cast(value, defined->type, Coercion::assignment, planner_.arena());
   const Expression* passes = plan_domain_rules(ObjectId{domain}, value, planner_);
   if (passes == nullptr) return value;
   reject(value->depends_on.is_volatile, "a cast of a volatile value to a domain with constraints");

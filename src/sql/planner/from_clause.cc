@@ -237,11 +237,13 @@ bool FromClause::may_join_on(Expressions arguments) const {
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
+  bool is_scalar = false;
   Part part = beside_left_items([&] {
-    return add_lateral(plan_table_function(function, planner_), ast::column_name({function.call}),
-                       function.alias);
+    TableFunction planned = plan_table_function(function, planner_);
+    is_scalar = planned.is_scalar;
+    return add_lateral(std::move(planned.query), ast::column_name({function.call}), function.alias);
   });
-  if (part.names.columns().size() == 1) part.names.set_shape(Names::Shape::scalar);
+  if (is_scalar) part.names.set_shape(Names::Shape::scalar);
   return part;
 }
 

@@ -276,7 +276,7 @@ UnionSides align_for_union(const BoundPointer& left, const BoundPointer& right, 
   return {sides[0]->plan({}).root, sides[1]->plan({}).root, sides[0]->first, sides[0]->columns};
 }
 
-PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner) {
+TableFunction plan_table_function(const ast::FunctionRef& function, Planner& planner) {
   const Names none;
   SetCalls sets(planner);
   Clause clause(planner, none, "functions in FROM");
@@ -292,6 +292,7 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
   NamedValues outputs;
   const bool takes_alias = values.size() == 1 && !function.alias.name.empty();
   std::vector<Assignment> assignments;
+  bool has_fields = is_defined;
   for (const Expression* value : values) {
     if (!sets.empty() && value->kind != ExpressionKind::column) {
       fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
@@ -311,6 +312,7 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
         value->type.is(TypeId::record) ? planner.binder().fields_in(*value) : std::vector<CompositeField>();
     for (size_t i = 0; i < fields.size(); ++i)
       outputs.push_back({std::string(fields[i].name), make_field(value, i, fields[i].type, planner.arena())});
+    has_fields |= !fields.empty();
     if (!fields.empty()) continue;
     const std::string name = ast::column_name({function.call});
     // In PostgreSQL these functions have an OUT parameter, which names the column.
@@ -338,7 +340,7 @@ PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& plan
   query.estimate = [&planner, calls = sets.calls()] {
     return listed_rows(calls.empty() ? 1 : planner.estimator().set_size(*calls.front()));
   };
-  return query;
+  return {std::move(query), outputs.size() == 1 && !has_fields};
 }
 
 }  // namespace spillway::sql

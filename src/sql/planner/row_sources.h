@@ -22,7 +22,12 @@ struct UnionSides {
 // Takes the results of bind_operand().
 UnionSides align_for_union(const BoundPointer& left, const BoundPointer& right, Planner& planner);
 
+struct TableFunction {
+  PlannedQuery query;
+  bool is_scalar;  // Its name then stands for its one column, and not for a row.
+};
+
 // A function that returns no set gives one row, and one that returns records a column for each field.
-PlannedQuery plan_table_function(const ast::FunctionRef& function, Planner& planner);
+TableFunction plan_table_function(const ast::FunctionRef& function, Planner& planner);
 
 }  // namespace spillway::sql

@@ -270,7 +270,8 @@ class FragmentPlanner final : public Variables {
     std::vector<const Expression*> values;
     for (const CompositeField& field : fields) {
       names.push_back(field.name);
-      values.push_back(convert(column_or_null(values.size(), field.type), {field.type}));
+      const ObjectId domain = domain_of_field(planner_->schema(), type, values.size());
+      values.push_back(convert(column_or_null(values.size(), field.type), {field.type, domain}));
     }
     return make_row(type, names, values, planner_->arena());
   }

@@ -89,7 +89,7 @@ const Plan& RecentStatements::plan(std::string_view text) {
 }
 
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
-  return prepare(statement.text(), statement.parameter_types());
+  return prepare(statement.text(), statement.plan().declared_parameter_types());
 }
 
 const Plan& RecentStatements::current_plan(Statement& statement) {

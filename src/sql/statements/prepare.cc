@@ -11,7 +11,8 @@ namespace spillway::sql {
 struct PreparedQuery {
   const Plan& current_plan(SessionState& session) {
     if (session.is_current(*plan)) return *plan;
-    std::shared_ptr<const Plan> fresh = make_plan(session, tree, statement, {plan->parameter_types});
+    std::shared_ptr<const Plan> fresh =
+        make_plan(session, tree, statement, {plan->declared_parameter_types()});
     if (!same_columns(fresh->command->columns(), plan->command->columns()))
       fail(sqlstate::feature_not_supported, "cached plan must not change result type");
     plan = std::move(fresh);
@@ -63,10 +64,11 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
       fail(sqlstate::program_limit_exceeded, "a session may PREPARE at most {} statements",
            max_prepared_queries);
     ParameterTypes parameters;
-    for (const ast::TypeName& type : statement.parameter_types)
-      parameters.types.push_back(
-          type_written_as(type, find_user_type(execution.schema(), session.search_path(), type.name))
-              .type.unmodified());
+    for (const ast::TypeName& type : statement.parameter_types) {
+      const DeclaredType declared =
+          type_written_as(type, find_user_type(execution.schema(), session.search_path(), type.name));
+      parameters.declare(parameters.types.size(), {declared.type, static_cast<uint32_t>(declared.domain)});
+    }
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
     session.prepared_queries.emplace(
         statement.name,

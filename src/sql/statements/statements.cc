@@ -22,6 +22,7 @@
 #include "sql/statements/explain.h"
 #include "sql/statements/housekeeping.h"
 #include "sql/statements/lock_table.h"
+#include "sql/statements/parameters.h"
 #include "sql/statements/prepare.h"
 #include "sql/statements/set_and_show.h"
 #include "sql/statements/transactions.h"
@@ -215,14 +216,6 @@ class StatementPlanner {
   SessionState& session_;
 };
 
-// The protocol's layer has no catalog, and takes every OID beyond the built-in ones for that of an enum.
-void settle_declared_type(Type& type, const Schema& schema) {
-  if (!type.is(TypeId::enumeration)) return;
-  const std::optional<Type> found = user_type_with_oid(schema, oid_of(type));
-  if (!found) unsupported(fmt::format("the parameter type with OID {}", oid_of(type)));
-  type = found->unmodified();
-}
-
 // The plans of the others read their tree when they run.
 bool is_fully_bound(const ast::Stmt& statement) {
   return statement.is<ast::SelectStmt>() || statement.is<ast::InsertStmt>() ||
@@ -291,6 +284,7 @@ struct PlanSource {
       if (!plan.writes_as.empty() && !writes_only_rows(*statement))
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }
+    plan_domain_parameters(planner);
     plan.operations = OperationList::of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();
@@ -328,7 +322,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   absl::Cleanup note_failure = [&] {
     if (statement != nullptr && counts_as_query(*statement)) session.block.note_query();
   };
-  for (Type& type : parameters.types) settle_declared_type(type, *plan->schema);
+  look_up_declared_types(parameters, *plan->schema);
   PlanSource source{std::move(tree), statement, std::move(parameters),
                     variables == nullptr ? nullptr : std::make_shared<RecordedVariables>(*variables)};
   if (source.fill(*plan, session, nullptr)) {

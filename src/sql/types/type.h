@@ -84,6 +84,9 @@ struct Type {
   int32_t modifier = no_modifier;  // Encoded as in the protocol's RowDescription.
 };
 
+// Stands for whatever type a user has defined with that OID, where there is no catalog to say which.
+constexpr Type type_to_look_up(uint32_t oid) { return {TypeId::enumeration, static_cast<int32_t>(oid)}; }
+
 // The catalog's lists of numbers, which are arrays that count from 0 and print as "2 1". A modifier,
 // for which these element types have no other use, tells them from ordinary arrays.
 inline constexpr Type int2_vector{TypeId::int2, 0, true};

@@ -124,14 +124,13 @@ const Expression* NodeBinder::call_type(const ast::FunctionCall& call, const Exp
     if (error.state != sqlstate::undefined_object && error.state != sqlstate::feature_not_supported) throw;
     return nullptr;
   }
-  const auto [type, domain] = named;
+  const Type type = named.type;
   const bool is_plain = argument->type.is(unknown) || argument->type.unmodified() == type.unmodified() ||
                         category_of(argument->type) == TypeCategory::string ||
                         category_of(type) == TypeCategory::string;
   if (!is_plain || type.is(record)) return nullptr;
   reject(call.is_in_stored_text, "a type's name as a function in a stored expression");
-  const Expression* value = cast_explicitly(argument, type);
-  return with_domain(domain == 0 ? value : scope_.constrain(value, domain), domain, arena_);
+  return cast_to_named_type(argument, named);
 }
 
 // A whole row that becomes JSON at once need not be packed first.

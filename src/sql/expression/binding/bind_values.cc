@@ -192,10 +192,18 @@ std::vector<CompositeField> Binder::fields_in(const Expression& row) const {
 }
 
 const Expression* NodeBinder::bind(const ast::TypeCast& cast) {
-  const auto [type, domain] = scope_.type(cast.type);
+  const NamedType named = scope_.type(cast.type);
   const auto* array = cast.operand->as<ast::ArrayExpr>();
-  const Expression* value = type.is_array && array != nullptr ? bind(*array, type.element())
-                                                              : cast_explicitly(bind(*cast.operand), type);
+  if (named.type.is_array && array != nullptr)
+    return as_domain(bind(*array, named.type.element()), named.domain);
+  return cast_to_named_type(bind(*cast.operand), named);
+}
+
+const Expression* NodeBinder::cast_to_named_type(const Expression* operand, NamedType named) {
+  return as_domain(cast_explicitly(binder_.infer_domain(operand, named), named.type), named.domain);
+}
+
+const Expression* NodeBinder::as_domain(const Expression* value, uint32_t domain) {
   return with_domain(domain == 0 ? value : scope_.constrain(value, domain), domain, arena_);
 }
 

@@ -29,6 +29,12 @@ const Expression* Scope::window_call(const WindowCall& /*call*/) {
   fail(sqlstate::windowing_error, "window functions are not allowed here");
 }
 
+void ParameterTypes::declare(uint32_t index, NamedType named) {
+  if (index >= types.size()) types.resize(index + 1);
+  types[index] = named.type.unmodified();
+  if (named.domain != 0) domains[index] = named;
+}
+
 void ParameterTypes::check_all_known() const {
   const auto unknown = std::ranges::find(types, TypeId::unknown, &Type::id);
   if (unknown == types.end()) return;
@@ -43,7 +49,20 @@ const Expression* Binder::parameter(int32_t number) {
   }
   const auto index = static_cast<uint32_t>(number - 1);
   if (index >= types.size()) types.resize(index + 1);
-  return make_node({.kind = ExpressionKind::parameter, .index = index, .type = types[index]}, {}, arena_);
+  const Expression* value =
+      make_node({.kind = ExpressionKind::parameter, .index = index, .type = types[index]}, {}, arena_);
+  const auto named = parameters_.domains.find(index);
+  if (named == parameters_.domains.end()) return value;
+  // As for a column, so a text that is too long is refused and not cut. Run checks the constraints.
+  const auto [type, domain] = named->second;
+  return with_domain(make_cast(value, type, Coercion::assignment, arena_), domain, arena_);
+}
+
+const Expression* Binder::infer_domain(const Expression* operand, NamedType named) {
+  if (named.domain == 0 || operand->kind != ExpressionKind::parameter || !operand->type.is(TypeId::unknown))
+    return operand;
+  parameters_.declare(operand->index, named);
+  return parameter(static_cast<int32_t>(operand->index + 1));
 }
 
 const Expression* Binder::coerce_unknown(const Expression& expression, Type type) {

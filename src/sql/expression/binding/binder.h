@@ -5,6 +5,7 @@
 //       would fail can be declared. The planner calls fold_constants on what it is about to run.
 #pragma once
 
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -49,7 +50,7 @@ class Scope {
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
   virtual PlannedSubquery subquery(const ast::SubqueryExpr& link) = 0;
   virtual NamedType type(const ast::TypeName& written);
-  // The value, once it has passed the constraints of a domain that type() has given.
+  // The value as one of a domain that type() has given: with its scale or length, and past its constraints.
   virtual const Expression* constrain(const Expression* value, uint32_t /*domain*/) { return value; }
   // The columns of the table that the node names as a whole, if it does.
   virtual std::optional<std::vector<RowMember>> whole_row(const ast::Expr& /*node*/) { return std::nullopt; }
@@ -84,9 +85,11 @@ class Scope {
 // The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
 struct ParameterTypes {
   std::vector<Type> types;
-  bool may_grow = true;             // Otherwise a parameter beyond `types` fails with 42P02.
-  bool stand_for_literals = false;  // The Normalizer has made them.
+  bool may_grow = true;                   // Otherwise a parameter beyond `types` fails with 42P02.
+  bool stand_for_literals = false;        // The Normalizer has made them.
+  std::map<uint32_t, NamedType> domains;  // By index, for those that have one.
 
+  void declare(uint32_t index, NamedType named);
   // For when the whole statement is bound: fails with 42P18 if a type is still unknown.
   void check_all_known() const;
 };
@@ -114,6 +117,8 @@ class Binder {
   const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
 
   const Expression* parameter(int32_t number);
+  // Before a cast. If the operand is a parameter without a type, and the cast is to a domain, it gets that.
+  const Expression* infer_domain(const Expression* operand, NamedType named);
   // As far as they are known before it is evaluated. Fails with 42809 if it is no row.
   std::vector<CompositeField> fields_in(const Expression& row) const;
 

@@ -36,6 +36,8 @@ class NodeBinder {
   const Expression* bind_key(const ast::Expr& node);
   Operands bind_all(ast::Exprs list);
   const Expression* cast_explicitly(const Expression* operand, Type type);
+  const Expression* cast_to_named_type(const Expression* operand, NamedType named);
+  const Expression* as_domain(const Expression* value, uint32_t domain);
 
   // bind_operators.cc
   const Expression* bind(const ast::OperatorCall& call);
