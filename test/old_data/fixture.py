@@ -12,6 +12,7 @@ from harness import Cluster, eventually
 from harness.rig import private_network
 
 from .history import write_history
+from .objects import write_objects
 
 HERE = Path(__file__).parent
 PORT = 5433  # The nodes' addresses are in their files, so they need a network of their own.
@@ -32,6 +33,7 @@ def write(directory):
         cluster.sql("CREATE INDEX by_amount ON entry (amount)")
         cluster.sql("CREATE TABLE note (id serial PRIMARY KEY, body text DEFAULT 'none')")
         cluster.sql("CREATE USER clerk PASSWORD 'counting-house'")
+        write_objects(cluster)
         write_history(cluster)
         for stage in STAGES:
             if stage == "archive":  # A time to restore to, well clear of the commits on either side.
@@ -55,6 +57,7 @@ def write(directory):
         cluster.run("down")
         with tarfile.open(HERE / f"{sys.argv[1]}-{sys.argv[2]}.tar.xz", "w:xz", preset=9) as fixture:
             fixture.add(directory / "times.json", "times.json")
+            fixture.addfile(tarfile.TarInfo("has-objects"))
             for name, path in dict(cluster=cluster.directory, backups=directory / "backups", archive=directory / "archive").items():
                 fixture.add(path, name, filter=lambda file: None if file.name.endswith((".pid", ".tmp")) or "/logs/" in file.name else file)
 

@@ -7,7 +7,8 @@ from harness.marks import needs_root
 
 from .fixture import STAGES, entries
 from .history import check_history
-from .unpacked import has_history, old_cluster, time_after
+from .objects import check_feed, check_objects
+from .unpacked import has_history, has_objects, old_cluster, time_after
 
 
 def restored(*source):
@@ -19,6 +20,8 @@ def restored(*source):
 def check(old, cluster, stage, later_notes=()):
     if has_history(old):
         check_history(cluster)
+    if has_objects(old):
+        check_objects(cluster)
     rows = entries(stage)
     with cluster.connect(user="clerk", password="counting-house") as clerk:
         assert clerk.execute("SELECT id, stage, amount::text, memo FROM entry ORDER BY id").fetchall() == rows
@@ -40,12 +43,13 @@ def test_a_backup_is_restored_and_written_on(old, stage):
         check(old, copy, stage, ["none"])
 
 
+@pytest.mark.parametrize("old", ["8dac77e", "b691af1-killed", "b691af1-stopped"], indirect=True)
 def test_an_old_backup_says_why_no_keepers_can_confirm_the_end_of_its_archive(old):
     checked = run_spillway("check-backup", "--from", old / "backups" / "full", "--from-archive", old / "archive", check=False)
     assert checked.returncode == 1 and "does not name them" in checked.stdout + checked.stderr
 
 
-@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped"], indirect=True)
+@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped", "f4e54188-killed", "f4e54188-stopped"], indirect=True)
 def test_an_archive_is_restored_to_a_time(old):
     with restored("--from", old / "backups" / "full", "--from-archive", old / "archive", "--until", time_after(old, "incremental")) as copy:
         check(old, copy, "incremental")
@@ -56,6 +60,8 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
     with old_cluster(old) as cluster:
         with cluster:
             check(old, cluster, "archive")
+            if has_objects(old):
+                check_feed(cluster)
             cluster.sql("INSERT INTO note (body) VALUES ('upgraded')")
             taken = cluster.run("backup", "--to", old / "backups" / "new", "--base", "incremental")
             assert "incremental" in taken.stdout
@@ -72,4 +78,4 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
 
 
 def test_this_release_can_be_told_from_the_earlier_ones():
-    assert "0.1.0" not in run_spillway("--version").stdout
+    assert not {"0.1.0", "0.2.0", "0.3.0"} & set(run_spillway("--version").stdout.split())

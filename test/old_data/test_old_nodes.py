@@ -17,6 +17,7 @@ CONTROL_COPY_BYTES = 32768
 
 @needs_root
 @pytest.mark.slow
+@pytest.mark.parametrize("old", ["8dac77e", "b691af1-killed", "b691af1-stopped"], indirect=True)
 def test_a_keeper_is_away_at_the_first_start_and_a_power_cut_follows(old, tmp_path):
     with old_cluster(old) as cluster:
         shutil.copytree(cluster.directory, tmp_path / "untouched")

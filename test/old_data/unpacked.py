@@ -15,6 +15,11 @@ def has_history(old: Path) -> bool:
     return (old / "times.json").exists()
 
 
+def has_objects(old: Path) -> bool:
+    """Whether it holds what objects.py writes. Those before 0.3.0 do not."""
+    return (old / "has-objects").exists()
+
+
 def time_after(old: Path, stage: str) -> str:
     """A time at which the database held just that stage."""
     return str(json.loads((old / "times.json").read_text())[stage])
