@@ -183,6 +183,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Runs with more memory nodes, clients or data](scale-out.md)
 - [Waits when nodes fail, run by run](fault-results.md)
 - [The verdict on each promise, check by check](verdicts.md)
+- [Further figures of 0.3.0](figures-of-0.3.0.md)
 
 ## The five trade-offs
 

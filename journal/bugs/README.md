@@ -45,6 +45,7 @@ among the [known issues](../../docs/known-issues.md).
 | disks 2 | [Damage in the primary's temporary files gave wrong answers, was committed, or killed the primary](disks-02-temporary-files-unchecked.md) |
 | disks 3 | [With five keepers, damage in log that never committed kept everybody from leading](disks-03-damaged-tail-of-five.md) |
 | disks 4 | [A cold copy that was put back beside a running primary was ruined](disks-04-cold-copy-ruined.md) |
+|  | [A killed keeper's late write overwrote what its successor had confirmed](io-write-outlived-its-process.md) |
 
 ## The page store
 
@@ -77,6 +78,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A released list of trees could name a free page, and a lost index could not be dropped](store-release-of-the-list.md) |
 |  | [An empty leaf of a dropped table vouched for another that had rows](store-release-empty-leaf-vouched.md) |
 |  | [After `release-page` of a leaf, an index led to the wrong row, and nothing said so](store-release-left-indexes-wrong.md) |
+|  | [A replacement retired the keeper that had a shard's last good copy](store-last-copy-retired.md) |
 
 ## Backups and the commands
 
@@ -205,6 +207,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A bound write went to the table that had taken the name, if its own was changed further](sql-bound-write-followed-a-name.md) |
 |  | [A few groupings used up their user's share of descriptors](sql-groupings-take-many-files.md) |
 |  | [After a wait, a join went on with a mix of the old and the new row](sql-join-mixed-two-versions.md) |
+|  | [A parameter lost its domain's check, scale and length](sql-parameter-lost-its-domain.md) |
+|  | [A function's row of one field was taken for a plain value](sql-row-of-one-field.md) |
 
 ## Clients and the library
 
