@@ -26,11 +26,19 @@ const std::vector<World::Fault>& World::faults() {
          node.kill_in_a_write(world.random_);
          node.start_if_down();
        }},
-      {"kill every node in a write, and restart it", 2,
+      {"kill every node in a write, and again once that has landed", 2,
        [](World& world) {
+         world.heal();
+         io::sleep_for(500ms).ignore();
          for (StorageMachine& node : world.nodes_) node.machine().disk().set_hung(true);
          for (StorageMachine& node : world.nodes_) node.kill_in_a_write(world.random_);
          for (StorageMachine& node : world.nodes_) node.start_if_down();
+         io::sleep_for(100ms).ignore();
+         // So that the stores will have to read that log again.
+         for (StorageMachine& node : world.nodes_) node.set_flusher_paused(true);
+         io::sleep_for(1500ms).ignore();
+         for (StorageMachine& node : world.nodes_) node.crash();
+         for (Primary& primary : world.primaries_) world.crash_primary(primary);
        }},
       {"cut the power to everything", 1,
        [](World& world) {
