@@ -18,6 +18,7 @@ constexpr io::Duration patience_with_keeper = std::chrono::seconds(10);
 constexpr uint64_t compared_piece_bytes = 256 * KiB;
 constexpr size_t pieces_compared_at_once = 8;
 constexpr double compared_bytes_per_second = 160 * MiB;
+constexpr size_t most_tries_for_piece = 5;
 // Of log that only one keeper has, at either end. It has only that keeper's word that there is an end.
 constexpr uint64_t most_lone_bytes = 4 * GiB;
 
@@ -31,6 +32,7 @@ struct LogCopy {
   Lsn start{};
   Lsn durable{};
   log::Lineage lineage;
+  Epoch adopted{};
 
   Lsn piece_start{};
   std::string piece;
@@ -40,8 +42,12 @@ struct LogCopy {
 Result<LogCopy> survey_copy(io::Environment& environment, ClusterId cluster, const io::Address& keeper) {
   ASSIGN_OR_RETURN(const log::Ballot ballot,
                    log::survey(environment, cluster, keeper, io::after(patience_with_keeper)));
-  return LogCopy{keeper, nullptr, ballot.report.start, std::min(ballot.report.durable, ballot.report.synced),
-                 ballot.lineage};
+  return LogCopy{keeper,
+                 nullptr,
+                 ballot.report.start,
+                 std::min(ballot.report.durable, ballot.report.synced),
+                 ballot.lineage,
+                 ballot.report.adopted};
 }
 
 // From the lowest start to the highest end.
@@ -77,6 +83,19 @@ Status read_piece(LogCopy& copy, Lsn from, Lsn until) {
   return {};
 }
 
+// A keeper also sends nothing if it has adopted a new writer during its read, or freed that log.
+Status read_piece_across_epochs(io::Environment& environment, ClusterId cluster, LogCopy& copy, Lsn from) {
+  for (size_t tries = 0; tries < most_tries_for_piece; ++tries) {
+    copy.piece.clear();
+    Status read = read_piece(copy, from, from + compared_piece_bytes);
+    if (!read.is(Code::corrupt)) return read;
+    ASSIGN_OR_RETURN(const LogCopy now, survey_copy(environment, cluster, copy.keeper));
+    if (now.start > copy.piece_start + copy.piece.size()) return {};
+    if (std::exchange(copy.adopted, now.adopted) == now.adopted) return read;
+  }
+  return error(Code::unavailable, "it could not be read, since the primary keeps changing");
+}
+
 bool pieces_agree(const LogCopy& one, const LogCopy& other) {
   const Lsn from = std::max(one.piece_start, other.piece_start);
   const Lsn until = std::min(one.piece_start + one.piece.size(), other.piece_start + other.piece.size());
@@ -86,11 +105,12 @@ bool pieces_agree(const LogCopy& one, const LogCopy& other) {
   return until <= from || overlap(one) == overlap(other);
 }
 
-void compare_pieces(std::vector<LogCopy>& copies, Lsn from, LogProblems& problems) {
+void compare_pieces(io::Environment& environment, ClusterId cluster, std::vector<LogCopy>& copies, Lsn from,
+                    LogProblems& problems) {
   for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
     copy->piece.clear();
     if (problems.contains(copy->keeper)) continue;
-    Status status = read_piece(*copy, from, from + compared_piece_bytes);
+    Status status = read_piece_across_epochs(environment, cluster, *copy, from);
     const auto differing =
         std::find_if(copies.begin(), copy, [&](const LogCopy& other) { return !pieces_agree(*copy, other); });
     if (differing != copy) {
@@ -121,13 +141,14 @@ uint64_t compare_logs(io::Environment& environment, ClusterId cluster,
       auto channel = io::Channel::connect(environment, copy.keeper, cluster, io::Service::log_peer,
                                           io::after(patience_with_keeper), log::channel_limits);
       if (channel.ok()) {
-        own.push_back({copy.keeper, *std::move(channel), copy.start, copy.durable, copy.lineage});
+        own.push_back(
+            {copy.keeper, *std::move(channel), copy.start, copy.durable, copy.lineage, copy.adopted});
       } else {
         found.try_emplace(copy.keeper, channel.status());
       }
     }
     while (pacer.pace(compared_piece_bytes).ok() && next < end) {
-      compare_pieces(own, std::exchange(next, next + compared_piece_bytes), found);
+      compare_pieces(environment, cluster, own, std::exchange(next, next + compared_piece_bytes), found);
       meter.add(compared_piece_bytes, compared_piece_bytes);
     }
   };

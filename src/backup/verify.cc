@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "backup/common/duties.h"
@@ -17,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration time_to_catch_up = 5s;
+constexpr io::Duration time_to_free_released_pages = 5s;
 constexpr size_t digests_at_once_per_store = 2;
 // The digests of an extent wait in memory for its slowest holder, so no store runs further ahead than this.
 constexpr size_t most_extents_open = 2048;
@@ -36,6 +38,7 @@ using Differences = std::map<std::pair<PageId, Lsn>, Difference>;
 struct Findings {
   ReplicaReport report;
   Differences differences;
+  std::map<PageId, io::Address> quarantined;
   std::set<io::Address> asked_stores;
   std::set<io::Address> silent_stores;  // They have been named.
 };
@@ -147,7 +150,11 @@ class CopyComparer {
                        link.digest_extent(id, position_, layout_));
       Copy& copy = extent.copies.emplace_back(
           Copy{queue.store, std::vector<storage::PageDigest>(layout_.extent_pages)});
-      for (const storage::PageDigest& digest : digests) copy.pages[digest.slot] = digest;
+      for (const storage::PageDigest& digest : digests) {
+        copy.pages[digest.slot] = digest;
+        if (digest.is_quarantined != 0 && findings_.quarantined.size() < most_differences)
+          findings_.quarantined.emplace(layout_.first_page(id) + digest.slot, queue.store);
+      }
       return {};
     });
     if (status.ok()) return;
@@ -269,6 +276,26 @@ Status confirm_differences(io::Environment& environment, ClusterId cluster,
   return {};
 }
 
+// Copies that are all quarantined agree, and the walk of the trees may find a sound one in a cache. A page
+// that has just been released stays quarantined until it is freed, so that is waited for.
+Status confirm_quarantines(io::Environment& environment, ClusterId cluster,
+                           const std::vector<io::Address>& keepers, const storage::Layout& layout,
+                           std::map<PageId, io::Address> pages, ReplicaReport& report) {
+  for (const io::Deadline deadline = io::after(time_to_free_released_pages);
+       !pages.empty() && io::now() < deadline;) {
+    RETURN_IF_ERROR(io::sleep_for(250ms));
+    std::set<storage::ExtentId> extents;
+    for (const auto& [page, store] : pages) extents.insert(layout.extent_of(page));
+    ASSIGN_OR_RETURN(Findings again, compare_copies(environment, cluster, keepers, layout, extents,
+                                                    [](const std::string&) {}));
+    if (again.report.problems.empty()) pages = std::move(again.quarantined);
+  }
+  for (const auto& [page, store] : pages | std::views::take(most_problems_per_store))
+    report.problems.push_back(
+        fmt::format("page {} is quarantined on {}; see `spillway release-page`", page, store));
+  return {};
+}
+
 // A keeper's node has such files even if it holds no shard.
 void check_files(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& keepers,
                  Findings& findings) {
@@ -303,6 +330,8 @@ Result<ReplicaReport> verify_replicas(io::Environment& environment, ClusterId cl
     RETURN_IF_ERROR(
         confirm_differences(environment, cluster, all_keepers, layout, findings.differences, report));
   }
+  RETURN_IF_ERROR(
+      confirm_quarantines(environment, cluster, all_keepers, layout, findings.quarantined, report));
   check_files(environment, cluster, all_keepers, findings);
   report.log_bytes = compare_logs(environment, cluster, all_keepers, report.problems, show);
   return report;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/compare_logs.h"
 #include "backup/testing/backup_story.h"
 #include "page/page_editor.h"
 #include "storage/store/store_loader.h"
@@ -168,6 +169,7 @@ TEST(Verify, NamesAFileOfPagesOrOfTheLogThatWasReplacedByAnotherOfItsSize) {
       ASSERT_OK(disk.replace_file(path, must(disk.read_file(path))));
       EXPECT_THAT(verify(simulation, fleet).problems,
                   testing::ElementsAre(testing::HasSubstr(path + " has been removed or replaced")));
+      EXPECT_EQ(fleet.node(1).settings_trouble().empty(), !path.ends_with(".log"));
     });
   }
 }
@@ -256,6 +258,66 @@ TEST(Verify, FindsAWrongCopyOfAPageThatChangesDuringTheCheck) {
       EXPECT_TRUE(report.value().problems[0].starts_with("page 1 differs"));
     });
   }
+}
+
+TEST(Verify, OneRunHasWideDamageToTheLogMendedWhetherOrNotThatIsCached) {
+  for (const bool is_cached : {false, true}) {
+    NodeOptions options = SimulatedFleet::small_options();
+    options.log_limit_bytes = 64 * MiB;
+    options.store_buffer_bytes = 64 * MiB;
+    if (is_cached) options.log_cache_bytes = 64 * MiB;
+    BackupStory::tell(
+        [&](BackupStory& story) {
+          SimulatedFleet& fleet = story.fleet();
+          for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+            fleet.node(node).set_flusher_paused(true);
+          while (fleet.model().end() < Lsn{4 * MiB}) story.change(PageId{1});
+          pass(1s);
+          for (const uint64_t offset : {100 * KiB, 3500 * KiB})
+            fleet.machine(1).disk().flip_bits("/node/log/000000000000.log", offset);
+          EXPECT_THAT(verify(story.simulation(), fleet).problems,
+                      testing::ElementsAre(testing::HasSubstr("damaged")));
+          pass(5s);
+          EXPECT_EQ(verify(story.simulation(), fleet).problems, std::vector<std::string>());
+        },
+        options);
+  }
+}
+
+TEST(Verify, CallsNoLogDamagedThatIsReadWhileANewWriterComes) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+      fleet.node(node).set_flusher_paused(true);
+    ASSERT_TRUE(fleet.write_until(
+        [&] { return raw(fleet.model().end()) > 3 * fleet.options(1).log_cache_bytes / 2; }));
+    fleet.machine(1).disk().set_delay({10ms, 20ms});
+    std::vector<std::string> problems;
+    bool is_over = false;
+    io::TaskGroup checks(simulation.environment());
+    checks.spawn(
+        [&] {
+          while (!is_over)
+            compare_logs(simulation.environment(), fleet.options(0).cluster, fleet.keepers(), problems,
+                         quietly);
+        },
+        io::StackSize::large);
+    for (int turn = 0; turn < 3; ++turn) fleet.fail_over();
+    is_over = true;
+    checks.join();
+    EXPECT_EQ(problems, std::vector<std::string>());
+  });
+}
+
+TEST(Verify, NamesAPageOfWhichAllCopiesAreQuarantinedUntilItIsFreed) {
+  BackupStory::tell([](BackupStory& story) {
+    story.change(PageId{1});
+    story.write_redo_that_does_not_apply(PageId{1});
+    pass(1s);
+    EXPECT_THAT(verify(story.simulation(), story.fleet()).problems,
+                testing::Contains(testing::HasSubstr("page 1 is quarantined")));
+    story.free(PageId{1});
+    EXPECT_EQ(verify(story.simulation(), story.fleet()).problems, std::vector<std::string>());
+  });
 }
 
 TEST(Verify, FindsDamageInLogThatNobodyElseWouldRead) {

@@ -177,6 +177,8 @@ io::ChannelServer& Node::server() const { return *parts_->server; }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
 
 std::string Node::settings_trouble() const {
+  if (parts_->keeper && parts_->keeper->has_lost_a_segment())
+    return "has had a file of its log removed or replaced; restart it while the others run, to copy the log";
   if (const std::string archive = archive_trouble(); !archive.empty())
     return "holds the log back, since " + archive;
   return parts_->settings ? parts_->settings->trouble() : "";

@@ -86,7 +86,7 @@ class Node {
   NodeId id() const;
   io::ChannelServer& server() const;
   StoreFigures store_figures() const;
-  // What is wrong with its archive or its settings, as the rest of a sentence that begins with its name.
+  // What is wrong with its log, archive or settings, as the rest of a sentence that begins with its name.
   std::string settings_trouble() const;
   // Why the log cannot be archived. Empty if it can, or need not be.
   std::string archive_trouble() const;

@@ -63,7 +63,8 @@ Status verify(Target& target) {
   fmt::print("{}.\n", *trees);
   if (!replicas.problems.empty()) {
     return error(Code::corrupt,
-                 "not all copies are sound. A running node repairs its damage by itself: verify again");
+                 "not all copies are sound. Unless a line above names a remedy, a running node repairs its "
+                 "damage by itself: verify again");
   }
   fmt::print("{} copies of {} pages agree, and so do the copies of {} of log.\n", replicas.copies,
              replicas.pages, format_size(replicas.log_bytes));

@@ -58,8 +58,10 @@ std::string Feed::read_held(Lsn from, Lsn until) {
 
 Status Feed::check_files() {
   return io::run_task(environment_, keeper_worker_, [this]() -> Status {
-    RETURN_IF_ERROR(replica_.check_control_file());
-    return replica_.segments().check_names();
+    const Status control = replica_.check_control_file();
+    RETURN_IF_ERROR(replica_.segments().check_names());
+    RETURN_IF_ERROR(replica_.check_cached_log());
+    return control;
   });
 }
 

@@ -43,6 +43,7 @@ class Keeper {
   // Any thread may call these.
   NodeId id() const { return id_; }
   RedoFeed& feed() { return feed_; }
+  bool has_lost_a_segment() const { return replica_->segments().has_lost_a_name(); }
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -100,6 +100,15 @@ Lsn LogFile::read(Lsn from, Lsn until, std::string& out) {
   return until;
 }
 
+bool LogFile::is_intact_on_disk(Lsn from, Lsn until) {
+  std::string bytes;
+  from = read_from_disk(from, until, bytes);
+  if (from == until) return true;
+  // The last block may have been read while it was being written.
+  const std::lock_guard guard(writing_);
+  return read_from_disk(from, until, bytes) == until;
+}
+
 Lsn LogFile::valid_end_of(const Sector::Content& content) const {
   if (content.stamp == stamp_of(adopted_)) return content.end;
   return std::min({content.end, base_, cuts_.limit_for(content.stamp, adopted_)});  // F2, F4.

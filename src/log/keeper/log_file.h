@@ -35,6 +35,10 @@ class LogFile {
 
   // Adds synced log to `out`, up to `until` or the first damage. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
+  // From here on, read() does not look at the disk.
+  Lsn cached_from() const { return recent_.start(); }
+  // Whether a restart would find that stretch of synced log.
+  bool is_intact_on_disk(Lsn from, Lsn until);
   // Overwrites synced log with the same bytes from a peer.
   Status patch(Lsn from, Bytes bytes);
 

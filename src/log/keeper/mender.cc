@@ -39,7 +39,9 @@ void Mender::run() {
   io::LogThrottle complaints(5 * timing_.silence);
   complaints.keep_quiet_for(timing_.silence);
   while (!io::is_cancelled()) {
-    const auto has_work = [&] { return replica_.damage() || replica_.is_fetching(); };
+    const auto has_work = [&] {
+      return replica_.damage() || replica_.is_fetching() || scrub_from_ != max_lsn;
+    };
     if (!replica_.needs_peers().wait_until(io::after(timing_.silence), has_work).ok()) {
       for (PeerClient& lane : lanes_) lane.hang_up();
       complaints.keep_quiet_for(timing_.silence);
@@ -48,6 +50,7 @@ void Mender::run() {
     const bool was_behind = replica_.is_fetching();
     Status status = replica_.damage() ? repair(*replica_.damage()) : Status();
     if (was_behind) status = catch_up();
+    if (!was_behind && !replica_.damage() && scrub_from_ != max_lsn) status = scrub_next_piece();
     if (status.ok()) continue;
     if (complaints.allows()) spdlog::warn("waiting for a peer: {}", status);
     io::sleep_for(timing_.heartbeat / 5).ignore();
@@ -147,6 +150,7 @@ Status Mender::repair(Lsn suspect) {
   if (!answer.bytes.empty()) {
     spdlog::warn("the log was damaged at position {}, and is repaired from a peer", damaged);
     repairs_.add();
+    if (damaged < scrub_from_) scrub_from_ = replica_.start();
     return replica_.patch(adopted, damaged, answer.bytes);
   }
   if (damaged >= replica_.guidance().durable && shows_it_was_never_committed(answer)) {
@@ -156,6 +160,18 @@ Status Mender::repair(Lsn suspect) {
     return replica_.abandon_tail();
   }
   return do_without(damaged, answer);
+}
+
+// M6. The replica notes any damage.
+Status Mender::scrub_next_piece() {
+  constexpr size_t piece_bytes = 256 * KiB;
+  constexpr io::Duration rest_between_pieces = std::chrono::milliseconds(2);
+  const Lsn end = replica_.durable();
+  const Lsn from = std::max(scrub_from_, replica_.start());
+  std::string bytes;
+  const Lsn reached = from < end ? replica_.read(from, std::min(from + piece_bytes, end), bytes) : end;
+  scrub_from_ = reached < end ? reached : max_lsn;
+  return io::sleep_for(rest_between_pieces);
 }
 
 // A commit was on a majority, so one of any majority of admitted keepers has it, and some keeper has a sound

@@ -6,6 +6,7 @@
 //   M3. A tail is fetched in several pieces at once, from all peers, and appended in order.
 //   M4. It skips nothing unless some keeper's log has reached the checkpoint that the writer tells of.
 //   M5. It skips a group that is larger than its own limit, once that checkpoint has passed it.
+//   M6. Damage is seldom alone, so after a repair it reads all its durable log.
 #pragma once
 
 #include <deque>
@@ -41,6 +42,7 @@ class Mender {
   Status catch_up();
   Status skip_large_group(Epoch epoch, Lsn position);
   Status repair(Lsn suspect);
+  Status scrub_next_piece();
   bool shows_it_was_never_committed(const PeerClient::Answer& answer) const;
   Status do_without(Lsn position, const PeerClient::Answer& answer);
 
@@ -49,6 +51,7 @@ class Mender {
   Replica& replica_;
   const Housekeeper& housekeeper_;
   std::deque<PeerClient> lanes_;  // One for each piece that may be under way.
+  Lsn scrub_from_ = max_lsn;      // M6.
   Counter fetched_bytes_;
   Counter repairs_;
 };

@@ -305,6 +305,31 @@ Status Replica::check_control_file() {
   return error(Code::io_error, "the log's control file is damaged");
 }
 
+Status Replica::check_cached_log() {
+  // A commit's sync may queue behind each read.
+  constexpr size_t piece_bytes = 1 * MiB;
+  constexpr io::Duration rest_between_pieces = std::chrono::milliseconds(4);
+  const Lsn end = synced();
+  Status outcome;
+  for (Lsn from{}, until{};; from = until) {
+    RETURN_IF_ERROR(io::sleep_for(rest_between_pieces));
+    from = std::max({from, start(), log_.cached_from()});
+    until = std::min({from + piece_bytes, end, synced()});
+    if (until <= from) return outcome;
+    const Epoch adopted = acceptor_.adopted();
+    std::string bytes;
+    CHECK(log_.read(from, until, bytes) == until);
+    if (log_.is_intact_on_disk(from, until)) continue;
+    if (adopted != acceptor_.adopted() || from < start() || until > synced())
+      continue;  // Cut or freed meanwhile.
+    RETURN_IF_ERROR(patch(adopted, from, bytes));
+    if (!outcome.ok()) continue;
+    outcome =
+        error(Code::io_error, "the log was damaged after position {}, and has been written again", from);
+    spdlog::error("{}; check this disk", outcome.message());
+  }
+}
+
 Status Replica::save_progress() {
   const std::lock_guard guard(stepping_);
   ControlState state = current_state();

@@ -90,6 +90,8 @@ class Replica {
   Status save_progress();
   // Reads the control file from the disk. If that fails, it has been written anew.
   Status check_control_file();
+  // The same for the log that is in memory, of which no reader would notice damage before a restart.
+  Status check_cached_log();
   Lsn saved_durable() const { return saved_.durable; }
   Lsn saved_end() const { return saved_.base; }
 

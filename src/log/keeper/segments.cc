@@ -167,9 +167,11 @@ Status Segments::check_names() {
   for (const auto& [index, file] : files_) {
     ASSIGN_OR_RETURN(const bool has_its_name, file->has_its_name());
     if (has_its_name) continue;
+    has_lost_a_name_ = true;
     return error(Code::io_error, "{} has been removed or replaced; restart this node while the others run",
                  path_of(index, segment_extension));
   }
+  has_lost_a_name_ = false;
   return {};
 }
 

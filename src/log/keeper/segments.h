@@ -8,6 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <set>
@@ -46,6 +47,8 @@ class Segments {
   // Fails if a segment has been removed or replaced behind our back. The open file still works, until a
   // restart.
   Status check_names();
+  // By the last check. Any thread may call it.
+  bool has_lost_a_name() const { return has_lost_a_name_; }
 
  private:
   std::string path_of(uint64_t index, std::string_view extension) const;
@@ -62,6 +65,7 @@ class Segments {
   std::vector<uint64_t> spares_;
   // Files with a segment's name that could not be opened, such as a short one on a full disk.
   std::set<uint64_t> unopened_;
+  std::atomic<bool> has_lost_a_name_ = false;
   bool has_unsynced_retirements_ = false;
 };
 

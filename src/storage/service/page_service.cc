@@ -247,7 +247,8 @@ Status PageService::digest_extent(const Request& request) {
     // One store may still remember that a page was freed when another has forgotten it altogether.
     if (page::kind_of_image(image) == page::Kind::free) return Status();
     const page::ImageHeader header = page::header_of_image(image);
-    digests.push_back({header.lsn, table_.layout().slot_of(header.id), crc32c(image.substr(sizeof header))});
+    digests.push_back({header.lsn, static_cast<uint16_t>(table_.layout().slot_of(header.id)),
+                       header.is_quarantined, crc32c(image.substr(sizeof header))});
     return Status();
   });
   // The pages were found by the indexes in memory. After a restart there are only those on the disk.

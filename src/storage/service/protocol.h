@@ -81,7 +81,8 @@ struct ChangesRequest {
 // Two copies of a page that have the same version must have the same image.
 struct PageDigest {
   Lsn version;
-  Slot slot;
+  uint16_t slot;
+  uint16_t is_quarantined;
   uint32_t checksum;
 };
 
