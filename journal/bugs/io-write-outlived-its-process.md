@@ -37,7 +37,7 @@ database and opens it again could have waited for its own earlier life. The lock
 `test/storage/test_late_write.py` has a real disk that is slow in this way.
 `RealDisk.AFileIsNotOpenedForWritingWhileAnotherProcessMayWriteToItDirectly` covers the lock. The simulated machine can now lose
 its process and keep its power, and the log's simulation kills keepers in the middle of a write. The planted bug
-`late-write-not-awaited` shows that it finds this.
+`late-write-not-awaited` shows that it finds this, at seed 67. At first it did not, because the stores had flushed that log before anybody read it again.
 
 ## Cost
 

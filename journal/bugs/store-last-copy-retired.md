@@ -1,6 +1,6 @@
 # A replacement retired the keeper that had a shard's last good copy
 
-An independent test of the log and of failovers found it (log-2).
+An independent test of the log and of failovers found it (log-2). One of the operator's tools then showed the same loss through `abort` (orders-1).
 
 ## How it showed
 
