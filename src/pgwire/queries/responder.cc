@@ -55,20 +55,18 @@ sql::Failure Responder::flush(Moment moment) {
 sql::Failure Responder::confirm() {
   const Dependency dependency = std::exchange(dependency_, Dependency::none);
   last_completion_.reset();
-  if (refused_) return nullptr;
-  sql::Failure refusal = session_->confirm(dependency);
-  if (!refusal) [[likely]] {
+  if (!refusal_) refusal_ = session_->confirm(dependency);
+  if (!refusal_) [[likely]] {
     return nullptr;
   }
   replies_.clear();
   prepared_.note_replies_dropped();
-  refused_ = true;
-  if (leaves_commit_in_doubt(*refusal)) farewell_ = std::make_unique<sql::SqlError>(*refusal);
-  return refusal;
+  if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
+  return std::make_unique<sql::SqlError>(*refusal_);
 }
 
 void Responder::send_error(sql::Failure error) {
-  // The second attempt confirms nothing, so it cannot be refused.
+  // The second attempt reports a refusal. That depends on nothing, so it is not refused in turn.
   while (error) error = try_to_send(std::move(error));
 }
 
@@ -84,12 +82,15 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
     end(std::move(error));
     return nullptr;
   }
-  if (refused_) {
+  const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
+  if (refusal_) {
+    CHECK(replies_.bytes().empty());  // O4.
+    error = std::move(refusal_);
     session_->disown_unconfirmed();  // O2.
   } else {
     session_->fail();
   }
-  reply(dependency_of(*error)).report(Severity::error, *error, settings_.client_encoding());
+  reply(dependency).report(Severity::error, *error, settings_.client_encoding());
   return flush();
 }
 
@@ -118,14 +119,12 @@ void Responder::send_ready() {
     send_error(std::move(refusal));
     if (!has_ended()) send_ready();
   }
-  refused_ = false;
   replies_.shrink();
 }
 
 std::optional<LogPosition> Responder::prepare_acknowledgement() {
   constexpr size_t most_bytes = 4 * KiB;  // More might not fit the socket's buffer.
-  if (refused_ || settings_.version() != reported_version_ || replies_.bytes().size() > most_bytes)
-    return std::nullopt;
+  if (settings_.version() != reported_version_ || replies_.bytes().size() > most_bytes) return std::nullopt;
   const std::optional<LogPosition> position = session_->position_of_unconfirmed_commit();
   if (!position) return std::nullopt;
   reply(Dependency::log).ready_for_query(session_->status());
@@ -207,12 +206,12 @@ void Responder::send_farewell() {
 }
 
 void Responder::flush_or_throw() {
-  if (const sql::Failure failed = flush(Moment::within_statement)) throw sql::SqlError(*failed);
+  if (const sql::Failure failed = flush(Moment::within_statement)) throw sql::ClientFailure{*failed};
 }
 
 void Responder::end_and_throw(sql::Failure reason) {
   end(std::move(reason));
-  throw sql::SqlError(*farewell_);
+  throw sql::ClientFailure{*farewell_};
 }
 
 void Responder::expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats) {

@@ -8,6 +8,8 @@
 //   O3. No driver is left with a refusal as the only answer to its Sync. psycopg would wait for no
 //       ReadyForQuery, and take each later result for that of the statement before: INSERTs would raise, and
 //       be stored. So the refusal takes the place of the last statement's completion, or ends the connection.
+//   O4. A refusal stands until the session has disowned what was dropped. Until then every confirm() gives it
+//       again, and it takes the place of any other error. No state lets a reply pass unconfirmed.
 #pragma once
 
 #include <algorithm>
@@ -115,8 +117,7 @@ class Responder final : public sql::Client {
   std::vector<sql::Type> row_types_;
   const Formats* row_formats_ = nullptr;
 
-  // From a failed confirm() to the end of the round trip. The session runs nothing meanwhile.
-  bool refused_ = false;
+  sql::Failure refusal_;  // O4.
   // These are about the replies that have not been sent.
   sql::Dependency dependency_ = sql::Dependency::none;
   std::optional<ByteRange> last_completion_;

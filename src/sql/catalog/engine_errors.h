@@ -26,6 +26,14 @@ T or_fail(Result<T> result) {
   return *std::move(result);
 }
 
+// Whether it tells of the server's or the transaction's condition, and so would not have been avoided by
+// leaving a row out.
+inline bool is_fault(const SqlError& error) {
+  const std::string_view kind = error.state.code.substr(0, 2);
+  return !error.raised_code &&
+         (kind == "08" || kind == "40" || kind == "53" || kind == "57" || kind == "58" || kind == "72");
+}
+
 // For a commit that a statement makes beside its own transaction. Whatever became of it, the client's has not
 // been committed.
 inline Status as_side_commit(const Status& status) {

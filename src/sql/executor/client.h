@@ -1,5 +1,5 @@
 // The client of a session, as a running statement sees it. Any call may suspend the task, and may
-// throw SqlError, which fails the statement. Arguments are valid only during the call.
+// throw SqlError or ClientFailure. Arguments are valid only during the call.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -17,6 +17,12 @@
 #include "sql/types/value.h"
 
 namespace spillway::sql {
+
+// Replies have been dropped, or the connection is ending, so the statement must not go on. It is no SqlError,
+// or an exception block would take an outage for a bad row, and go on to commit. Only the Session catches it.
+struct ClientFailure {
+  SqlError error;
+};
 
 struct ResultColumn {
   std::string name;

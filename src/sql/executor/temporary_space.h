@@ -66,6 +66,7 @@ class TemporaryFile {
   TemporaryFile& operator=(const TemporaryFile&) = delete;
   ~TemporaryFile();
 
+  // After one that has failed half way, all fail. Their bytes would not lie where the caller counts on.
   void append(Bytes bytes);
   // Fails with XX001 if the bytes have been damaged.
   void read(uint64_t offset, std::span<char> buffer) const;
@@ -81,6 +82,7 @@ class TemporaryFile {
   std::optional<io::ScratchFile> file_;
   uint64_t discarded_bytes_ = 0;
   uint64_t taken_bytes_ = 0;
+  Status torn_append_;
 };
 
 }  // namespace spillway::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/memory_account.h"
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
@@ -55,7 +56,8 @@ void TransactionBlock::make_implicit_block() {
 }
 
 void TransactionBlock::commit() {
-  if (sharing_ || captured_) prepare_commit();
+  CHECK(!is_refused_);  // B4.
+  if (sharing_ || captured_ || torn_call_) prepare_commit();
   // A commit that has happened must not be reported as cancelled.
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
@@ -89,6 +91,7 @@ void TransactionBlock::prepare_commit() try {
     portals_.end_all();
     sharing_->last_step();
   }
+  rethrow_torn_call();
   if (captured_) captured_->store();
 } catch (...) {
   rollback();
@@ -155,6 +158,7 @@ void TransactionBlock::fail() {
 }
 
 void TransactionBlock::abort() {
+  is_refused_ = false;
   has_lost_savepoints_ = has_had_savepoints_;
   cursors_.close_all();  // A held one may have rows that are not durable (R5).
   marks_.clear();
@@ -169,6 +173,7 @@ void TransactionBlock::savepoint(std::string_view name) {
 }
 
 void TransactionBlock::commit_subtransaction() {
+  CHECK(!torn_call_);  // B3.
   const Savepoint savepoint = marks_.back().savepoint;
   marks_.pop_back();
   or_fail(transaction_.release(savepoint));
@@ -182,6 +187,7 @@ Status TransactionBlock::roll_back_subtransaction() {
 }
 
 void TransactionBlock::add_mark(std::string_view name) {
+  rethrow_torn_call();
   marks_.push_back(
       {std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), settings_.mark(),
        cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
@@ -293,6 +299,7 @@ size_t TransactionBlock::find_mark(std::string_view name) const {
 
 Status TransactionBlock::undo_to(const Mark& mark) {
   const auto refusal = MemoryRefusal::forbidden();  // B1.
+  torn_call_.reset();
   cursors_.close_after(mark.cursors);
   catalog_.roll_back_to(mark.tables);
   settings_.rollback_to(mark.settings);
@@ -312,6 +319,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
 }
 
 void TransactionBlock::undo_all() {
+  torn_call_.reset();
   cursors_.close_uncommitted();
   catalog_.roll_back_to({});
   settings_.rollback();

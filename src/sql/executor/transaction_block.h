@@ -4,6 +4,10 @@
 //       roll back to a savepoint together.
 //   B2. An error undoes the work since the last savepoint at once, and so releases its locks,
 //       although the block stays failed until the client ends it.
+//   B3. A function that has written and then failed is rolled back, even if its error is dropped, as by a
+//   join
+//       that has read ahead of its LIMIT. The error comes again before anything is committed or released.
+//   B4. Once a confirmation has been refused, nothing is committed before abort().
 #pragma once
 
 #include <cstdint>
@@ -110,6 +114,7 @@ class TransactionBlock {
   }
   // After a statement has run, and before it answers.
   void finish_statement(Execution& execution) {
+    rethrow_torn_call();
     if (!sharing_) return;
     sharing_->checks.finish_statement(execution);
     sharing_->triggers.finish_statement(execution);
@@ -131,6 +136,15 @@ class TransactionBlock {
   void fail();
   // Fails it for good: no savepoint is left to roll back to.
   void abort();
+  void note_refusal() { is_refused_ = true; }  // B4.
+  bool is_refused() const { return is_refused_; }
+  // B3.
+  void note_torn_call(const SqlError& error) { torn_call_ = std::make_unique<SqlError>(error); }
+  void rethrow_torn_call() const {
+    if (torn_call_) [[unlikely]] {
+      throw SqlError(*torn_call_);
+    }
+  }
   // If so, the client may believe that it has got over the failure, and no COMMIT may roll back in silence.
   bool has_lost_savepoints() const { return has_lost_savepoints_; }
 
@@ -236,6 +250,7 @@ class TransactionBlock {
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
   std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a published table.
+  std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
   std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
   const Use* innermost_use_ = nullptr;
 
@@ -246,6 +261,7 @@ class TransactionBlock {
   bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.
   bool has_lost_savepoints_ = false;
   bool awaits_witnesses_ = false;
+  bool is_refused_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;
   int64_t start_time_ = 0;

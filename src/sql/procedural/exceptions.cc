@@ -39,6 +39,7 @@ Interpreter::Flow Interpreter::run_with_handlers(const Block& block) {
   Flow flow;
   try {
     flow = run(block.steps);
+    transaction.rethrow_torn_call();
   } catch (SqlError& error) {
     caught = std::make_unique<SqlError>(std::move(error));
   } catch (...) {

@@ -22,6 +22,7 @@ Value Interpreter::run() try {
        function_.returns_trigger ? "trigger procedure" : "function");
 } catch (SqlError& error) {
   add_context(error);
+  if (frame_.has_written()) frame_.session().block.note_torn_call(error);
   throw;
 }
 

@@ -119,6 +119,23 @@ TEST(Triggers, NoneCanLeaveAnOrphanBySkippingACascade) {
   });
 }
 
+TEST(Functions, AJoinThatReadsAheadOfItsLimitLeavesNoHalfOfAFailedCall) {
+  with_engine([](TestEngine& engine) {
+    TestSession session(engine);
+    session.must(
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 2000), 0; "
+        "CREATE TABLE seen (id int PRIMARY KEY, code int UNIQUE); "
+        "CREATE FUNCTION note(id int) RETURNS bool LANGUAGE plpgsql AS "
+        "'BEGIN INSERT INTO seen VALUES (id, 0); RETURN true; END'; "
+        "CREATE FUNCTION is_sound(id int) RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN note(id); "
+        "END'");
+    const std::string join = "b.n FROM t a LEFT JOIN t b ON b.id = a.n WHERE is_sound(a.id) LIMIT 1";
+    EXPECT_EQ(session("SELECT " + join), "23505");
+    session.must("DO $$ BEGIN PERFORM " + join + "; EXCEPTION WHEN unique_violation THEN NULL; END $$");
+    EXPECT_EQ(session("SELECT count(id + code) FROM seen"), "0");
+  });
+}
+
 }  // namespace
 
 }  // namespace spillway::sql

@@ -63,6 +63,7 @@ template <typename Action>
 Failure Session::guarded(Action action) {
   Failure failure;
   bool has_run_out = false;
+  CHECK(!state_->block.is_refused());  // B4 in transaction_block.h.
   has_only_prepared_ = false;
   begin_request();
   try {
@@ -76,9 +77,12 @@ Failure Session::guarded(Action action) {
     const auto refusal = MemoryRefusal::allowed();
     const io::InterruptScope interruptible(check);
     action();
+    state_->block.rethrow_torn_call();
     return nullptr;
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
+  } catch (ClientFailure& of_client) {
+    failure = std::make_unique<SqlError>(std::move(of_client.error));
   } catch (const Interrupted& interrupted) {
     failure = std::make_unique<SqlError>(to_sql_error(interrupted.reason));
   } catch (const std::bad_alloc&) {
@@ -367,6 +371,7 @@ Failure Session::confirm(Dependency of_replies) {
   Status confirmed = state_->transaction.confirm_interruptibly();
   if (confirmed.ok()) confirmed = state_->block.note_confirmed();
   state_->activity.show_wait(WaitEvent::none);
+  if (!confirmed.ok()) state_->block.note_refusal();
   if (confirmed.is(Code::cancelled) && state_->activity.is_terminated()) {
     return std::make_unique<SqlError>(termination_error());
   }

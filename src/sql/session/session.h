@@ -129,8 +129,9 @@ class Session {
     return statements_.find_prepared(text, parameter_types);
   }
 
-  // See S2. It may be called from within the Client's methods, and does not fail the transaction. Any reply
-  // that follows a commit acknowledges it, so that is confirmed whatever the replies depend on.
+  // See S2. It may be called from within the Client's methods, which must throw its failure as a
+  // ClientFailure. After a failure, nothing may run before disown_unconfirmed(). Any reply that follows a
+  // commit acknowledges it, so that is confirmed whatever the replies depend on.
   [[nodiscard]] Failure confirm(Dependency of_replies = Dependency::log);
   // How far the log must be durable for that to succeed at once. Nothing unless the session has just
   // committed, is in no transaction, and has nothing else to wait for.

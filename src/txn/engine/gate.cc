@@ -95,7 +95,7 @@ Status Gate::confirm_once(const Interrupt* interrupt) {
   if (slot_ != nullptr) [[unlikely]] {
     if (!engine_.tail().failure().ok())
       return error(Code::fenced, "this standby begins to follow the log afresh");
-    if (slot_->take_revocation())
+    if (is_automatic_ ? slot_->take_revocation() : slot_->is_revoked())  // G7.
       return error(Code::conflict,
                    "the primary lost touch with this standby, and has freed pages of the snapshot");
   }

@@ -12,6 +12,7 @@
 //       whether it came before or after that use.
 //   G6. An excused read does not count as seen, as long as all of its statement's answer is that of one
 //       durable position (journal/early-answers.md).
+//   G7. Asking again does not help what was read from a revoked snapshot. It is refused until it is disowned.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -26,8 +26,9 @@ class alignas(cache_line_bytes) SnapshotSlot {
 
   void advance(Lsn position) { position_.store(position, std::memory_order_release); }
   void unpin() { advance(max_lsn); }
-  // Whether what was read under it may be wrong (N2). It says so until it has been asked while it is
-  // unpinned.
+  // Whether what was read under it may be wrong (N2).
+  bool is_revoked() const { return is_revoked_.load(); }
+  // The same. If the slot is unpinned, it says so for the last time.
   bool take_revocation() {
     if (!is_revoked_.load()) [[likely]] {
       return false;

@@ -12,6 +12,11 @@ using namespace std::chrono_literals;
 constexpr size_t client_count = 3;
 constexpr std::string_view select_wallets = "SELECT id, writer, balance FROM wallets";
 
+// Its notice fills the buffer of replies, so a confirmation, and any outage, falls within the exception
+// block.
+constexpr std::string_view catch_all =
+    "; DO $$ BEGIN RAISE NOTICE '%', repeat('progress', 4200); EXCEPTION WHEN OTHERS THEN NULL; END $$";
+
 bool has(const std::string& replies, std::string_view part) {
   return replies.find(part) != std::string::npos;
 }
@@ -218,8 +223,8 @@ Status SqlClients::transfer(Session& session) {
   const TransactionNumber number = model_.begin(/*is_serializable=*/false);
   const uint64_t payer = random.below(2);
   const uint64_t payee = 2 + random.below(setup_.wallets - 2);
-  const std::string query =
-      fmt::format("{}; {} WHERE id IN ({}, {}) FOR UPDATE", any_begin(random), select_wallets, payer, payee);
+  const std::string query = fmt::format("{}; {} WHERE id IN ({}, {}) FOR UPDATE{}", any_begin(random),
+                                        select_wallets, payer, payee, number % 3 == 0 ? catch_all : "");
   ASSIGN_OR_RETURN(const Balances balances, read(session, number, query, 2));
   std::vector<std::string> updates;
   std::string pipeline =
@@ -232,6 +237,7 @@ Status SqlClients::transfer(Session& session) {
                                   number, amount, id));
     pipeline += call("credit", {fmt::to_string(number), fmt::to_string(amount), fmt::to_string(id)});
   }
+  if (number % 5 == 0) updates.back() += catch_all;
   pipeline += call("commit", {}) + pgwire::frame('S');
   return commit(session, number, fmt::to_string(fmt::join(updates, "; ")), number % 2 == 0 ? pipeline : "");
 }

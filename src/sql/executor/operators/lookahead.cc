@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/lookup_window.h"
 #include "sql/executor/operators/join_table.h"
 #include "sql/executor/operators/row_prefetcher.h"
@@ -170,10 +171,13 @@ class LookaheadRows final : public Rows {
     return true;
   }
 
+  // A row's error waits for its turn, which a LIMIT may prevent. A fault cannot wait: after a failed spill,
+  // the input may be half built when it is started again.
   bool next_input() {
     try {
       return input_->next();
     } catch (SqlError& error) {
+      if (is_fault(error)) throw;
       input_error_ = std::make_unique<SqlError>(std::move(error));
       return false;
     }
