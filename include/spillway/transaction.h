@@ -287,7 +287,8 @@ class Transaction {
   // transaction has locked the tree against writers, and may have dropped it.
   Result<bool> has_changed_since_snapshot(TreeId tree);
 
-  // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot.
+  // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot. One that is taken
+  // afterwards includes every commit that has held the lock in a conflicting mode.
 
   // The modes shared and write touch no shared cache line. A request for a stronger one holds newcomers up
   // only for moments while it waits. not_found if the tree is gone.

@@ -69,6 +69,7 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
     context_.gate().note_commit(*placed, begun_at);
     engine.counters().commits.add();
   }
+  if (placed.ok()) note_commit_on_locks(*placed);
   if (placed.ok() && on_placed) (*on_placed)(*placed);
   committer_.forget_dropped_trees();
   rollback();
@@ -83,6 +84,15 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
   }
   committer_.yield_to_builds();
   return placed.status();
+}
+
+// One that has written nothing passes on what it could see, since it may have waited for a writer itself.
+void Session::note_commit_on_locks(Lsn position) {
+  for (const TreeHold& hold : context_.locker().trees) {
+    if (hold.mode < TreeMode::alter) continue;
+    if (position == no_lsn) position = reader_.new_snapshot(context_.tail().durable());
+    hold.lock->note_commit(hold.mode, position);
+  }
 }
 
 void Session::publish_on_altered_trees(Lsn position) {
@@ -158,7 +168,6 @@ Status Session::lock(const ExternalLock& lock, LockMode mode, LockWait wait) {
 
 Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
-  if (mode >= LockMode::sole_writer) context_.note_lock();
   return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
@@ -222,7 +231,6 @@ Status Session::lock_tree_after_folds(TreeId tree, LockMode mode, std::span<cons
   const Interlude interlude{should_step_back, wait};
 
   RETURN_IF_ERROR(context_.enter());
-  if (mode >= LockMode::sole_writer) context_.note_lock();
   RETURN_IF_ERROR(context_.use_tree(tree, tree_mode_for(mode), LockWait::wait, &interlude).status());
   return await_folds(dropped);
 }

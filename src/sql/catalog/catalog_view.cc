@@ -102,7 +102,7 @@ bool CatalogView::has_locked_table_of(const Sequence& sequence) const {
   return table != nullptr && transaction_.has_locked_tree(table->lock_tree());
 }
 
-// Unlike a tree's lock, that of another object does not tell the transaction which commit has released it.
+// The statement's schema may be older than the object's lock.
 const Object* CatalogView::latest_version_of(ObjectId id) {
   const Object* known = schema_->holder_of(id);
   if (catalog_.version() == committed_version_ || changes_.contains(id) || on_standby_ || is_temporary(id))

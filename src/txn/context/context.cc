@@ -104,11 +104,24 @@ Tree* Context::look_up_tree(TreeId id) {
   return nullptr;
 }
 
+Status Context::acquire(TreeLock& lock, TreeMode mode, LockWait wait, const Interlude* interlude) {
+  const size_t holds = locker_->trees.size();
+  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, lock, mode, wait, interrupt_, interlude));
+  if (locker_->trees.size() == holds) return {};  // It was held already.
+  if (mode >= TreeMode::all_rows) note_lock();    // Weak holders leave no position behind.
+  Lsn commit = lock.last_conflicting_commit(mode);
+  // An ExternalLock may have been used with another database.
+  if (commit != no_lsn && lock.tree() == TreeId{} && commit > tail().durable())
+    commit = std::min(commit, tail().end());
+  gate_.depend_without_excuse_on(commit);
+  return {};
+}
+
 Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const Interlude* interlude) {
   Tree* tree = find_tree(id);
   if (tree == nullptr) return no_such_tree(id);
   const LockMark before = LockManager::mark(*locker_);
-  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, tree->lock(), mode, wait, interrupt_, interlude));
+  RETURN_IF_ERROR(acquire(tree->lock(), mode, wait, interlude));
   const Draft* draft = writes_.draft_of(*tree);
   if (draft != nullptr ? draft->kind == Draft::Kind::drop : !tree->exists()) [[unlikely]] {
     engine_.locks().release_since(*locker_, before);
@@ -127,7 +140,7 @@ Result<Tree*> Context::use_new_tree() {
 
 Status Context::use_external_lock(const std::shared_ptr<TreeLock>& lock, TreeMode mode, LockWait wait) {
   if (std::ranges::count(external_locks_, lock) == 0) external_locks_.push_back(lock);
-  return engine_.locks().lock_tree(*locker_, *lock, mode, wait, interrupt_);
+  return acquire(*lock, mode, wait, nullptr);
 }
 
 Context::FeedNumber Context::open_feed(TreeId tree) {

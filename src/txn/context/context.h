@@ -110,6 +110,8 @@ class Context {
     TreeHandle handle;
   };
 
+  // Later snapshots include every commit that has held the lock in a conflicting mode (S2 in txn/session.h).
+  Status acquire(TreeLock& lock, TreeMode mode, LockWait wait, const Interlude* interlude);
   Tree* hold_tree(TreeId id, TreeHandle handle);
   Tree* look_up_tree(TreeId id);
 

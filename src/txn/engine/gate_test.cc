@@ -450,5 +450,50 @@ TEST_F(EarlyRelease, ACallThatCannotBeConfirmedLeavesNeitherAWriteNorALock) {
   });
 }
 
+TEST_F(EarlyRelease, WhoeverGetsAConflictingLockSeesTheCommitAndNobodyElseWaits) {
+  using enum LockMode;
+  const std::map<LockMode, LockMode> weakest_conflict = {
+      {shared, exclusive}, {write, sole_writer}, {alter, alter}, {sole_writer, write}, {exclusive, shared}};
+  tell([&] {
+    const TreeId tree = commit_new_tree();
+    const ExternalLock external;
+    for (const bool is_external : {false, true}) {
+      const auto lock = [&](Client& client, LockMode mode) {
+        return is_external ? client.lock(external, mode) : client.lock_tree(tree, mode);
+      };
+      for (const auto& [held, weakest] : weakest_conflict) {
+        for (const LockMode wanted : {shared, write, alter, sole_writer, exclusive}) {
+          commit_rows({{"day", "open"}});
+          place_undurable([&](Client& holder) {
+            RETURN_IF_ERROR(lock(holder, held));
+            return holder.put(first_tree, "day", "closed");
+          });
+          Client next = client(Confirmation::deferred);
+          ASSERT_OK(lock(next.start(Isolation::snapshot), wanted));
+          EXPECT_EQ(next.value("day"), wanted >= std::min(weakest, sole_writer) ? "closed" : "open")
+              << is_external << int{raw(held)} << int{raw(wanted)};
+          database().storage().resume();
+        }
+      }
+    }
+  });
+}
+
+TEST_F(EarlyRelease, AHolderThatWroteNothingPassesOnTheCommitThatItWaitedFor) {
+  tell([&] {
+    place_undurable({{"day", "closed"}});
+    Client holder = client(Confirmation::deferred);
+    ASSERT_OK(holder.start().lock_tree(first_tree, LockMode::exclusive));
+    std::optional<std::string> answer;
+    meanwhile([&] { answer = client().start().value("day"); });
+    ASSERT_OK(holder.commit());
+    let_others_run();
+    EXPECT_EQ(answer, std::nullopt);
+    database().storage().resume();
+    join_others();
+    EXPECT_EQ(answer, "closed");
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -23,6 +23,7 @@
 //   whoever
 //        has held the tree for longer than a first closure may not come back for the next attempt, if that
 //        begins within 100 ms.
+//   TL10. A lock remembers the last commit that has held it in each strong mode, for whoever it has kept out.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +32,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/latch.h"
 #include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
@@ -50,6 +52,18 @@ class TreeLock {
   TreeId tree() const { return tree_; }
   // How often a claim has been compared with a weak request. Ask only while nobody uses the lock.
   uint64_t admission_steps() const { return admission_steps_; }
+
+  // TL10. Both are for a holder of that mode. Strong holders exclude each other, so the positions rise.
+  void note_commit(TreeMode mode, Lsn position) {
+    if (mode >= TreeMode::alter) commit_for_strong_ = position;
+    if (mode >= TreeMode::all_rows) commit_for_writers_ = position;
+    if (mode == TreeMode::exclusive) commit_for_readers_ = position;
+  }
+  Lsn last_conflicting_commit(TreeMode mode) const {
+    return mode == TreeMode::read    ? commit_for_readers_
+           : mode == TreeMode::write ? commit_for_writers_
+                                     : commit_for_strong_;
+  }
 
  private:
   friend class TreeLocks;
@@ -76,7 +90,10 @@ class TreeLock {
 
   const TreeId tree_{};
   std::atomic<TreeMode> closed_for_ = TreeMode::none;  // The strongest claim that is not open.
-  std::vector<Claim> claims_;                          // In order of arrival.
+  std::atomic<Lsn> commit_for_readers_ = no_lsn;
+  std::atomic<Lsn> commit_for_writers_ = no_lsn;
+  std::atomic<Lsn> commit_for_strong_ = no_lsn;
+  std::vector<Claim> claims_;  // In order of arrival.
   io::IntrusiveList<Waiter> waiters_;
   uint64_t admission_steps_ = 0;
 };

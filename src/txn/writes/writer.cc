@@ -509,7 +509,6 @@ Status Writer::replace_tree(TreeId tree_id, Draft::Kind kind) {
   }
   LockScope locks(context_, *this);
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::exclusive));
-  context_.note_lock();
   // A fold writes to the base.
   RETURN_IF_ERROR(context_.engine().folder().await_before_replacing(*tree, context_.interrupt()));
   RETURN_IF_ERROR(context_.gate().pass_early());
