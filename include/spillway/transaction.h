@@ -85,7 +85,8 @@ enum class ViewPurpose : uint8_t {
   // yet, since the locks would bring those to light anyway.
   locking,
   // The latest rows at any isolation level, for a constraint that the caller keeps true with locks of its
-  // own. What is read through it does not make a serializable transaction fail.
+  // own. What is read through it does not make a serializable transaction fail, unless that rolls back to an
+  // earlier savepoint.
   constraint,
 };
 

@@ -106,9 +106,12 @@ Result<Lsn> Session::place(Committer::Locks locks) {
   if (context_.reads().has_read_past_snapshot()) {
     return context_.conflict("the transaction has seen a row that is newer than its snapshot");
   }
-  // A transaction that only reads takes its place in the serial order at its snapshot.
-  if (context_.writes().empty()) return no_lsn;
-  return committer_.place(reader_.transaction_snapshot_if_taken(), locks);
+  if (!context_.writes().empty()) {
+    Result<Lsn> placed = committer_.place(reader_.transaction_snapshot_if_taken(), locks);
+    if (!placed.ok() || *placed != no_lsn) return placed;
+  }
+  RETURN_IF_ERROR(reader_.validate_at_snapshot());
+  return no_lsn;
 }
 
 void Session::rollback() {
@@ -129,6 +132,7 @@ Result<Savepoint> Session::savepoint() {
   const Savepoint name{++savepoints_made_};
   savepoints_.push_back({name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker()),
                          context_.last_feed()});
+  context_.locked_reads().note_savepoint();
   return name;
 }
 
@@ -144,7 +148,8 @@ Status Session::rollback_to(Savepoint savepoint) {
     return error(Code::invalid_argument, "a change feed that is younger than the savepoint is still open");
   }
   reader_.end_views_after(mark->step);
-  reader_.note_reads_of_copies_after(mark->step);
+  if (context_.locked_reads().roll_back(mark - savepoints_.begin() + 1, context_.reads()))
+    context_.reads().note_position(context_.tail().end());
   writer_.forget_rows();
   if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
   LockManager::carry_kept_holds_back(context_.locker(), mark->locks);
@@ -156,6 +161,7 @@ Status Session::rollback_to(Savepoint savepoint) {
 Status Session::release(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
   savepoints_.erase(mark, savepoints_.end());
+  context_.locked_reads().release(savepoints_.size());
   return {};
 }
 

@@ -1,4 +1,6 @@
 """What a transaction has learned or drawn inside a savepoint outlasts ROLLBACK TO."""
+import contextlib
+
 import psycopg
 import pytest
 
@@ -32,3 +34,29 @@ def test_a_sequence_is_not_restarted_under_a_transaction_that_has_drawn_from_it(
         other.execute("SET LOCAL lock_timeout = 100; TRUNCATE ticket RESTART IDENTITY")
     one.execute("COMMIT")
     other.execute("TRUNCATE ticket RESTART IDENTITY")
+
+
+@pytest.mark.parametrize("probe, change", [
+    ("DELETE FROM parent WHERE id = 1", "DELETE FROM child"),
+    ("DELETE FROM parent WHERE id = 2", "INSERT INTO child VALUES (9, 2)"),
+    ("INSERT INTO child VALUES (9, 2)", "DELETE FROM parent WHERE id = 2"),
+    ("INSERT INTO child VALUES (9, 3)", "INSERT INTO parent VALUES (3)"),
+    ("ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent", "DELETE FROM child"),
+    ("ALTER TABLE whole ATTACH PARTITION child FOR VALUES FROM (0) TO (5)", "DELETE FROM child"),
+    ("ALTER TABLE child ADD CHECK (id < 5)", "DELETE FROM child"),
+    ("ALTER TABLE child ALTER parent SET NOT NULL", "INSERT INTO child VALUES (9, NULL)"),
+    ("CREATE UNIQUE INDEX ON child (parent)", "DELETE FROM child")])
+def test_what_a_constraint_has_read_counts_for_serializable(connect, probe, change):
+    """One learns something from a constraint, and leaves a note. The other finds no note, and makes it untrue."""
+    one, other = connect(), connect()
+    one.execute("""DROP TABLE IF EXISTS parent, child, whole, note;
+        CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent);
+        CREATE TABLE whole (id int PRIMARY KEY, parent int) PARTITION BY RANGE (id); CREATE TABLE note (id int PRIMARY KEY);
+        INSERT INTO parent VALUES (1), (2); INSERT INTO child VALUES (7, 1), (8, 1)""")
+    one.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s")
+    with contextlib.suppress(psycopg.IntegrityError):
+        one.execute(probe)
+    one.execute("ROLLBACK TO s")
+    other.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE note; {change}; COMMIT")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        one.execute("INSERT INTO note VALUES (1); COMMIT")

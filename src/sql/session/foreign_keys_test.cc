@@ -143,6 +143,43 @@ TEST(IndexChoice, APartialOrExpressionIndexServesTheQueriesThatItCovers) {
   });
 }
 
+TEST(ForeignKeys, ASerializableCheckCountsAsAReadOnlyIfItsHoldIsRolledBack) {
+  const std::string pay = "INSERT INTO payment VALUES (1, 1); ";
+  const std::string pay_other = "INSERT INTO payment VALUES (2, 2); ";
+  std::string deep;
+  for (int id = 10; id < 30; ++id)
+    deep += fmt::format("SAVEPOINT d; INSERT INTO payment VALUES ({}, 2); ", id);
+  for (const auto& [steps, outcome] : std::initializer_list<std::pair<std::string, std::string>>{
+           {"SAVEPOINT a; " + pay + "ROLLBACK TO a", "40001"},
+           {"SAVEPOINT a; SAVEPOINT b; " + pay + "RELEASE b; ROLLBACK TO a", "40001"},
+           {"SAVEPOINT a; " + pay_other + "SAVEPOINT b; " + pay + "RELEASE b; ROLLBACK TO a", "40001"},
+           {deep + pay + "ROLLBACK TO d", "40001"},
+           {"SAVEPOINT a; " + pay + "SAVEPOINT b; " + deep + "RELEASE b; ROLLBACK TO a", "40001"},
+           {"SAVEPOINT a; " + pay, "COMMIT"},
+           {"SAVEPOINT a; " + pay + "RELEASE a; SAVEPOINT b; ROLLBACK TO b", "COMMIT"},
+           {"SAVEPOINT a; SAVEPOINT b; " + pay + "RELEASE b; SAVEPOINT c; ROLLBACK TO c", "COMMIT"},
+           {"SAVEPOINT a; " + pay + "SAVEPOINT b; " + pay_other + "ROLLBACK TO b", "COMMIT"}}) {
+    with_wallets([&](TestSession& first, TestSession& second) {
+      first.must("BEGIN ISOLATION LEVEL SERIALIZABLE; " + steps);
+      second.must("UPDATE wallet SET balance = 5 WHERE id = 1");
+      EXPECT_EQ(first("INSERT INTO wallet VALUES (3, 0); COMMIT"), outcome) << steps;
+    });
+  }
+}
+
+TEST(ForeignKeys, ASerializableReaderCannotKeepWhatACheckSawBeyondItsSnapshot) {
+  for (const auto& [wallet, outcome] : {std::pair{"1", "40001"}, {"2", "COMMIT"}}) {
+    with_wallets([&](TestSession& first, TestSession& second) {
+      first.must(
+          "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM payment WHERE wallet = 1 AND id = 9; SAVEPOINT "
+          "s");
+      second.must(fmt::format("INSERT INTO payment VALUES (1, {})", wallet));
+      EXPECT_THAT(first("DELETE FROM wallet WHERE id = 1"), AnyOf("23503", "DELETE 1"));
+      EXPECT_EQ(first("ROLLBACK TO s; COMMIT"), outcome);
+    });
+  }
+}
+
 }  // namespace
 
 }  // namespace spillway::sql

@@ -55,7 +55,9 @@ Result<ParallelScan> ParallelScan::open(const View& view, TreeId tree, const Key
     context.gate().depend_on(read_view.position());
     auto state = std::make_unique<State>(context, std::move(stack), entered->convoy(), range, most_readers);
     ASSIGN_OR_RETURN(state->useful_readers, state->parts.count(most_readers, context.deadline()));
-    if (read_view.records_reads()) state->reads = reader.read_set_for(*entered, state->stack);
+    // It may outlast a savepoint, and with that its place in the LockedReads.
+    if (read_view.records_reads() || context.locked_reads().has_savepoint())
+      state->reads = reader.read_set_for(*entered, state->stack);
     return ParallelScan(std::move(state));
   };
   return context.gate().pass(make());

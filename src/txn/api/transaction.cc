@@ -298,6 +298,7 @@ Result<ChangeFeed> Transaction::follow_tree(TreeId tree) {
   const auto refusal = MemoryRefusal::forbidden();
   RETURN_IF_ERROR(lock_tree(tree, LockMode::alter));
   txn::Context& context = session_->context();
+  session_->reader().note_locked_read_of(*context.find_tree(tree));
   return ChangeFeed(std::make_unique<txn::LogFollower>(context, *context.find_tree(tree)));
 }
 
@@ -314,6 +315,12 @@ Result<TreeId> Transaction::adopt_tree(TreeLoader loader) {
   }
   ASSIGN_OR_RETURN(const TreeId tree, session_->writer().create_tree(loader.tree_->root()));
   loader.tree_->release();
+  // What is read in it tells of the tree that it was copied from, which is one of these.
+  for (const txn::TreeHold& hold : session_->context().locker().trees) {
+    if (hold.mode < txn::TreeMode::alter || hold.lock->tree() == TreeId{}) continue;
+    if (const txn::Tree* original = session_->context().find_tree(hold.lock->tree()))
+      session_->reader().note_locked_read_of(*original);
+  }
   return tree;
 }
 

@@ -51,6 +51,7 @@ void Context::close() {
   if (external_locks_.size() > external_locks_kept_between_transactions) external_locks_.clear();
   writes_.clear();
   reads_.clear();
+  locked_reads_.release(0);
   leaf_hints_.clear();
   feeds_.clear();
   gate_.end_transaction();

@@ -10,6 +10,7 @@
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/context/leaf_hints.h"
+#include "txn/context/locked_reads.h"
 #include "txn/context/read_set.h"
 #include "txn/context/row_locker.h"
 #include "txn/context/write_set.h"
@@ -36,6 +37,7 @@ class Context {
   RowLocker& row_locker() { return row_locker_; }
   WriteSet& writes() { return writes_; }
   ReadSet& reads() { return reads_; }
+  LockedReads& locked_reads() { return locked_reads_; }
   LeafHints& leaf_hints() { return leaf_hints_; }
   // In a batch, it also asks the processor for what the next rows will need.
   PageId take_leaf_hint(RowName row);
@@ -129,6 +131,7 @@ class Context {
   WriteSet writes_;
   RowLocker row_locker_;
   ReadSet reads_;
+  LockedReads locked_reads_;
   LeafHints leaf_hints_;
   std::vector<Feed> feeds_;
   uint64_t feeds_opened_ = 0;

@@ -22,6 +22,10 @@ void ReadSet::add(RootId root, page::KeySpan keys) {
 
 void ReadSet::add_key(RootId root, Bytes key) { push({root, std::string(key), std::string(key) + '\0'}); }
 
+void ReadSet::add_all(const ReadSet& other) {
+  for (const Range& range : other.ranges_) push(range);
+}
+
 void ReadSet::push(Range range) {
   memory_bytes_ += range.memory_bytes();
   ranges_.push_back(std::move(range));
@@ -86,6 +90,7 @@ void ReadSet::clear() {
   ranges_.clear();
   if (ranges_.capacity() > ranges_kept_allocated) ranges_.shrink_to_fit();
   normal_count_ = 0;
+  latest_position_ = no_lsn;
   has_read_past_snapshot_ = false;
   memory_bytes_ = 0;
   share_.resize(0);

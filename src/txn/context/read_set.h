@@ -20,6 +20,7 @@ class ReadSet {
   // `keys` must have an upper bound.
   void add(RootId root, page::KeySpan keys);
   void add_key(RootId root, Bytes key);
+  void add_all(const ReadSet& other);
   bool empty() const { return ranges_.empty(); }
   bool covers(RootId root, Bytes key) const;
   void clear();
@@ -27,6 +28,10 @@ class ReadSet {
   // Then no moment explains all that the transaction has seen, and it cannot commit.
   void note_read_past_snapshot() { has_read_past_snapshot_ = true; }
   bool has_read_past_snapshot() const { return has_read_past_snapshot_; }
+
+  // Some of it was read not in the snapshot, but as late as this. no_lsn if none was.
+  Lsn latest_position() const { return latest_position_; }
+  void note_position(Lsn position) { latest_position_ = position; }
 
   // Call it after the last add(), and before validate().
   void prepare() { normalise(false); }
@@ -52,6 +57,7 @@ class ReadSet {
   std::vector<Range> ranges_;
   size_t normal_count_ = 0;  // How many there were when they were last sorted.
   size_t memory_bytes_ = 0;
+  Lsn latest_position_ = no_lsn;
   bool has_read_past_snapshot_ = false;
 };
 

@@ -28,6 +28,11 @@ Status outlived_view() {
   return error(Code::invalid_argument, "the view or cursor has outlived its transaction or savepoint");
 }
 
+// A large commit changes rows by changing the catalog.
+void add_catalog_entries(ReadSet& reads, TreeId tree) {
+  reads.add(catalog_root, {base_key(tree), end_of_entries(tree)});
+}
+
 }  // namespace
 
 // A copy of the last long list of keys that had to be fetched.
@@ -99,6 +104,7 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   const bool is_read_committed = context_.options().isolation == Isolation::read_committed;
   view->position_ = is_read_committed ? new_snapshot(view->pinned_) : transaction_snapshot();
   if (freshness != Freshness::by_isolation) view->position_ = tail.end();
+  if (freshness == Freshness::latest) context_.reads().note_position(view->position_);
   view->records_reads_ = freshness != Freshness::latest_unrecorded;
   CHECK(view->position_ >= view->pinned_ || snapshot_);  // D2.
   view->reader_ = this;
@@ -187,31 +193,35 @@ Result<Stack> Reader::stack_at(const Tree& tree, Lsn position, Step step) {
 
 ReadSet* Reader::read_set_for(const Tree& tree, const Stack& stack) {
   if (context_.options().isolation != Isolation::serializable || stack.base() == no_root) return nullptr;
-  // A large commit changes rows by changing the catalog.
   if (std::ranges::find(trees_read_, tree.id()) == trees_read_.end()) {
     trees_read_.push_back(tree.id());
-    context_.reads().add(catalog_root, {base_key(tree.id()), end_of_entries(tree.id())});
+    add_catalog_entries(context_.reads(), tree.id());
   }
   return &context_.reads();
 }
 
-// A loaded tree, such as a new index, is a copy of a tree that we have locked against writers. What we read
-// in it is not recorded, since that lock vouches for it. Once the lock is gone, all of the original counts as
-// read.
-void Reader::note_reads_of_copies_after(Step step) {
-  const auto is_undone_copy = [&](const Draft& draft) {
-    return draft.loaded != no_root && draft.first_step > step;
-  };
-  if (!snapshot_ || std::ranges::none_of(context_.writes().drafts(), is_undone_copy)) return;
-  for (const TreeHold& hold : context_.locker().trees) {
-    const Tree* const tree =
-        hold.mode >= TreeMode::all_rows ? context_.find_tree(hold.lock->tree()) : nullptr;
-    if (tree == nullptr) continue;
-    Stack stack(context_.forest(), nullptr, latest_step);
-    stack.add_committed({.base = tree->base()}, *snapshot_);
-    if (ReadSet* reads = read_set_for(*tree, stack))
-      reads->add(stack.base(), make_row_span({}, stored_key_, stored_end_));
-  }
+ReadSet* Reader::locked_reads_for(const Tree& tree, RootId base) {
+  if (context_.options().isolation != Isolation::serializable || base == no_root ||
+      !context_.locked_reads().has_savepoint())
+    return nullptr;
+  transaction_snapshot();  // The read would be validated from there, so it must not be taken later.
+  ReadSet& reads = context_.locked_reads().current(context_.engine().memory());
+  add_catalog_entries(reads, tree.id());
+  return &reads;
+}
+
+void Reader::note_locked_read_of(const Tree& tree) {
+  const RootId base = tree.base();
+  if (ReadSet* reads = locked_reads_for(tree, base))
+    reads->add(base, make_row_span({}, stored_key_, stored_end_));
+}
+
+Status Reader::validate_at_snapshot() {
+  ReadSet& reads = context_.reads();
+  if (reads.empty() || !snapshot_ || reads.latest_position() <= *snapshot_) return {};
+  reads.prepare();
+  const Status status = reads.validate(context_.engine().history(), *snapshot_, reads.latest_position());
+  return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
 }
 
 Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::string& value,
@@ -229,7 +239,7 @@ Result<bool> Reader::get(const ReadView& view, TreeId tree_id, Bytes key, std::s
                    stack.find(stored_key, value, context_.deadline(), leaf, past, uncached_rows()));
   context_.leaf_hints().note_read(name, found.leaf);
   depend_on_row(*tree, stored_key, found, value, used);
-  if (ReadSet* reads = found.is_own || !view.records_reads() ? nullptr : read_set_for(*tree, stack)) {
+  if (ReadSet* reads = found.is_own ? nullptr : read_set_for(view, *tree, stack)) {
     reads->add_key(stack.base(), stored_key);
   }
   if (found.exists)

@@ -3,6 +3,8 @@
 //       the session already depends on something later. Then it is the very end.
 //   D2. Every live view is covered by the session's SnapshotSlot, or by that of the snapshot that it has
 //   imported.
+//   D3. Each read of a serializable transaction is in its ReadSet, or is kept true by a lock. If a savepoint
+//   could release that lock, it is in the LockedReads.
 #pragma once
 
 #include <memory>
@@ -65,8 +67,11 @@ class Reader {
   Context& context() { return context_; }
   PastRows& past_rows() { return caches().past_rows; }
   pool::UncachedRows* uncached_rows() { return uncached_rows_.get(); }  // Null if there are none.
-  // Call it before the writes after `step` are undone, and their locks released.
-  void note_reads_of_copies_after(Step step);
+  // D3, for a tree that is checked or copied, as for a new index.
+  void note_locked_read_of(const Tree& tree);
+  // For a commit that writes nothing. It takes its place in the serial order at its snapshot, so what it has
+  // read later must have been the same then.
+  Status validate_at_snapshot();
   ChangedKeys& changed_keys() { return caches().changed_keys; }
   void preload() const {
     preload_object(*slot_);
@@ -127,6 +132,10 @@ class Reader {
   Result<Stack> stack_at(const Tree& tree, Lsn position, Step step);
   // Null unless reads of this stack must be validated at commit.
   ReadSet* read_set_for(const Tree& tree, const Stack& stack);
+  // Where a read through the view belongs, if anywhere (D3). Use it at once.
+  ReadSet* read_set_for(const ReadView& view, const Tree& tree, const Stack& stack) {
+    return view.records_reads() ? read_set_for(tree, stack) : locked_reads_for(tree, stack.base());
+  }
 
   void list_steps_of_views(std::vector<Step>& steps) const;
   void end_views_after(Step step);
@@ -149,6 +158,7 @@ class Reader {
 
   Caches& caches();
   void update_pin();
+  ReadSet* locked_reads_for(const Tree& tree, RootId base);
   // durable_reads.cc, as is get_durable().
   Result<bool> find_committed(const Tree& tree, Bytes stored_key, Lsn position, std::string& stored_value,
                               bool unpacks);

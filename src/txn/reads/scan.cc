@@ -31,7 +31,7 @@ Status Scan::advance() {
   const Result<StackScan::Batch> batch = rows_.next(stack, reader.past_rows(), context.deadline());
   context.gate().depend_on_rows_of(tree_, rows_.depends_on());
   RETURN_IF_ERROR(batch.status());
-  if (ReadSet* reads = batch->passed && view_->records_reads() ? reader.read_set_for(*tree, stack) : nullptr)
+  if (ReadSet* reads = batch->passed ? reader.read_set_for(*view_, *tree, stack) : nullptr)
     reads->add(stack.base(), *batch->passed);
   batch_ = batch->rows;
   return {};
