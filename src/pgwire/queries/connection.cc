@@ -126,6 +126,7 @@ Status Connection::receive() {
                                 : patience.count() == 0 ? io::no_deadline
                                                         : io::after(patience);
   RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
+  session_.begin_request();
   // An open transaction never queues, since it may have locks for which those inside are waiting.
   if (begins_transaction) pass_.emplace(turnstile_);
   if (pass_) pass_->set_waits_for_client(false);

@@ -1,6 +1,7 @@
 // R11: whatever a statement waits for, it can be ended, and it hears of an outage within seconds.
 #include <gmock/gmock.h>
 
+#include "pgwire/queries/turnstile.h"
 #include "pgwire/testing/test_server.h"
 
 namespace spillway::pgwire {
@@ -106,6 +107,24 @@ TEST(Waits, ClientsThatQueueForASequenceAllHearSoonThatTheLogStandsStill) {
     EXPECT_LT(io::now() - start, 10s);
     server.database.storage().resume();
   });
+}
+
+TEST(Waits, ACancelRequestCountsForAStatementThatIsStillAtTheTurnstile) {
+  const auto story = [](TestServer& server) {
+    TestClient holder = server.log_in();
+    TestClient late = server.log_in();
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(1)");
+    std::vector<TestClient> crowd;
+    while (crowd.size() < Turnstile::places) crowd.push_back(server.log_in());
+    for (TestClient& each : crowd) each.send(query_message("SELECT pg_advisory_xact_lock(1)"));
+    ASSERT_OK(io::sleep_for(10ms));
+    late.send(query_message("INSERT INTO t VALUES (1)"));
+    ASSERT_EQ(late.replies(10ms), "silence");
+    cancel(server, late);
+    EXPECT_EQ(late.replies(), "E(ERROR 57014) Z(I)");
+    EXPECT_EQ(late.query("SELECT id FROM t"), "T C(SELECT 0) Z(I)");
+  };
+  with_server({}, story, /*workers=*/1);
 }
 
 }  // namespace

@@ -140,6 +140,8 @@ class Session {
   // Ends the request that is under way: a query, or the messages up to a sync(). Between requests it does
   // nothing.
   void cancel();
+  // From here on a cancel request counts, even if the request has yet to wait for its turn.
+  void begin_request();
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.
@@ -165,7 +167,6 @@ class Session {
   void close_cursor(std::string_view name);
 
  private:
-  void begin_request();
   template <typename Action>
   Failure guarded(Action action);
   // For Bind and Execute, either of which may wait.
