@@ -304,6 +304,8 @@ class Transaction {
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait = LockWait::wait);
+  // Gives up a hold in mode `shared` before the transaction ends.
+  void unlock_shared(const ExternalLock& lock);
   // In whichever mode.
   bool has_locked_tree(TreeId tree) const;
   // If it has, the lock will outlast rollback_to(), in mode `shared`.

@@ -45,6 +45,7 @@ class Session {
   Status release(Savepoint savepoint);
 
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait);
+  void unlock_shared(const ExternalLock& lock) { TreeLocks::release_read(context_.locker(), *lock.lock_); }
   Status lock_tree(TreeId tree, LockMode mode, LockWait wait);
   Status lock_tree_before_dropping(TreeId tree, LockMode mode, std::span<const TreeId> dropped,
                                    std::span<const ExternalLock> with);

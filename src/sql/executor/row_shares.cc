@@ -58,7 +58,7 @@ RowShares::Holder RowShares::find_conflict(const io::IntrusiveList<Hold>& holds,
     if (hold->table != wanted.table || hold->owner == this) continue;
     if (hold->row != wanted.row && !hold->covers_shard && !wanted.covers_shard) continue;
     if (hold->mode == RowLockMode::key_share && wanted.mode == RowLockMode::no_key_update) continue;  // RS1.
-    if (std::ranges::count(ended_, hold->owner->presence_) == 0) return hold->owner->presence_;
+    if (Holder holder = hold->owner->presence(); std::ranges::count(ended_, holder) == 0) return holder;
   }
   return nullptr;
 }
@@ -71,6 +71,27 @@ void RowShares::await(Holder holder) {
   or_fail(transaction_.release(before));
   std::erase_if(ended_, [](const Holder& ended) { return ended.use_count() == 1; });
   ended_.push_back(std::move(holder));
+}
+
+RowShares::Holder RowShares::presence() const {
+  const std::lock_guard latched(presence_latch_);
+  return presence_;
+}
+
+void RowShares::roll_back_to(size_t count) {
+  has_dropped_holds_ |= holds_.size() > count;
+  keep_first(count);
+  if (presence_.use_count() <= 1) has_dropped_holds_ = false;
+  if (!has_dropped_holds_) return;
+  Holder other = std::make_shared<const ExternalLock>();
+  // That fails in a statement that was cancelled. The client's ROLLBACK TO then comes here again.
+  if (!transaction_.lock(*other, LockMode::shared).ok()) return;
+  {
+    const std::lock_guard latched(presence_latch_);
+    presence_.swap(other);
+  }
+  transaction_.unlock_shared(*other);  // Last, or a waiter would take our other holds to have ended.
+  has_dropped_holds_ = false;
 }
 
 void RowShares::keep_first(size_t count) {
@@ -87,7 +108,7 @@ void RowShares::keep_first(size_t count) {
 void RowShares::end() {
   keep_first(0);
   ended_.clear();
-  is_present_ = false;
+  is_present_ = has_dropped_holds_ = false;
   // Whoever is still about to wait for this transaction must not wait for the next.
   if (presence_.use_count() > 1) presence_.reset();
 }

@@ -6,7 +6,8 @@
 //   so
 //        whoever may remove a parent's key leaves a hold for children to find.
 //   RS3. A waiter waits for a lock in the engine that the holder has until it ends. So the engine sees
-//        deadlocks and timeouts, and reports the wait.
+//        deadlocks and timeouts, and reports the wait. A holder that rolls back to a savepoint changes to a
+//        new lock, so that its waiters look again.
 //   RS4. A transaction names at most max_named_rows. Each further hold covers all the rows of its table in
 //   one shard.
 #pragma once
@@ -75,13 +76,15 @@ class RowShares {
 
   // For savepoints.
   size_t size() const { return holds_.size(); }
-  void keep_first(size_t count);
+  void roll_back_to(size_t count);
   // After the engine's transaction has ended.
   void end();
 
  private:
   using Hold = RowShareTable::Hold;
 
+  void keep_first(size_t count);
+  Holder presence() const;
   uint64_t identity_of(const Hold& hold) const;
   Holder find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const;
 
@@ -89,9 +92,11 @@ class RowShares {
   Transaction& transaction_;
   std::deque<Hold> holds_;
   HashSet<uint64_t> held_;
-  Holder presence_;  // RS3. Others copy it only while they have the latch of one of our holds.
+  Holder presence_;               // RS3. Others copy it only while they have the latch of one of our holds.
+  mutable Latch presence_latch_;  // For changing it while there are holds.
   bool is_present_ = false;
-  std::vector<Holder> ended_;  // Their holds may outlast their locks for a moment.
+  bool has_dropped_holds_ = false;  // For which somebody may still be waiting.
+  std::vector<Holder> ended_;       // Their holds may outlast their locks for a moment.
 };
 
 }  // namespace spillway::sql

@@ -309,7 +309,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
   if (sharing_) {
     sharing_->checks.roll_back_to(mark.foreign_keys);
     sharing_->triggers.roll_back_to(mark.triggers);
-    sharing_->shares.keep_first(mark.row_shares);
+    sharing_->shares.roll_back_to(mark.row_shares);
     sharing_->audited.keep_first(mark.audited_changes);
     if (sharing_->notifier) sharing_->notifier->keep_first(mark.channel_requests);
   }

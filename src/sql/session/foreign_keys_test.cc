@@ -180,6 +180,25 @@ TEST(ForeignKeys, ASerializableReaderCannotKeepWhatACheckSawBeyondItsSnapshot) {
   }
 }
 
+TEST(ForeignKeys, RollingBackToASavepointFreesThoseWhoWaitForItsHoldsAndNoOthers) {
+  for (const auto& [hold, wait, answer] :
+       {std::tuple{"SELECT FROM wallet WHERE id = 1 FOR SHARE", "UPDATE wallet SET balance = 1 WHERE id = 1",
+                   "UPDATE 1"},
+        {"INSERT INTO payment VALUES (1, 1)", "DELETE FROM wallet WHERE id = 1", "DELETE 1"},
+        {"DELETE FROM wallet WHERE id = 1", "INSERT INTO payment VALUES (1, 1)", "INSERT 0 1"}}) {
+    with_wallets([&](TestSession& first, TestSession& second) {
+      first.must(fmt::format("BEGIN; SAVEPOINT a; {}; SAVEPOINT b; INSERT INTO payment VALUES (2, 2)", hold));
+      second.must("SET lock_timeout = '10s'");
+      second.start_blocked(wait);
+      first.must("ROLLBACK TO b");
+      EXPECT_EQ(second.finish(), "55P03");
+      second.start_blocked(wait);
+      first.must("ROLLBACK TO a");
+      EXPECT_EQ(second.finish(), answer);
+    });
+  }
+}
+
 }  // namespace
 
 }  // namespace spillway::sql

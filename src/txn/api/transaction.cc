@@ -369,6 +369,8 @@ Status Transaction::lock(const ExternalLock& lock, LockMode mode, LockWait wait)
   return answer_about_lock(*session_, [&] { return session_->lock(lock, mode, wait); });
 }
 
+void Transaction::unlock_shared(const ExternalLock& lock) { session_->unlock_shared(lock); }
+
 Status Transaction::lock_advisory(const AdvisoryLock& lock, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Context& context = session_->context();

@@ -412,6 +412,14 @@ void TreeLocks::release(Locker& locker, size_t kept) {
   }
 }
 
+void TreeLocks::release_read(Locker& locker, const TreeLock& lock) {
+  const std::lock_guard guard(locker.latch);
+  for (TreeHold& hold : locker.trees) {
+    if (hold.lock == &lock && hold.mode == TreeMode::read)
+      hold = {hold.lock, TreeMode::none, ++locker.tree_holds_taken};
+  }
+}
+
 // Some may have left. Whoever is in the graph of waits took its locks before the census, so no cycle is
 // missed. A search takes at most one census, however many trees it comes to and however long that takes.
 const std::vector<Locker*>& TreeLocks::recent_holders(const TreeLock& lock, const Claim& claim,

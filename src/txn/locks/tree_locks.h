@@ -119,6 +119,8 @@ class TreeLocks {
                  const Interlude* interlude = nullptr);
   // Releases all but the first `kept` of the locker's trees.
   void release(Locker& locker, size_t kept);
+  // Out of order. An empty hold keeps its place, since savepoints count the holds.
+  static void release_read(Locker& locker, const TreeLock& lock);
 
  private:
   using Claim = TreeLock::Claim;
