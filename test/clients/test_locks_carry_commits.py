@@ -2,6 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
 from harness import eventually
 
 SCHEMA = """DROP TABLE IF EXISTS day, entry CASCADE;

@@ -405,9 +405,9 @@ TEST(Confirmation, NoHandlerOrLimitSwallowsARefusal) {
         "PERFORM b.n FROM t a LEFT JOIN t b ON b.id = a.n WHERE tell(a.id) LIMIT 1"}) {
     with_table([&](TestServer& server, TestClient& client) {
       ASSERT_EQ(
-          client.query("INSERT INTO t SELECT generate_series(2, 2000), 0; "
-                       "CREATE FUNCTION tell(id int) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN "
-                       "IF id > 1 THEN RAISE NOTICE '%', repeat('x', 40000); END IF; RETURN true; END $$"),
+          client.query("INSERT INTO t SELECT generate_series(2, 2000), 0; CREATE FUNCTION tell(id int) "
+                       "RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN IF id > 1 THEN FOR i IN 1..10 LOOP "
+                       "RAISE NOTICE '%', repeat('x', 4000); END LOOP; END IF; RETURN true; END $$"),
           "C(INSERT 0 1999) C(CREATE FUNCTION) Z(I)");
       const std::string job = fmt::format("DO $$ BEGIN {}; UPDATE t SET n = 1 WHERE id = 1; END $$", step);
       EXPECT_EQ(refused(server, client, query_message(job)), "E(ERROR 53000) Z(I)") << step;
@@ -420,8 +420,8 @@ TEST(Confirmation, NoHandlerOrLimitSwallowsARefusal) {
 TEST(Confirmation, AHandlerDoesNotGoOnAfterACommitOfUnknownFate) {
   with_table([](TestServer& server, TestClient& client) {
     const std::string job =
-        "DO $$ BEGIN UPDATE t SET n = 1; COMMIT; BEGIN RAISE NOTICE '%', repeat('x', 40000); "
-        "EXCEPTION WHEN OTHERS THEN NULL; END; UPDATE t SET n = 2; COMMIT; END $$";
+        "DO $$ BEGIN UPDATE t SET n = 1; COMMIT; BEGIN FOR i IN 1..10 LOOP RAISE NOTICE '%', repeat('x', "
+        "4000); END LOOP; EXCEPTION WHEN OTHERS THEN NULL; END; UPDATE t SET n = 2; COMMIT; END $$";
     EXPECT_EQ(refused(server, client, query_message(job)), "E(FATAL 08007) closed");
     EXPECT_EQ(server.log_in().query("SELECT n FROM t"), "T D(1) C(SELECT 1) Z(I)");
   });

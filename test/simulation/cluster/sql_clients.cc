@@ -12,10 +12,11 @@ using namespace std::chrono_literals;
 constexpr size_t client_count = 3;
 constexpr std::string_view select_wallets = "SELECT id, writer, balance FROM wallets";
 
-// Its notice fills the buffer of replies, so a confirmation, and any outage, falls within the exception
+// Its notices fill the buffer of replies, so a confirmation, and any outage, falls within the exception
 // block.
 constexpr std::string_view catch_all =
-    "; DO $$ BEGIN RAISE NOTICE '%', repeat('progress', 4200); EXCEPTION WHEN OTHERS THEN NULL; END $$";
+    "; DO $$ BEGIN FOR i IN 1..9 LOOP RAISE NOTICE '%', repeat('progress', 500); END LOOP; EXCEPTION WHEN "
+    "OTHERS THEN NULL; END $$";
 
 bool has(const std::string& replies, std::string_view part) {
   return replies.find(part) != std::string::npos;
