@@ -69,6 +69,7 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
     context_.gate().note_commit(*placed, begun_at);
     engine.counters().commits.add();
   }
+  if (placed.ok()) note_commit_on_locks(*placed);
   if (placed.ok() && on_placed) (*on_placed)(*placed);
   committer_.forget_dropped_trees();
   rollback();
@@ -85,6 +86,15 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
   return placed.status();
 }
 
+// One that has written nothing passes on what it could see, since it may have waited for a writer itself.
+void Session::note_commit_on_locks(Lsn position) {
+  for (const TreeHold& hold : context_.locker().trees) {
+    if (hold.mode < TreeMode::alter) continue;
+    if (position == no_lsn) position = reader_.new_snapshot(context_.tail().durable());
+    hold.lock->note_commit(hold.mode, position);
+  }
+}
+
 void Session::publish_on_altered_trees(Lsn position) {
   for (const TreeHold& hold : context_.locker().trees) {
     Tree* const tree = hold.mode >= TreeMode::alter ? context_.find_tree(hold.lock->tree()) : nullptr;
@@ -96,9 +106,12 @@ Result<Lsn> Session::place(Committer::Locks locks) {
   if (context_.reads().has_read_past_snapshot()) {
     return context_.conflict("the transaction has seen a row that is newer than its snapshot");
   }
-  // A transaction that only reads takes its place in the serial order at its snapshot.
-  if (context_.writes().empty()) return no_lsn;
-  return committer_.place(reader_.transaction_snapshot_if_taken(), locks);
+  if (!context_.writes().empty()) {
+    Result<Lsn> placed = committer_.place(reader_.transaction_snapshot_if_taken(), locks);
+    if (!placed.ok() || *placed != no_lsn) return placed;
+  }
+  RETURN_IF_ERROR(reader_.validate_at_snapshot());
+  return no_lsn;
 }
 
 void Session::rollback() {
@@ -119,6 +132,7 @@ Result<Savepoint> Session::savepoint() {
   const Savepoint name{++savepoints_made_};
   savepoints_.push_back({name, context_.writes().prepare_for_rollback(), LockManager::mark(context_.locker()),
                          context_.last_feed()});
+  context_.locked_reads().note_savepoint();
   return name;
 }
 
@@ -134,7 +148,8 @@ Status Session::rollback_to(Savepoint savepoint) {
     return error(Code::invalid_argument, "a change feed that is younger than the savepoint is still open");
   }
   reader_.end_views_after(mark->step);
-  reader_.note_reads_of_copies_after(mark->step);
+  if (context_.locked_reads().roll_back(mark - savepoints_.begin() + 1, context_.reads()))
+    context_.reads().note_position(context_.tail().end());
   writer_.forget_rows();
   if (context_.writes().roll_back_to(mark->step)) context_.row_locker().release_dropped_layers();
   LockManager::carry_kept_holds_back(context_.locker(), mark->locks);
@@ -146,6 +161,7 @@ Status Session::rollback_to(Savepoint savepoint) {
 Status Session::release(Savepoint savepoint) {
   ASSIGN_OR_RETURN(const auto mark, find(savepoint));
   savepoints_.erase(mark, savepoints_.end());
+  context_.locked_reads().release(savepoints_.size());
   return {};
 }
 
@@ -158,7 +174,6 @@ Status Session::lock(const ExternalLock& lock, LockMode mode, LockWait wait) {
 
 Status Session::lock_tree(TreeId tree, LockMode mode, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
-  if (mode >= LockMode::sole_writer) context_.note_lock();
   return context_.use_tree(tree, tree_mode_for(mode), wait).status();
 }
 
@@ -222,7 +237,6 @@ Status Session::lock_tree_after_folds(TreeId tree, LockMode mode, std::span<cons
   const Interlude interlude{should_step_back, wait};
 
   RETURN_IF_ERROR(context_.enter());
-  if (mode >= LockMode::sole_writer) context_.note_lock();
   RETURN_IF_ERROR(context_.use_tree(tree, tree_mode_for(mode), LockWait::wait, &interlude).status());
   return await_folds(dropped);
 }

@@ -129,8 +129,9 @@ class Session {
     return statements_.find_prepared(text, parameter_types);
   }
 
-  // See S2. It may be called from within the Client's methods, and does not fail the transaction. Any reply
-  // that follows a commit acknowledges it, so that is confirmed whatever the replies depend on.
+  // See S2. It may be called from within the Client's methods, which must throw its failure as a
+  // ClientFailure. After a failure, nothing may run before disown_unconfirmed(). Any reply that follows a
+  // commit acknowledges it, so that is confirmed whatever the replies depend on.
   [[nodiscard]] Failure confirm(Dependency of_replies = Dependency::log);
   // How far the log must be durable for that to succeed at once. Nothing unless the session has just
   // committed, is in no transaction, and has nothing else to wait for.
@@ -139,6 +140,8 @@ class Session {
   // Ends the request that is under way: a query, or the messages up to a sync(). Between requests it does
   // nothing.
   void cancel();
+  // From here on a cancel request counts, even if the request has yet to wait for its turn.
+  void begin_request();
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.
@@ -164,7 +167,6 @@ class Session {
   void close_cursor(std::string_view name);
 
  private:
-  void begin_request();
   template <typename Action>
   Failure guarded(Action action);
   // For Bind and Execute, either of which may wait.
