@@ -10,6 +10,7 @@
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/statements.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/executor/sequences.h"
 #include "sql/planner/triggers.h"
 
@@ -45,6 +46,18 @@ ObjectId droppable_id(const Object& holder, std::string_view name) {
   if (!index.is_constraint()) return index.id;
   fail(sqlstate::dependent_objects_still_exist,
        "cannot drop index {0} because constraint {0} on table {1} requires it", name, holder.name);
+}
+
+void begin_truncation(const TableTriggers& triggers, std::span<const std::shared_ptr<const Table>> named,
+                      Execution& execution) {
+  const auto needs_confining = [&](const std::shared_ptr<const Table>& parent) {
+    return OwnerScope::for_cascade(execution.session(), parent.get(), triggers.table()) ==
+           OwnerScope::Confined::yes;
+  };
+  std::optional<OwnerScope> as_owner;
+  if (std::ranges::all_of(named, needs_confining))
+    as_owner.emplace(execution, triggers.table(), OwnerScope::Confined::yes);
+  triggers.begin_statement(execution, TriggerEvent::truncate);
 }
 
 // With all that refer to them, if the statement allows that.
@@ -159,7 +172,8 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
   {
     // No trigger may change the definitions that we have read.
     const TransactionBlock::Use use(session.block, &scratch.plan);
-    for (const auto& each : triggers) each->begin_statement(execution, TriggerEvent::truncate);
+    for (const auto& each : triggers)
+      begin_truncation(*each, std::span(tables).first(statement.tables.size()), execution);
   }
   for (const std::shared_ptr<const Table>& table : tables) {
     require_no_open_query(session, *table);

@@ -7,39 +7,29 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/executor/function_runner.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
 namespace {
 
-// It runs with its owner's rights. That would not confine a function, which can leave a deferred trigger or a
-// temporary table behind.
+// An INSERT into a materialized view takes its rows from the definition, as that was bound.
 uint64_t fill_materialized_view(const Table& view, Execution& execution) {
   SessionState& session = execution.session();
-  const std::string owner = session.rights.owner_of(view);
-  std::optional<Settings::ActingAs> as_owner;
-  if (owner != session.settings.current_user()) {
-    reject(calls_stored_functions(*view.definition, session),
-           "refreshing another role's materialized view that calls a user's function");
-    as_owner.emplace(session.settings, owner);
-  }
+  const OwnerScope as_owner(execution, view, OwnerScope::Confined::yes);
   StoredFunction filler;
   filler.name = view.name;
   filler.result.type = TypeId::int8;
   filler.body = fmt::format(R"(DECLARE n pg_catalog.int8; view pg_catalog.regclass = {}::pg_catalog.oid; BEGIN
       EXECUTE 'DELETE FROM ' || view;
-      EXECUTE 'INSERT INTO ' || view || pg_catalog.pg_get_viewdef(view);
+      EXECUTE 'INSERT INTO ' || view || ' DEFAULT VALUES';
       GET DIAGNOSTICS n = ROW_COUNT; RETURN n; END)",
                             static_cast<uint32_t>(view.id));
   const absl::Cleanup end = [&, outer = std::exchange(session.refreshed_view, view.id)] {
     session.refreshed_view = outer;
   };
   Arena arena;
-  const Settings::Mark settings = session.settings.mark();
-  const uint64_t rows = session.functions().call({filler, {}, &execution}, arena).integer();
-  session.settings.rollback_to(
-      settings);  // Or its owner could choose the search path of whoever refreshes it.
-  return rows;
+  return session.functions().call({filler, {}, &execution}, arena).integer();
 }
 
 class CreateMaterializedView final : public Command {
@@ -64,6 +54,8 @@ class CreateMaterializedView final : public Command {
           draft.create();
         }));
     Table table = *session.catalog.schema()->table(definition->id);
+    // Its query runs as its owner, who must therefore be its author.
+    session.rights.set_first_owner(table, std::string(session.rights.authority().name));
     table.definition = std::move(definition);
     table.is_populated = statement_.with_data;
     record_dependencies(table);

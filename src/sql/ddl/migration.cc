@@ -8,6 +8,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/online/online_build.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
@@ -76,6 +77,9 @@ class Migration {
     RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
     if (conversion.has_work()) {
       BuildRegistry::Progress progress(execution_.session().catalog.catalog().builds(), subject());
+      // No user's function runs here, but a check may call setval or set_config.
+      std::optional<OwnerScope> as_owner;
+      if (conversion.has_volatile_check()) as_owner.emplace(execution_, old(), OwnerScope::Confined::yes);
       execution_.session().search_path();  // Now, so that the helpers only read it.
       execution_.set_has_helpers(true);
       const absl::Cleanup alone = [this] { execution_.set_has_helpers(false); };

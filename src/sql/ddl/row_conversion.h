@@ -31,6 +31,7 @@ class RowConversion final : public Derivation {
 
   // False if there is nothing to build and nothing to check.
   bool has_work() const { return !targets_.empty() || !required_columns_.empty() || !checks_.empty(); }
+  bool has_volatile_check() const { return has_volatile_check_; }
 
   std::span<const Target> targets() const override { return targets_; }
   bool wants_key_order() const override { return drawn_.has_value(); }

@@ -43,7 +43,6 @@ size_t view_column(const StoredView& view, std::string_view name);
 // For a materialized view. `place` makes its table, once the columns are known, and gives the view that id.
 StoredView define_view(const ast::CreateViewStmt& statement, Execution& execution,
                        absl::FunctionRef<void(StoredView&, const Plan&)> place);
-bool calls_stored_functions(const StoredView& view, const SessionState& session);
 
 std::unique_ptr<Command> plan_create_materialized_view(const ast::CreateMaterializedViewStmt& statement,
                                                        Planner& planner);

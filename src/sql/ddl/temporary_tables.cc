@@ -38,6 +38,7 @@ bool creates_temporary(SessionState& session, std::string_view qualifier) {
 }
 
 void prepare_temporary_namespace(SessionState& session) {
+  session.rights.require_unconfined("create a temporary object");
   Namespace space;
   space.id = temporary_namespace_id;
   space.parent = lock_own_database(session);

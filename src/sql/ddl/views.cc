@@ -205,13 +205,6 @@ void place_view(const ast::CreateViewStmt& statement, SessionState& session, Sto
 
 }  // namespace
 
-bool calls_stored_functions(const StoredView& view, const SessionState& session) {
-  Analysis analysis(session);
-  const ViewScope scope(analysis.planner, view);
-  plan_query(scope.query(), analysis.planner);
-  return analysis.plan.calls_functions;
-}
-
 StoredView define_view(const ast::CreateViewStmt& statement, Execution& execution,
                        absl::FunctionRef<void(StoredView&, const Plan&)> place) {
   SessionState& session = execution.session();

@@ -66,9 +66,14 @@ void SessionRights::require_right_to_attach_code(const Object* old, const Object
   throw error;
 }
 
-bool SessionRights::runs_as_owner(const StoredFunction& function) {
+bool SessionRights::runs_as_owner(const StoredFunction& function, const Execution* statement) {
   constexpr size_t most_remembered = 32;
   if (function.is_security_definer) return true;
+  if (may_be_planted(function, statement)) {
+    // Otherwise it would be the scope's owner who gained rights.
+    if (!authority().may_become(owner_of(function))) fail_permission_denied(function);
+    return true;
+  }
   // Any other caller would gain rights by it. One that creates roles can make itself the owner's member
   // anyway.
   if (!authority().is_superuser && !authority().creates_roles) return false;

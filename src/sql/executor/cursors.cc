@@ -13,8 +13,13 @@ constexpr size_t max_cursors = 1000;
 
 }  // namespace
 
+std::vector<Cursors::Open>::const_iterator Cursors::named(std::string_view name) const {
+  return std::ranges::find_if(
+      open_, [&](const Open& cursor) { return cursor.mark > hidden_ && cursor.name == name; });
+}
+
 Run* Cursors::find(std::string_view name) const {
-  const auto found = std::ranges::find(open_, name, &Open::name);
+  const auto found = named(name);
   return found == open_.end() ? nullptr : found->run.get();
 }
 
@@ -37,12 +42,12 @@ void Cursors::add(std::string_view name, std::shared_ptr<HeldCursor> held, Resul
 }
 
 HeldCursor* Cursors::find_held(std::string_view name) const {
-  const auto found = std::ranges::find(open_, name, &Open::name);
+  const auto found = named(name);
   return found == open_.end() ? nullptr : found->held.get();
 }
 
 const ResultColumns* Cursors::columns_of(std::string_view name) const {
-  const auto found = std::ranges::find(open_, name, &Open::name);
+  const auto found = named(name);
   return found == open_.end() ? nullptr : found->held ? &found->held_columns : &found->run->columns();
 }
 
@@ -55,8 +60,9 @@ Completion Cursors::while_fetching(std::string_view name, absl::FunctionRef<Comp
 void Cursors::close(std::string_view name) {
   if (std::ranges::count(fetching_, name) > 0)
     fail(SqlState{"24000"}, R"(cannot drop active portal "{}")", name);
-  if (std::erase_if(open_, [&](const Open& cursor) { return cursor.name == name; }) == 0)
-    fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", name);
+  const auto found = named(name);
+  if (found == open_.end()) fail(sqlstate::invalid_cursor_name, R"(cursor "{}" does not exist)", name);
+  open_.erase(found);
 }
 
 void Cursors::close_after(Mark mark) {

@@ -41,6 +41,9 @@ class Cursors {
   void close_uncommitted() { close_after(committed_); }
   Mark mark() const { return Mark{declared_}; }
   void close_after(Mark mark);
+  // No name finds those that were declared before this mark.
+  Mark hidden() const { return hidden_; }
+  void hide_up_to(Mark mark) { hidden_ = mark; }
 
   bool any_reads(TreeId table) const;
 
@@ -53,10 +56,13 @@ class Cursors {
     ResultColumns held_columns = {};
   };
 
+  std::vector<Open>::const_iterator named(std::string_view name) const;
+
   std::vector<Open> open_;
   std::vector<std::string_view> fetching_;
   uint64_t declared_ = 0;
   Mark committed_{};
+  Mark hidden_{};
 };
 
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/arrays.h"
@@ -40,7 +41,7 @@ std::vector<Value> ForeignKeyChecks::Item::new_values() const {
 }
 
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
-  Item item{&reference, Item::Kind::child, {}, std::string(key)};
+  Item item{.reference = &reference, .kind = Item::Kind::child, .row = std::string(key)};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
   // Those of the first row are about to be read, or were known to the plan.
   if (!waiting_.empty() && waiting_.front().row != key)
@@ -88,6 +89,8 @@ void ForeignKeyChecks::work_off(Execution& execution) {
     Item item = std::move(waiting_[next]);
     if (item.rule() != ReferentialRule::no_action && item.rule() != ReferentialRule::restrict) {
       act(item, execution);
+      // The default may be the very key that has gone, and a trigger may have kept a child as it was.
+      if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
     } else if (!is_deferred(item)) {
       require(item);
     } else if (!passes(item)) {
@@ -106,6 +109,10 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
   const ReferentialAction& action =
       item.kind == Item::Kind::deleted_parent ? *reference.on_delete : *reference.on_update;
   const std::vector<Value> new_values = item.new_values();
+  const OwnerScope::Confined confined = OwnerScope::for_cascade(
+      execution.session(), item.follows_confined_action ? nullptr : &reference.parent, reference.child);
+  const OwnerScope as_owner(execution, reference.child, confined);
+  const size_t earlier_items = waiting_.size();
   action.begin(execution);
   // A child that was gone when we had its lock may only have got another primary key.
   for (bool has_missed = true; std::exchange(has_missed, false);) {
@@ -115,8 +122,8 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
       return true;
     });
   }
-  // The default may be the very key that has gone, and a trigger may have kept a child as it was.
-  if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
+  for (Item& added : std::span(waiting_).subspan(earlier_items))
+    added.follows_confined_action = confined == OwnerScope::Confined::yes;
 }
 
 bool ForeignKeyChecks::is_deferred(const Item& item) const {
@@ -134,6 +141,7 @@ void ForeignKeyChecks::swap_statement(OfStatement& other) {
 }
 
 void ForeignKeyChecks::set_deferred(std::span<const ObjectId> keys, bool is_deferred) {
+  rights_.require_unconfined("SET CONSTRAINTS");
   if (keys.empty()) modes_ = {.all = is_deferred};
   for (const ObjectId key : keys) modes_.by_key[key] = is_deferred;
   settle_deferred(/*all=*/false);

@@ -83,8 +83,9 @@ class ForeignKeyChecks {
 
     const Reference* reference;
     Kind kind;
-    std::string parent_key;
-    std::string row;  // The key of a child. For a parent, an Array of its old values and any new ones.
+    bool follows_confined_action = false;  // OS2 in owner_scope.h.
+    std::string parent_key = {};
+    std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
   };
 
   struct Deferred {

@@ -40,6 +40,15 @@ std::string_view SessionRights::session_user() const {
   return is_administrator ? administrator_name : settings_.session_user();
 }
 
+std::string_view SessionRights::login_role() const {
+  return settings_.user().is_administrator() ? administrator_name : settings_.user().name;
+}
+
+std::string_view SessionRights::current_role() const {
+  const std::optional<std::string>& role = settings_.definer() ? settings_.definer() : settings_.role();
+  return role ? *role : session_user();
+}
+
 std::shared_ptr<const SharedAuthority> SessionRights::shared_authority_of(std::string_view role) {
   if (changes_.size() > 0)
     return std::make_shared<SharedAuthority>(SharedAuthority{stored().authority_of(role, database())});
@@ -64,8 +73,7 @@ void SessionRights::follow_user() {
 }
 
 void SessionRights::adopt() {
-  const std::optional<std::string>& role = settings_.definer() ? settings_.definer() : settings_.role();
-  const std::string_view name = role ? *role : session_user();
+  const std::string_view name = current_role();
   adopted_ = settings_.definer() || may_use_role_of_settings()
                  ? shared_authority_of(name)
                  : std::make_shared<SharedAuthority>(SharedAuthority{{std::string(name)}});  // SR3.
@@ -106,7 +114,10 @@ bool SessionRights::meets(const Requirement& requirement, Rights& rights) {
       requirement.view == nullptr
           ? std::nullopt
           : std::optional(rights.authority_of(rights.acl_of(*requirement.view).owner, database()));
-  const Authority& actor = of_view ? *of_view : authority();
+  return meets(requirement, rights, of_view ? *of_view : authority());
+}
+
+bool SessionRights::meets(const Requirement& requirement, Rights& rights, const Authority& actor) const {
   if (actor.is_superuser) return true;
   const Acl acl = acl_of(*requirement.object, rights);
   const auto holds_on = [&](int16_t column) {
@@ -163,7 +174,9 @@ void SessionRights::require_as_helper(const Object& object, Privileges privilege
 bool SessionRights::may_read(const Table& table, std::span<const uint16_t> columns) {
   Requirement reading{.object = &table, .privilege = Privileges::select, .by = Requirement::Columns::listed};
   for (const uint16_t position : columns) reading.columns.push_back(table.number_of_column(position));
-  return meets(reading);
+  Rights rights = stored();
+  return meets(reading, rights) &&
+         !any_caller([&](const Authority& caller) { return !meets(reading, rights, caller); });  // OS3.
 }
 
 bool SessionRights::acts_as_owner(const Object& object) {

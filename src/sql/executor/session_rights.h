@@ -10,6 +10,8 @@
 //        reaches in any way runs with its owner's rights.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -24,6 +26,8 @@
 
 namespace spillway::sql {
 
+class Execution;
+class OwnerScope;
 struct StoredFunction;
 
 class SessionRights final : private ObjectObserver {
@@ -81,11 +85,19 @@ class SessionRights final : private ObjectObserver {
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
-  // Whether it does so in this session, by SECURITY DEFINER or by SR4.
-  bool runs_as_owner(const StoredFunction& function);
+  // Whether it does so in this session, by SECURITY DEFINER, SR4 or OS3. `statement` calls it.
+  bool runs_as_owner(const StoredFunction& function, const Execution* statement);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // After a setting has changed, which may have been SET ROLE.
   void require_role_of_settings(std::string_view changed_setting);
+
+  // ---- OS2 in owner_scope.h
+
+  // That of the innermost confined scope. Empty if there is none.
+  std::string_view confined_owner() const;
+  // The same, but only if that statement has opened the scope itself, and so outlasts it.
+  std::string_view confined_owner_in(const Execution& statement) const;
+  void require_unconfined(std::string_view deed) const;
 
   // ---- Changes. Each locks its row until the transaction ends.
 
@@ -99,6 +111,8 @@ class SessionRights final : private ObjectObserver {
   void set_first_owner(const Object& object, std::string_view owner);
 
  private:
+  friend class OwnerScope;
+
   void on_created(const Object& object) override;
   void on_changed(const Object& old, const Object& now) override;
   void on_dropped(const Object& object) override;
@@ -106,12 +120,19 @@ class SessionRights final : private ObjectObserver {
   // attached_code.cc, for SR4. `old` is null for a new object.
   void require_right_to_attach_code(const Object* old, const Object& now);
 
+  // owner_scope.cc, for OS3. The callers are the roles that have opened the scopes.
+  bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
+  bool may_be_planted(const StoredFunction& function, const Execution* statement);
+
+  std::string_view login_role() const;
+  std::string_view current_role() const;
   void follow_user();
   void adopt();
   std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
   bool may_use_role_of_settings();
   Acl acl_of(const Object& object, Rights& rights) const;
   bool meets(const Requirement& requirement, Rights& rights);
+  bool meets(const Requirement& requirement, Rights& rights, const Authority& actor) const;
   void check_and_approve(const std::vector<Requirement>& requirements, Approvals& approvals);
 
   Seal& seal_;
@@ -128,6 +149,7 @@ class SessionRights final : private ObjectObserver {
   CatalogView& catalog_;
   Transaction& transaction_;
   ObjectId database_{};
+  const OwnerScope* scope_ = nullptr;  // The innermost.
   std::map<ObjectId, std::string> owners_of_temporaries_;
 };
 

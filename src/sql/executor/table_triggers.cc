@@ -29,7 +29,7 @@ void TableTriggers::begin_statement(Execution& execution, TriggerEvent event) co
       Arena arena;
       fire(bound, event, std::array<Value, 2>(), execution.session(), &execution, arena);
     } else {
-      queue.add({this, &bound, event});
+      queue.add({this, &bound, event}, execution);
     }
   }
 }
@@ -75,7 +75,8 @@ void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Va
         !applies(bound, execution, event, old_row, new_row))
       continue;
     queue.add({this, &bound, event, std::string(pack(new_row, arena).bytes()),
-               std::string(pack(old_row, arena).bytes())});
+               std::string(pack(old_row, arena).bytes())},
+              execution);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/executor/execution.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
@@ -15,6 +16,8 @@ void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execut
   const auto row = [](const std::string& bytes) {
     return bytes.empty() ? Value::null() : Value::of_bytes(bytes);
   };
+  std::optional<OwnerScope> as_owner;
+  if (queued.owner != nullptr) as_owner.emplace(session, caller, *queued.owner, OwnerScope::Confined::yes);
   Arena arena;
   queued.source->fire(*queued.bound, queued.event, std::array{row(queued.new_row), row(queued.old_row)},
                       session, caller, arena, transition);
@@ -28,11 +31,21 @@ bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
   return true;
 }
 
+void TriggerQueue::add(Event event, const Execution& execution) {
+  confine(event, execution.session().rights.confined_owner_in(execution));
+  statement_.events.push_back(std::move(event));
+}
+
+void TriggerQueue::confine(Event& event, std::string_view owner) {
+  if (event.owner == nullptr && !owner.empty()) event.owner = &*owners_.emplace(owner).first;
+}
+
 void TriggerQueue::fire_statement(Execution& execution) {
   auto [events, fired, transitions] = std::exchange(statement_, {});
   std::vector<Event*> immediate;
   for (Event& event : events) {
     if (is_deferred(event)) {
+      confine(event, execution.session().rights.confined_owner());
       deferred_.push_back({std::move(event), execution.plan().shared_from_this(), &execution.session()});
     } else {
       immediate.push_back(&event);

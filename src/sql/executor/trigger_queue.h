@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -24,6 +25,8 @@ class TriggerQueue {
     TriggerEvent event;
     std::string new_row = {};  // The bytes of a record, or empty.
     std::string old_row = {};
+    // If confined code has queued it, the role that it fires as (OS2 in owner_scope.h). It lies in owners_.
+    const std::string* owner = nullptr;
   };
 
   // What belongs to the running statement.
@@ -45,7 +48,7 @@ class TriggerQueue {
   TransitionRows& transition_of(ObjectId table, TriggerEvent event) {
     return statement_.transitions[{table, event}];
   }
-  void add(Event event) { statement_.events.push_back(std::move(event)); }
+  void add(Event event, const Execution& execution);
   void finish_statement(Execution& execution) {
     if (!statement_.events.empty() || !statement_.fired.empty() || !statement_.transitions.empty())
       fire_statement(execution);
@@ -70,11 +73,13 @@ class TriggerQueue {
 
   void fire_statement(Execution& execution);
   bool is_deferred(const Event& event) const;
+  void confine(Event& event, std::string_view owner);
 
   const ForeignKeyChecks::Modes& modes_;
   OfStatement statement_;
   std::vector<Deferred> deferred_;
   std::vector<size_t> fired_;  // Places in deferred_, in the order in which they have fired.
+  std::set<std::string> owners_;
 };
 
 }  // namespace spillway::sql

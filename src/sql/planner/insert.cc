@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/writes/insert.h"
 #include "sql/expression/tree.h"
@@ -14,6 +15,7 @@
 #include "sql/planner/random_keys.h"
 #include "sql/planner/select.h"
 #include "sql/planner/table_rules.h"
+#include "sql/planner/views.h"
 
 namespace spillway::sql {
 namespace {
@@ -107,7 +109,11 @@ class InsertPlanner {
         rows_(table_, parts_.row, insert.columns, insert.overriding, planner) {}
 
   std::unique_ptr<Command> plan() {
-    if (insert_.source == nullptr) {
+    if (table_.definition) {
+      CHECK(insert_.source == nullptr);  // Only REFRESH writes to a materialized view.
+      const ViewScope scope(planner_, *table_.definition);
+      add_query(scope.query());
+    } else if (insert_.source == nullptr) {
       parts_.rows.push_back(rows_.plan({}));
     } else if (is_plain_values(*insert_.source)) {
       add_values(insert_.source->values);

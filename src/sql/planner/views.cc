@@ -29,7 +29,8 @@ std::string_view query_of(const StoredView& view, Planner& planner) {
     fail(sqlstate::statement_too_complex, "a statement can read views at most {} times", max_view_readings);
   }
   check_stack_depth();
-  planner.plan().views.push_back(&view);
+  // A materialized one is locked as the table that it is.
+  if (planner.schema().find<Table>(view.id) == nullptr) planner.plan().views.push_back(&view);
   planner.note_catalog_read();
   return view.query;
 }

@@ -76,7 +76,7 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (function.id != ObjectId{} && !function.returns_trigger)
     session_.rights.require(function, Privileges::execute);
   std::optional<Settings::ActingAs> definer;
-  if (session_.rights.runs_as_owner(function))
+  if (session_.rights.runs_as_owner(function, caller))
     definer.emplace(session_.settings, session_.rights.owner_of(function));
   SettingScope settings(function, session_);
   Frame frame(plans_of(function, invocation), invocation, session_);

@@ -66,6 +66,7 @@ std::unique_ptr<Command> plan_channel_statement(const ast::ChannelStmt& statemen
   constexpr std::array tags = {"LISTEN", "UNLISTEN", "NOTIFY"};
   return make_action(tags.at(static_cast<size_t>(statement.kind)), [&statement](Execution& execution) {
     const auto verb = static_cast<Notifier::Verb>(statement.kind);
+    if (verb != Notifier::Verb::notify) execution.session().rights.require_unconfined("LISTEN or UNLISTEN");
     // Connection pools send UNLISTEN, also to a standby.
     if (verb != Notifier::Verb::unlisten || execution.session().block.notifier() != nullptr)
       execution.session().notifier().request(verb, statement.channel, statement.payload);

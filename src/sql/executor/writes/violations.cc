@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/search_path.h"
 #include "sql/executor/plan.h"
@@ -24,7 +26,9 @@ std::string text_of(Execution& execution, Type type, Value value) {
 
 // An UPDATE of one column would otherwise show all the others.
 std::string failing_row(Execution& execution, const Table& table, const Value* row) {
-  if (!execution.session().rights.holds(table, Privileges::select)) return {};
+  std::vector<uint16_t> all(table.columns.size());
+  std::iota(all.begin(), all.end(), 0);
+  if (!execution.session().rights.may_read(table, all)) return {};
   std::vector<std::string> values;
   for (const Column& column : table.columns) {
     const std::string text = text_of(execution, column.type, *row++);
@@ -67,8 +71,9 @@ void fail_no_partition(Execution& execution, const Table& table, const Value* ro
   }
   SqlError error(sqlstate::check_violation,
                  fmt::format(R"(no partition of relation "{}" found for row)", table.name));
-  error.detail = fmt::format("Partition key of the failing row contains ({}) = ({}).", fmt::join(names, ", "),
-                             fmt::join(values, ", "));
+  if (execution.session().rights.may_read(table, partition_columns(table)))
+    error.detail = fmt::format("Partition key of the failing row contains ({}) = ({}).",
+                               fmt::join(names, ", "), fmt::join(values, ", "));
   error.schema = name_of_namespace(execution.schema(), table.parent);
   error.table = table.name;
   throw error;

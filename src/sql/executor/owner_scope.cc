@@ -1,0 +1,85 @@
+// OwnerScope, and the methods of SessionRights that look at the open ones.
+#include "sql/executor/owner_scope.h"
+
+#include "base/check.h"
+#include "sql/executor/session_state.h"
+
+namespace spillway::sql {
+
+OwnerScope::Confined OwnerScope::for_cascade(SessionState& session, const Object* parent,
+                                             const Object& child) {
+  SessionRights& rights = session.rights;
+  const auto shared = rights.shared_authority_of(rights.owner_of(child));
+  const Authority& owner = shared->authority;
+  if (owner.is_superuser || (parent != nullptr && owner.may_become(rights.owner_of(*parent))))
+    return Confined::no;
+  return Confined{!owner.may_become(rights.authority().name) || !owner.may_become(rights.login_role())};
+}
+
+OwnerScope::OwnerScope(SessionState& session, const Execution* statement, std::string owner,
+                       Confined confined)
+    : session_(session),
+      statement_(statement),
+      owner_(std::move(owner)),
+      confined_(confined),
+      caller_(session.rights.current_role()),
+      outer_(session.rights.scope_),
+      settings_(session.settings.mark()),
+      hidden_cursors_(session.cursors.hidden()),
+      acting_(session.settings, owner_) {
+  session.rights.scope_ = this;
+  if (confined == Confined::yes) session.cursors.hide_up_to(session.cursors.mark());
+}
+
+OwnerScope::OwnerScope(Execution& statement, const Object& object, Confined confined)
+    : OwnerScope(statement.session(), &statement, statement.session().rights.owner_of(object), confined) {}
+
+OwnerScope::~OwnerScope() {
+  CHECK(session_.rights.scope_ == this && session_.settings.current_user() == owner_);  // OS1.
+  session_.rights.scope_ = outer_;
+  if (confined_ == Confined::no) return;
+  session_.cursors.close_after(session_.cursors.hidden());
+  session_.cursors.hide_up_to(hidden_cursors_);
+  session_.settings.rollback_to(settings_);
+}
+
+std::string_view SessionRights::confined_owner() const {
+  for (const OwnerScope* scope = scope_; scope != nullptr; scope = scope->outer_) {
+    if (scope->confined_ == OwnerScope::Confined::yes) return scope->owner_;
+  }
+  return {};
+}
+
+std::string_view SessionRights::confined_owner_in(const Execution& statement) const {
+  const bool is_confined =
+      scope_ != nullptr && scope_->statement_ == &statement && scope_->confined_ == OwnerScope::Confined::yes;
+  return is_confined ? std::string_view(scope_->owner_) : "";
+}
+
+void SessionRights::require_unconfined(std::string_view deed) const {
+  if (!confined_owner().empty())
+    fail(sqlstate::insufficient_privilege, "cannot {} within security-restricted operation", deed);
+}
+
+bool SessionRights::any_caller(absl::FunctionRef<bool(const Authority&)> test) {
+  for (const OwnerScope* scope = scope_; scope != nullptr; scope = scope->outer_) {
+    if (test(shared_authority_of(scope->caller_)->authority)) return true;
+  }
+  return false;
+}
+
+// OS3. A child's trigger calls audit(). Whoever deletes the parent chooses the search path, and so could have
+// that name mean a function of their own.
+bool SessionRights::may_be_planted(const StoredFunction& function, const Execution* statement) {
+  if (scope_ == nullptr || scope_->statement_ == statement || function.id == ObjectId{} ||
+      current_role() != scope_->owner_)
+    return false;
+  const std::string author = owner_of(function);
+  if (shared_authority_of(author)->authority.may_become(scope_->owner_)) return false;
+  const auto would_gain = [&](const Authority& caller) {
+    return caller.may_become(author) && !caller.may_become(scope_->owner_);
+  };
+  return any_caller(would_gain) || would_gain(shared_authority_of(login_role())->authority);
+}
+
+}  // namespace spillway::sql
