@@ -44,9 +44,17 @@ Result<NodeId> read_id(io::Disk& disk, const std::string& path) {
 
 }  // namespace
 
+std::string store_id_path(const std::string& node_directory) { return node_directory + "/id"; }
+
+std::string encode_store_id(NodeId id) {
+  IdFile file{0, id_file_version, id};
+  file.checksum = checksum_of(bytes_of(file));
+  return std::string(bytes_of(file));
+}
+
 Result<NodeId> open_store_id(io::Environment& environment, const std::string& node_directory) {
   io::Disk& disk = environment.disk();
-  const std::string path = node_directory + "/id";
+  const std::string path = store_id_path(node_directory);
   RETURN_IF_ERROR(disk.create_directories(node_directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(node_directory));
   const bool has_pages = std::ranges::count(names, "pages") > 0;
@@ -57,10 +65,9 @@ Result<NodeId> open_store_id(io::Environment& environment, const std::string& no
     spdlog::error("{} is damaged, so this node gets a new id; check this disk", path);
   }
   const uint64_t upgraded_bit = has_pages && !has_file ? 1 : 0;
-  IdFile file{0, id_file_version, NodeId{(environment.random() | 1) << 1 | upgraded_bit}};
-  file.checksum = checksum_of(bytes_of(file));
-  RETURN_IF_ERROR(disk.replace_file(path, bytes_of(file)));
-  return file.id;
+  const NodeId id{(environment.random() | 1) << 1 | upgraded_bit};
+  RETURN_IF_ERROR(disk.replace_file(path, encode_store_id(id)));
+  return id;
 }
 
 }  // namespace spillway::storage
