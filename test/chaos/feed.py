@@ -42,6 +42,10 @@ class Consumer(Connection):
                 yield struct.unpack_from("!Q", messages[-1], 10)[0], messages[1:-1]
                 messages = []
 
+    def await_keepalive(self, seconds):
+        deadline = time.monotonic() + seconds
+        return any(data[:1] == b"k" for data in iter(lambda: self._next_data(deadline), None))
+
     def _next_data(self, deadline):
         try:
             while time.monotonic() < deadline:
@@ -57,9 +61,9 @@ class Consumer(Connection):
             raise Lost(str(failure)) from None
         return None
 
-    def confirm(self, position):
+    def confirm(self, position, asks_for_reply=False):
         try:
-            self._link.put_copy_data(struct.pack("!cQQQqB", b"r", position, position, position, 0, 0))
+            self._link.put_copy_data(struct.pack("!cQQQqB", b"r", position, position, position, 0, asks_for_reply))
             self._link.flush()
         except OperationalError as failure:
             raise Lost(str(failure)) from None

@@ -172,6 +172,13 @@ def test_pg_recvlogical_goes_on_where_it_stopped(cluster, feed):
     receive("--drop-slot")
 
 
+def test_a_consumer_that_asks_for_a_reply_gets_one(feed):
+    feed.start("s", "p")
+    for _ in range(5):
+        feed.confirm(0, asks_for_reply=True)
+        assert feed.await_keepalive(seconds=9)  # Unasked, one comes every ten.
+
+
 def test_a_consumer_needs_its_rights(cluster, feed):
     cluster.sql("CREATE ROLE clerk LOGIN PASSWORD 'a long enough secret'; INSERT INTO t VALUES (1)")
 

@@ -13,7 +13,7 @@
 //                                               table's row ids or the object ids (counter 0) go on after a
 //                                               crash
 //   f, four zeros                               The replication slots, and the trees of the change feed
-//                                               (sql/feed/feed_log.h)
+//                                               (sql/feed/feed_record.h)
 //   n, the parent's id (4), a name              Never stored. DDL locks this key to claim the name
 //   r, a user's name, or nothing for all users  The defaults of ALTER ROLE and ALTER DATABASE: a database's
 //                                               name, a setting and its value for each

@@ -64,11 +64,13 @@ std::vector<TreeId> Table::trees() const {
 
 bool differ_only_in_names(const Table& one, const Table& other) {
   const auto rules_of = [](const Column& column) {
-    return std::tuple(column.type, column.not_null, std::string_view(column.default_text),
-                      column.identity_sequence, column.domain);
+    return std::tuple(column.type, column.not_null, std::string_view(column.default_text), column.identity,
+                      column.identity_sequence, column.domain, column.is_generated);
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
          one.rules == other.rules && one.is_populated == other.is_populated &&
+         one.has_full_identity == other.has_full_identity &&
+         one.partition_of.table == other.partition_of.table &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&

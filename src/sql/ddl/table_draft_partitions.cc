@@ -133,6 +133,9 @@ void TableDraft::inherit_parts(const Table& whole, const Table& before) {
   }
   for (const ForeignKey& key : whole.foreign_keys) {
     if (!has_part_with_id(before.foreign_keys, key.id)) inherit_foreign_key(key, whole);
+    ForeignKey* const copy = inherited_copy(table_.foreign_keys, key.id);
+    if (key.is_valid && copy != nullptr && !std::exchange(copy->is_valid, true))
+      unchecked_keys_.push_back(copy->id);
   }
 }
 

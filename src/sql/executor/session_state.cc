@@ -13,6 +13,37 @@
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
+namespace {
+
+// Whether a bound write may go by its plan although this object has been made, changed or dropped since.
+bool leaves_bound_writes_right(const Object& object, bool is_new) {
+  switch (object.kind()) {
+    case ObjectKind::database:
+    case ObjectKind::name_space:
+    case ObjectKind::view:      // The statement means what its names meant when it was bound.
+    case ObjectKind::sequence:  // It is looked up for each number.
+    case ObjectKind::table:     // The plan's own are compared one by one.
+      return true;
+    case ObjectKind::type:
+    case ObjectKind::function:
+      return is_new;
+    case ObjectKind::publication:
+      return false;
+  }
+  UNREACHABLE();
+}
+
+bool has_only_harmless_changes(const Schema& old, const Schema& now) {
+  const auto has_stayed = [&](const Object* object) {
+    return now.object(object->id).get() == object || leaves_bound_writes_right(*object, /*is_new=*/false);
+  };
+  const auto was_there = [&](const Object* object) {
+    return old.object(object->id) || leaves_bound_writes_right(*object, /*is_new=*/true);
+  };
+  return std::ranges::all_of(old.objects(), has_stayed) && std::ranges::all_of(now.objects(), was_there);
+}
+
+}  // namespace
 
 SessionState::SessionState(Database& database, Catalog& shared_catalog, const SystemCatalog& system,
                            Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
@@ -221,6 +252,7 @@ bool SessionState::lock_if_it_still_fits(const Plan& plan) {
   if (locked.is(Code::not_found)) return false;
   or_fail(locked);
   catalog.refresh();
+  if (!has_only_harmless_changes(*plan.schema, *catalog.schema())) return false;
   return std::ranges::all_of(plan.tables, [&](TreeId tree) {
     const Table* const now = catalog.schema()->owner_of(tree);
     const auto id_of = [](const auto& reference) { return reference.second->id; };

@@ -90,7 +90,8 @@ void FeedLog::resume(FeedPosition first_kept, FeedPosition end, std::deque<Segme
                      bool is_wanted) {
   CHECK(!is_wanted || !segments.empty());
   first_kept_ = first_kept;
-  end_ = raw(end);
+  end_ =
+      raw(end) + (is_wanted || segments.empty() ? 0 : 1);  // The gap of stop_storing() may not be recorded.
   segments_ = std::move(segments);
   is_wanted_ = is_wanted;
 }
@@ -143,7 +144,12 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
 
 void FeedLog::stop_storing() {
   const std::lock_guard held(stripes_);
-  is_wanted_ = false;
+  if (std::exchange(is_wanted_, false)) ++end_;
+}
+
+bool FeedLog::is_storing() const {
+  const std::lock_guard held(stripes_.back().latch);
+  return is_wanted_;
 }
 
 void FeedLog::begin_segment(TreeId tree) {

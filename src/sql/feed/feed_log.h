@@ -98,7 +98,9 @@ class FeedLog {
   // Calls `act` at a moment when no transaction is committing, so that a snapshot holds just those before the
   // position. Changes are stored from then on. False if commits would have had to wait too long for that.
   bool try_at_standstill(absl::FunctionRef<void(FeedPosition)> act);
+  // It leaves a gap, so that the position of a consumer from before is not where a later slot starts.
   void stop_storing();
+  bool is_storing() const;
 
   // The tree is empty.
   void begin_segment(TreeId tree);

@@ -1,28 +1,31 @@
 #include "sql/feed/replication_slots.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "base/codec.h"
+#include "base/check.h"
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/name.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
 
+using SlotLoss = ReplicationSlot::Loss;
+
 constexpr size_t max_replication_slots = 100;
-constexpr FeedPosition start_of_feed{16 * MiB};  // Consumers take zero for no position.
 // A segment ends when it has a fifth of all that is kept, so this many reach beyond any limit.
 constexpr size_t feed_trees = 56;
 constexpr uint64_t least_segment_bytes = 32 * MiB;
 // More than any primary can have written since the record.
-constexpr uint64_t gap_after_damage_bytes = uint64_t{1} << 48;
+constexpr uint64_t least_gap_bytes = uint64_t{1} << 48;
+// So that the record of an idle database does not change with every reading.
+constexpr uint64_t unit_of_recorded_room_bytes = GiB;
 
 std::string key_of_slots() { return record_key(RecordKind::replication_slots, {}); }
 
@@ -44,10 +47,50 @@ void check_slot_name(std::string_view name) {
          "the name of a replication slot has 1 to {} small letters, digits and underscores", max_name_bytes);
 }
 
+// Consumers may know positions that are not here, so the feed goes on far beyond them. Two restores of one
+// backup go on far from each other.
+void abandon_feed(FeedRecord& record, SlotLoss why, log::TimelineId history) {
+  record.lose_slots(why);
+  for (FeedLog::Segment& segment : record.segments) segment.end = std::min(segment.end, record.end);
+  record.end = FeedPosition{raw(record.end) + least_gap_bytes + raw(history) % least_gap_bytes};
+}
+
+// False if the feed is damaged.
+bool find_end_of_feed(FeedRecord& record, Transaction& transaction) try {
+  for (FeedLog::Segment& segment : record.segments) {
+    if (segment.end == FeedPosition::endless)
+      segment.end = std::max(record.end, last_end_in(segment.tree, transaction));
+    record.end = std::max(record.end, segment.end);
+  }
+  return true;
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::data_corrupted) throw;
+  // The ledger must not stay closed for the sake of a copy.
+  spdlog::error("all replication slots are lost, since the change feed is damaged: {}", error.message);
+  return false;
+}
+
+std::string_view explain_loss(SlotLoss loss) {
+  switch (loss) {
+    case SlotLoss::fell_behind:
+      return "it fell behind by more than max_slot_wal_keep_size";
+    case SlotLoss::restore:
+      return "the database was restored from a backup";
+    case SlotLoss::repair:
+      return "a repair gave up rows of a published table";
+    case SlotLoss::damage:
+      return "a page of the change feed was damaged";
+    case SlotLoss::none:
+      break;
+  }
+  UNREACHABLE();
+}
+
 }  // namespace
 
 void ReplicationSlots::open(Database& database) {
   database_ = &database;
+  history_ = txn::DatabaseParts::lineage_of(database).history;
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::snapshot, .read_only = true}));
   if (!or_fail(transaction.get(first_tree, key_of_slots(), recorded_))) {
@@ -55,41 +98,33 @@ void ReplicationSlots::open(Database& database) {
     return log_.resume(start_of_feed, start_of_feed, {}, /*is_wanted=*/false);
   }
 
-  Decoder in(recorded_);
-  auto first_kept = in.get<FeedPosition>();
-  auto end = in.get<FeedPosition>();
-  trees_ = in.get_vector<TreeId>();
-  std::vector<FeedLog::Segment> segments = in.get_vector<FeedLog::Segment>();
-  while (in.ok() && !in.at_end()) {
-    const std::string name(in.get_sized());
-    slots_[name] = {.name = name, .database = in.get<ObjectId>(), .confirmed = in.get<FeedPosition>()};
-  }
-  if (!in.ok() || trees_.size() != feed_trees) fail_damaged_feed();
-  recorded_end_ = end;
+  FeedRecord found = FeedRecord::decode(recorded_);
+  if (found.trees.size() != feed_trees) fail_damaged_feed();
+  trees_ = found.trees;
+  recorded_end_ = found.end;
+  if (found.room_bytes > 0) disk_room_.note(found.room_bytes);
 
+  const bool is_restored =
+      found.history ? found.history != history_ : txn::DatabaseParts::has_begun_history(database);
+  const bool is_abandoned = is_restored || !find_end_of_feed(found, transaction);
+  transaction.rollback();
+  if (is_abandoned) abandon_feed(found, is_restored ? SlotLoss::restore : SlotLoss::damage, history_);
+  if (!found.segments.empty()) found.segments.back().end = FeedPosition::endless;
+  adopt_slots(found.slots);
+  log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
+              !std::ranges::all_of(found.slots, &ReplicationSlot::is_lost));
+  if (!is_abandoned) return;
+  // Before any commit goes unstored, since the next primary might not come to the same verdict.
   try {
-    for (FeedLog::Segment& segment : segments) {
-      if (segment.end == FeedPosition::endless)
-        segment.end = std::max(end, last_end_in(segment.tree, transaction));
-      end = std::max(end, segment.end);
-    }
+    record([](FeedRecord&) {});
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::data_corrupted) throw;
-    // The ledger must not stay closed for the sake of a copy.
-    spdlog::error("all replication slots are lost, since the change feed is damaged: {}", error.message);
-    first_kept = end = FeedPosition{raw(end) + gap_after_damage_bytes};
-    for (FeedLog::Segment& segment : segments) segment.end = end;
+    spdlog::warn("cannot record for now that the replication slots are lost: {}", error.message);
   }
-  if (!segments.empty()) segments.back().end = FeedPosition::endless;
-  const auto is_alive = [&](const auto& entry) { return entry.second.confirmed >= first_kept; };
-  log_.resume(first_kept, end, {segments.begin(), segments.end()},
-              !segments.empty() && std::ranges::any_of(slots_, is_alive));
 }
 
 FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<void()> at_start) {
   check_slot_name(slot.name);
   const std::lock_guard alone(changing_);
-  remove_if([](const ReplicationSlot& other) { return other.is_temporary && other.claim.expired(); });
   const std::vector<ReplicationSlot> others = all();
   if (std::ranges::count(others, slot.name, &ReplicationSlot::name) > 0)
     fail(sqlstate::duplicate_object, R"(replication slot "{}" already exists)", slot.name);
@@ -98,57 +133,72 @@ FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<vo
          max_replication_slots);
 
   const auto refusal = MemoryRefusal::forbidden();
-  if (log_.segments().empty()) begin_segment();
-  absl::Cleanup undo = [&] {
-    remove_if([&](const ReplicationSlot& other) { return other.name == slot.name; });
-  };
+  begin_segment_if_due();
   const auto start = [&](FeedPosition position) {
     at_start();
-    slot.confirmed = position;
-    const std::lock_guard held(mutex_);
-    slots_[slot.name] = slot;
+    slot.start = slot.confirmed = position;
   };
   // It fails only while a large transaction commits.
   while (!log_.try_at_standstill(start)) {
     or_fail(io::sleep_for(std::chrono::milliseconds(200)));
     check_for_interrupts();
   }
-  record();
-  std::move(undo).Cancel();
-  return slot.confirmed;
-}
-
-ReplicationSlot& ReplicationSlots::find_unclaimed(std::string_view name, int32_t backend_id) {
-  const auto found = slots_.find(name);
-  const ReplicationSlot::Claim claim = found == slots_.end() ? nullptr : found->second.claim.lock();
-  if (found == slots_.end() || (found->second.is_temporary && !claim))
-    fail(sqlstate::undefined_object, R"(replication slot "{}" does not exist)", name);
-  if (claim && *claim != backend_id)
-    fail(sqlstate::object_in_use, R"(replication slot "{}" is active for PID {})", name, *claim);
-  return found->second;
+  {
+    const std::lock_guard held(mutex_);
+    slots_.erase(slot.name);  // A temporary one whose session has ended.
+  }
+  record([&](FeedRecord& next) { next.slots.push_back(slot); });
+  return slot.start;
 }
 
 ReplicationSlot ReplicationSlots::claim(std::string_view name, const ReplicationSlot::Claim& claim) {
   const std::lock_guard held(mutex_);
-  ReplicationSlot& slot = find_unclaimed(name, *claim);
-  if (!slot.is_temporary) slot.claim = claim;
-  return slot;
+  const auto found = slots_.find(name);
+  const ReplicationSlot::Claim other = found == slots_.end() ? nullptr : found->second.claim.lock();
+  if (found == slots_.end() || (found->second.is_temporary && !other))
+    fail(sqlstate::undefined_object, R"(replication slot "{}" does not exist)", name);
+  if (other && *other != *claim)
+    fail(sqlstate::object_in_use, R"(replication slot "{}" is active for PID {})", name, *other);
+  if (!other) found->second.claim = claim;
+  return found->second;
 }
 
-// If the record cannot be written, the next primary may have the slot again. So changes are stored for it
-// until a record without it is durable (RP1).
 void ReplicationSlots::drop(std::string_view name, int32_t backend_id) {
   const std::lock_guard alone(changing_);
-  {
-    const std::lock_guard held(mutex_);
-    slots_.erase(std::string(find_unclaimed(name, backend_id).name));
+  const auto own = std::make_shared<const int32_t>(backend_id);
+  claim(name, own);
+  record([name](FeedRecord& next) {
+    std::erase_if(next.slots, [name](const ReplicationSlot& slot) { return slot.name == name; });
+  });
+}
+
+void ReplicationSlots::require_changes_after(std::string_view name, FeedPosition position) const {
+  const std::lock_guard held(mutex_);
+  const auto found = slots_.find(name);
+  if (found == slots_.end())
+    fail(sqlstate::undefined_object, R"(replication slot "{}" has gone with its database)", name);
+  const ReplicationSlot& slot = found->second;
+  if (slot.is_lost()) {
+    SqlError error(
+        sqlstate::object_not_in_prerequisite_state,
+        fmt::format(R"(replication slot "{}" has lost changes, since {})", name, explain_loss(slot.loss)));
+    error.hint = "Drop it, and copy the tables anew.";
+    throw error;
   }
-  record();
+  // As when a lost slot is made anew under its name, and its consumer goes on as if nothing had happened.
+  if (position >= start_of_feed && position < slot.start) {
+    SqlError error(
+        sqlstate::object_not_in_prerequisite_state,
+        fmt::format(R"(requested starting point {} is before {}, where replication slot "{}" was made)",
+                    to_string(position), to_string(slot.start), name));
+    error.hint = "Copy the tables anew, or start at 0/0 to do without the changes in between.";
+    throw error;
+  }
 }
 
 void ReplicationSlots::confirm(std::string_view name, FeedPosition position) {
   const std::lock_guard held(mutex_);
-  if (const auto found = slots_.find(name); found != slots_.end())
+  if (const auto found = slots_.find(name); found != slots_.end() && !found->second.is_lost())
     found->second.confirmed = std::max(found->second.confirmed, position);
 }
 
@@ -161,86 +211,135 @@ std::vector<ReplicationSlot> ReplicationSlots::all() const {
   return slots;
 }
 
-void ReplicationSlots::remove_if(absl::FunctionRef<bool(const ReplicationSlot&)> goes) {
-  const std::lock_guard held(mutex_);
-  std::erase_if(slots_, [&](const auto& entry) { return goes(entry.second); });
+void ReplicationSlots::lose_by_repair(ObjectId database, absl::FunctionRef<void()> commit) {
+  const std::lock_guard alone(changing_);
+  if (!trees_.empty()) record([database](FeedRecord& next) { next.lose_slots(SlotLoss::repair, database); });
+  commit();
+}
+
+bool ReplicationSlots::give_up_tree(TreeId tree) {
+  const std::lock_guard alone(changing_);
+  if (std::ranges::count(trees_, tree) == 0) return false;
+  const auto drop_until = [this](FeedPosition end) {
+    while (log_.settled() < end) or_fail(io::sleep_for(std::chrono::milliseconds(10)));
+    record([end](FeedRecord& next) { next.drop_segments_until(end, SlotLoss::damage); });
+  };
+  if (!log_.segments().empty() && log_.segments().back().tree == tree) {
+    if (log_.segments().size() == feed_trees) drop_until(log_.segments().front().end);
+    begin_segment();
+  }
+  for (const FeedLog::Segment& segment : log_.segments()) {
+    if (segment.tree == tree) drop_until(segment.end);
+  }
+  empty_trees_.erase(tree);
+  make_empty(tree);
+  return true;
 }
 
 void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectId)> database_exists) {
   const std::lock_guard alone(changing_);
-  const std::deque<FeedLog::Segment> segments = log_.segments();
-  if (segments.empty()) return;
+  if (log_.segments().empty()) return;
   limit_bytes_ = limit_bytes;
-  remove_if([&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
-
-  const FeedPosition settled = log_.settled();
-  FeedPosition needed = settled;
-  for (const ReplicationSlot& slot : all()) {
-    if (slot.confirmed >= log_.first_kept()) needed = std::min(needed, slot.confirmed);
-  }
-  needed = std::max(needed, FeedPosition{raw(settled) - std::min(raw(settled), limit_bytes)});  // RP4.
-  record([&](Transaction& transaction) {
-    for (auto segment = segments.begin(); segment->end <= needed; ++segment) {
-      log_.drop_first_segment();
-      or_fail(transaction.truncate_tree(segment->tree));
+  record([&](FeedRecord& next) {
+    std::erase_if(next.slots, [&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
+    FeedPosition needed = next.end;
+    for (const ReplicationSlot& slot : next.slots) {
+      if (!slot.is_lost()) needed = std::min(needed, slot.confirmed);
     }
+    const FeedPosition allowed{raw(next.end) - std::min(raw(next.end), limit_bytes)};  // RP4.
+    next.drop_segments_until(std::max(needed, allowed), SlotLoss::fell_behind);
   });
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  for (const TreeId tree : trees_) {
+    if (std::ranges::count(segments, tree, &FeedLog::Segment::tree) == 0) make_empty(tree);
+  }
+  begin_segment_if_due();
+}
 
-  const uint64_t kept_bytes = raw(settled) - raw(log_.first_kept());
+// The gap of an abandoned feed counts too, so no new slot goes on in a damaged tree.
+void ReplicationSlots::begin_segment_if_due() {
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  const uint64_t end = raw(log_.settled());
+  const uint64_t kept_bytes = end - raw(log_.first_kept());
   const FeedPosition last_begin = segments.size() > 1 ? segments[segments.size() - 2].end : log_.first_kept();
-  const uint64_t full_bytes = std::max(kept_bytes / 5, std::min(least_segment_bytes, limit_bytes / 4));
-  if (raw(settled) >= raw(last_begin) + full_bytes && segments.size() < feed_trees) begin_segment();
+  const uint64_t full_bytes = std::max(kept_bytes / 5, std::min(least_segment_bytes, limit_bytes_ / 4));
+  if (segments.empty() || (end > raw(last_begin) + full_bytes && segments.size() < feed_trees))
+    begin_segment();
 }
 
 void ReplicationSlots::begin_segment() {
-  if (trees_.empty()) {
-    absl::Cleanup undo = [this] { trees_.clear(); };
-    record([this](Transaction& transaction) {
-      while (trees_.size() < feed_trees) trees_.push_back(or_fail(transaction.create_tree()));
-    });
-    std::move(undo).Cancel();
-  }
-  const std::deque<FeedLog::Segment> segments = log_.segments();
-  const TreeId tree =
-      segments.empty()
-          ? trees_.front()
-          : trees_[(std::ranges::find(trees_, segments.back().tree) - trees_.begin() + 1) % feed_trees];
-  const auto make_empty = [&](Transaction& transaction) {
-    // Emptying it may have failed when its last segment was dropped.
-    const bool has_rows = or_fail(or_fail(transaction.scan(tree)).next());
-    if (has_rows) or_fail(transaction.truncate_tree(tree));
-  };
-  record(make_empty, tree);  // RP2.
+  TreeId tree{};
+  record([&](FeedRecord& next) {  // RP2.
+    const size_t index = next.segments.empty() ? 0
+                                               : std::ranges::find(next.trees, next.segments.back().tree) -
+                                                     next.trees.begin() + 1;
+    tree = next.trees[index % feed_trees];
+    if (!trees_.empty()) make_empty(tree);
+    next.segments.push_back({tree});
+  });
+  empty_trees_.erase(tree);
   log_.begin_segment(tree);
 }
 
-std::string ReplicationSlots::encode(TreeId next_segment, FeedPosition end) const {
-  const std::deque<FeedLog::Segment> present = log_.segments();
-  std::vector<FeedLog::Segment> segments(present.begin(), present.end());
-  if (next_segment != TreeId{}) segments.push_back({next_segment});
-  std::string bytes;
-  Encoder out(bytes);
-  out.put(log_.first_kept()).put(end).put_vector(trees_).put_vector(segments);
-  for (const ReplicationSlot& slot : all()) {
-    if (!slot.is_temporary) out.put_sized(slot.name).put(slot.database).put(slot.confirmed);
-  }
-  return bytes;
+void ReplicationSlots::make_empty(TreeId tree) {
+  if (empty_trees_.contains(tree)) return;
+  const ChargedTo nobody(nullptr);
+  Transaction transaction(*database_);
+  or_fail(transaction.begin({.isolation = Isolation::read_committed}));
+  const Result<bool> has_rows = [&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(Cursor cursor, transaction.scan(tree));
+    return cursor.next();
+  }();
+  if (!has_rows.status().is(Code::corrupt)) or_fail(has_rows.status());
+  if (!has_rows.ok() || *has_rows) or_fail(transaction.truncate_tree(tree));
+  or_fail(as_side_commit(transaction.commit()));
+  empty_trees_.insert(tree);
 }
 
-void ReplicationSlots::record(absl::FunctionRef<void(Transaction&)> work, TreeId next_segment) {
+// If the commit fails, the next primary may still find this record. So nothing is given up that either needs.
+void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
   const auto refusal = MemoryRefusal::forbidden();
   const ChargedTo nobody(nullptr);
   Transaction transaction(*database_);
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
-  work(transaction);
-  const FeedPosition end = log_.settled();
-  std::string bytes = encode(next_segment, end);
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  const uint64_t room_bytes = disk_room_.bytes();
+  FeedRecord next{.history = history_,
+                  .room_bytes = room_bytes == 0 ? 0 : room_bytes | (unit_of_recorded_room_bytes - 1),
+                  .first_kept = log_.first_kept(),
+                  .end = log_.settled(),
+                  .trees = trees_,
+                  .segments = {segments.begin(), segments.end()},
+                  .slots = all()};
+  while (next.trees.size() < feed_trees) next.trees.push_back(or_fail(transaction.create_tree()));
+  change(next);
+  std::string bytes = next.encode();
   if (bytes != std::exchange(recorded_, {})) or_fail(transaction.put(first_tree, key_of_slots(), bytes));
   or_fail(as_side_commit(transaction.commit()));
+
   recorded_ = std::move(bytes);
-  recorded_end_ = end;
-  const auto is_alive = [this](const ReplicationSlot& slot) { return slot.confirmed >= log_.first_kept(); };
-  if (std::ranges::none_of(all(), is_alive)) log_.stop_storing();
+  recorded_end_ = next.end;
+  trees_ = next.trees;
+  adopt_slots(next.slots);  // First, since a reader that misses a segment must find its slot lost.
+  for (const FeedLog::Segment& segment : segments) {
+    if (segment.tree == next.segments.front().tree) break;
+    log_.drop_first_segment();
+  }
+  if (std::ranges::all_of(next.slots, &ReplicationSlot::is_lost)) log_.stop_storing();
+  for (const ReplicationSlot& slot : next.slots)
+    CHECK(slot.is_lost() || (slot.confirmed >= log_.first_kept() && log_.is_storing()));  // RP1 and RP5.
+}
+
+// Claims and confirmations may have come since the record was made.
+void ReplicationSlots::adopt_slots(const std::vector<ReplicationSlot>& recorded) {
+  const std::lock_guard held(mutex_);
+  std::erase_if(slots_, [&](const auto& entry) {
+    return std::ranges::count(recorded, entry.first, &ReplicationSlot::name) == 0;
+  });
+  for (const ReplicationSlot& slot : recorded) {
+    ReplicationSlot& own = slots_.try_emplace(slot.name, slot).first->second;
+    if (slot.is_lost()) own.loss = slot.loss;
+  }
 }
 
 }  // namespace spillway::sql

@@ -1,45 +1,41 @@
 // ReplicationSlots knows how far each consumer of the change feed has come, and keeps the FeedLog for them.
-// It stores both in one record of the catalog's tree, by transactions of its own. Any task may call it.
-//   RP1. Changes are stored whenever a slot exists, also by a new primary from its first commit on.
-//   RP2. A segment is in the record before a change is in it.
+// It stores both in the FeedRecord, by transactions of its own. Any task may call it.
+//   RP1. Changes are stored whenever a slot exists that is not lost, also by a new primary from its first
+//        commit on.
+//   RP2. A segment is in the record before a change is in it, and leaves it before its tree is emptied.
 //   RP3. A consumer is told only positions that no later primary gives out again: the end of a durable
 //        transaction, or recorded_end().
 //   RP4. The log has a limit. Beyond it the oldest changes go, and a slot that needed them is lost.
+//   RP5. A slot that cannot give every change after its position is lost, and nothing undoes that.
+//   RP6. A slot is made, lost or dropped in the record first, and only then in memory. So no failover takes
+//        back what anybody has seen.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <map>
-#include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "io/tasks/sync.h"
 #include "spillway/database.h"
 #include "spillway/transaction.h"
+#include "sql/feed/disk_room.h"
 #include "sql/feed/feed_log.h"
+#include "sql/feed/feed_record.h"
 
 namespace spillway::sql {
-
-struct ReplicationSlot {
-  // The id of the session that uses the slot. Nobody else may, for as long as that keeps the pointer.
-  using Claim = std::shared_ptr<const int32_t>;
-
-  std::string name;
-  ObjectId database{};
-  bool is_temporary = false;  // It goes with its claim.
-  FeedPosition confirmed{};
-  Claim::weak_type claim = {};
-};
 
 // Its methods throw SqlError.
 class ReplicationSlots {
  public:
-  // Before any other call. It writes nothing.
+  // Before any other call. It succeeds even if nothing can be written.
   void open(Database& database);
   FeedLog& log() { return log_; }
+  DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
 
   // `at_start` runs at the standstill where the slot begins (FeedLog::try_at_standstill()).
@@ -47,9 +43,18 @@ class ReplicationSlots {
   // These fail with 42704 if there is none, and with 55006 if it has another claim.
   ReplicationSlot claim(std::string_view name, const ReplicationSlot::Claim& claim);
   void drop(std::string_view name, int32_t backend_id);
-  // It is recorded by the next tidy().
+  // Fails with 55000 unless the slot has all that a consumer at this position has yet to confirm. A segment's
+  // tree that was locked before the call still has its changes.
+  void require_changes_after(std::string_view name, FeedPosition position) const;
+  // It is recorded by the next tidy(). A lost slot stays where it is.
   void confirm(std::string_view name, FeedPosition position);
   std::vector<ReplicationSlot> all() const;
+
+  // For a repair that changes published rows behind the feed's back. It loses the slots of the database and
+  // calls `commit`, and no slot is made in between.
+  void lose_by_repair(ObjectId database, absl::FunctionRef<void()> commit);
+  // Empties a damaged tree, and loses the slots that need it. False if it is none of the feed's.
+  bool give_up_tree(TreeId tree);
 
   // Every second or so. It records what has been confirmed, and drops the changes that nobody needs.
   void tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectId)> database_exists);
@@ -57,24 +62,27 @@ class ReplicationSlots {
   uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
-  ReplicationSlot& find_unclaimed(std::string_view name, int32_t backend_id);
-  void remove_if(absl::FunctionRef<bool(const ReplicationSlot&)> goes);
-  std::string encode(TreeId next_segment, FeedPosition end) const;
-  // `work` runs first, in the same transaction.
-  void record(absl::FunctionRef<void(Transaction&)> work = [](Transaction&) {}, TreeId next_segment = {});
+  // RP6. Memory follows the record once that is durable.
+  void record(absl::FunctionRef<void(FeedRecord&)> change);
+  void adopt_slots(const std::vector<ReplicationSlot>& recorded);
+  void begin_segment_if_due();
   void begin_segment();
+  void make_empty(TreeId tree);
 
   Database* database_ = nullptr;
+  spillway::log::TimelineId history_{};
   FeedLog log_;
+  DiskRoom disk_room_;
   std::atomic<FeedPosition> recorded_end_{};
   std::atomic<uint64_t> limit_bytes_ = 0;
 
-  io::Mutex
-      changing_;  // Held while the record is written, and for all that must be recorded. It guards these two.
+  // Held while the record is written, and for all that must be recorded. It guards the next three.
+  io::Mutex changing_;
   std::string recorded_;
   // All that may hold a segment. They are made once and used in turn, since a transaction cannot write to a
   // tree that is newer than its snapshot.
   std::vector<TreeId> trees_;
+  std::set<TreeId> empty_trees_;  // As far as that is known.
 
   mutable std::mutex mutex_;
   std::map<std::string, ReplicationSlot, std::less<>> slots_;

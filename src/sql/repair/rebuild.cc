@@ -2,73 +2,16 @@
 
 #include <fmt/ranges.h>
 
-#include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/ddl/migration.h"
-#include "sql/executor/session_state.h"
-#include "sql/executor/silent_client.h"
+#include "sql/repair/orphans.h"
+#include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
-#include "sql/system/system.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr size_t most_named_losses = 1000;
-
-// A session without a client. pg_stat_activity and the progress of builds show it like any other.
-class RepairSession {
- public:
-  RepairSession(const RebuildTools& tools, ObjectId id)
-      : settings_({"repair", Access::administrator}, ""),
-        state_(tools.catalog.database(), tools.catalog, system::catalog(), tools.workspace, tools.sessions,
-               client_, settings_, tools.next_backend_id--, nullptr),
-        execution_(state_) {
-    // Not begin_statement(), since the timeouts and modes that ALTER SYSTEM sets are for clients.
-    state_.activity.show_query("REPAIR");
-    state_.activity.begin_statement();
-    state_.activity.begin_transaction();
-    state_.block.begin(state_.clock_timestamp());
-    state_.catalog.lock(id, LockMode::alter);
-    old_ = state_.catalog.schema()->table(id);
-    if (!old_) fail(sqlstate::undefined_table, "the table has been dropped meanwhile");
-    plan_.schema = state_.catalog.schema();
-    plan_.search_path = search_path_of(*plan_.schema, *old_);
-    execution_.start(plan_, {}, std::nullopt);
-  }
-
-  const Table& table() const { return *old_; }
-  Transaction& transaction() { return state_.transaction; }
-
-  void build(Table table, ChangeFeed* salvaged_rows) {
-    if (salvaged_rows != nullptr) table.tree = {};
-    std::vector<ColumnOrigin> origins(table.columns.size());
-    for (uint16_t position = 0; ColumnOrigin & origin : origins) origin.column = position++;
-    ParameterTypes no_parameters{.may_grow = false};
-    Planner planner(plan_, no_parameters);
-    planner.binder().set_case_rules(case_rules_of(execution_.schema(), table.parent));
-    const auto check = [this] { return state_.transaction.check_interrupt(); };
-    const io::InterruptScope interruptible(check);
-    migrate(execution_, {"REINDEX", *old_, origins, LockMode::exclusive, {}, salvaged_rows}, table, planner);
-    store(std::move(table));
-  }
-
-  void store(Table table) { state_.catalog.store(std::move(table)); }
-  void exclude_others() { state_.catalog.lock(old_->id, LockMode::exclusive); }
-
-  void commit() {
-    state_.block.commit();
-    or_fail(state_.transaction.confirm());
-  }
-
- private:
-  SilentClient client_;
-  Settings settings_;
-  SessionState state_;
-  Plan plan_;
-  Execution execution_;
-  std::shared_ptr<const Table> old_;
-};
 
 // A fence is cut as short as it can be. With zeros after it, it is the first key that it lets in.
 std::string describe_fence(const Table& table, std::string fence) {
@@ -170,6 +113,7 @@ Result<std::string> rebuild_indexes(const RebuildTools& tools, ObjectId table,
 
 Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, Consent consent) {
   std::string report;
+  std::vector<DoubtedKey> doubted_keys;
   RETURN_IF_ERROR(run_guarded([&] {
     RepairSession session(tools, table);
     const Table& old = session.table();
@@ -184,13 +128,20 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, Con
       throw;
     }
     require_consent(tools.catalog, old, salvage, consent);
-    session.commit();
     const std::string losses = describe_losses(old, salvage);
     report = fmt::format(
         R"(Table "{}" has been rewritten, with all its indexes. {}{})", full_name(tools.catalog, old),
         losses.empty() ? "No row was lost." : "Audit it, since committed changes may be lost in:", losses);
+    if (losses.empty()) return session.commit();
+
+    doubted_keys = invalidate_foreign_keys(tools, session);  // RB4.
+    const Schema& schema = *session.catalog().schema();
+    if (!PublishedTable::of(schema, old)) return session.commit();
+    report += "\nThe table is published, so the replication slots of its database are lost.";
+    tools.workspace.replication_slots().lose_by_repair(schema.find<Namespace>(old.parent)->parent,
+                                                       [&] { session.commit(); });
   }));
-  return report;
+  return report + validate_again(tools, doubted_keys);
 }
 
 }  // namespace spillway::sql

@@ -51,14 +51,28 @@ Result<std::string> Repairs::release_page(PageId id, Consent consent) {
 Result<std::string> Repairs::replace_tree(TreeId tree, Consent consent) {
   const std::shared_ptr<const Schema> schema = tools_.catalog.current();
   const Table* const table = schema->owner_of(tree);
-  if (table == nullptr)
-    return error(Code::not_found, "the page belongs to tree {}, which no table has", raw(tree));
+  if (table == nullptr) return give_up_tree_of_feed(tree);
   if (tree != table->tree) {
     const ObjectId index = std::ranges::find(table->indexes, tree, &Index::tree)->id;
     Result<std::string> report = rebuild_indexes(tools_, table->id, {index});
     if (!report.status().is(Code::corrupt)) return report;
   }
   return rebuild_table(tools_, table->id, consent);
+}
+
+Result<std::string> Repairs::give_up_tree_of_feed(TreeId tree) {
+  ReplicationSlots& slots = tools_.workspace.replication_slots();
+  bool is_of_feed = false;
+  RETURN_IF_ERROR(run_guarded([&] { is_of_feed = slots.give_up_tree(tree); }));
+  if (!is_of_feed)
+    return error(Code::not_found, "the page belongs to tree {}, which no table has", raw(tree));
+  std::string report = "A part of the change feed has been given up. No row of a table was lost.";
+  for (const ReplicationSlot& slot : slots.all()) {
+    if (slot.is_lost())
+      report +=
+          fmt::format("\nReplication slot \"{}\" is lost. Drop it, and copy the tables anew.", slot.name);
+  }
+  return report;
 }
 
 Result<std::string> Repairs::repair_table(std::string_view name, Consent consent) {

@@ -29,6 +29,7 @@ class Repairs {
 
  private:
   Result<std::string> replace_tree(TreeId tree, Consent consent);
+  Result<std::string> give_up_tree_of_feed(TreeId tree);
   std::string finish(std::string report);
 
   const RebuildTools tools_;

@@ -31,8 +31,7 @@ class ChangeStream {
       : session_(session),
         slots_(session.workspace.replication_slots()),
         slot_(slot.name),
-        reader_(session.catalog.catalog().database(), slots_, slot.database, std::move(publications), start) {
-  }
+        reader_(session.catalog.catalog().database(), slots_, slot, std::move(publications), start) {}
 
   void run() {
     session_.client.begin_copy_both();
@@ -91,14 +90,18 @@ class ChangeStream {
     if (io::now() >= told_at_ + (told_ == reader_.reached() ? time_between_keepalives : time_between_listens))
       send_keepalive();
     listened_at_ = io::now();
-    const auto take = [this](Bytes reply) {
+    bool is_asked = false;
+    const auto take = [&](Bytes reply) {
+      constexpr size_t request_at = 1 + 4 * sizeof(uint64_t);
       constexpr size_t flushed_at = 1 + sizeof(uint64_t);
       heard_at_ = io::now();
       if (!reply.starts_with('r') || reply.size() < flushed_at + sizeof(uint64_t)) return;
+      is_asked |= reply.size() > request_at && reply[request_at] != 0;
       slots_.confirm(slot_, std::min(FeedPosition{be64toh(load<uint64_t>(reply.data() + flushed_at))},
                                      reader_.reached()));
     };
     if (!session_.client.exchange_copy_data(patience, take)) return false;
+    if (is_asked) send_keepalive();
     // Otherwise a consumer whose machine has vanished would keep its successor from the slot.
     if (listened_at_ > heard_at_ + patience_with_consumer)
       fail(sqlstate::admin_shutdown, "terminating connection due to replication timeout");
@@ -127,6 +130,7 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (slot.database != session.search_path().database())
     fail(sqlstate::object_not_in_prerequisite_state,
          R"(replication slot "{}" was not created in this database)", name);
+  slots.require_changes_after(name, start);
   if (start > slots.log().settled())
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
          to_string(start));

@@ -29,10 +29,11 @@ void FeedReader::write_message(FeedPosition position, Append append) {
   out_.replace(size_at, static_cast<uint32_t>(out_.size() - size_at - sizeof(uint32_t)));
 }
 
-FeedReader::FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
+FeedReader::FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
                        std::vector<std::string> publications, FeedPosition start)
     : slots_(slots),
-      database_(in_database),
+      slot_(slot.name),
+      database_(slot.database),
       publications_(std::move(publications)),
       transaction_(database, Confirmation::deferred),
       scanned_(start),
@@ -51,12 +52,7 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   };
   or_fail(transaction_.begin({.isolation = Isolation::read_committed, .read_only = true}));
   or_fail(transaction_.lock_tree(segment.tree, LockMode::shared));
-  if (scanned_ < log.first_kept()) {
-    SqlError error(sqlstate::object_not_in_prerequisite_state,
-                   "the replication slot has lost changes that it had yet to send");
-    error.hint = "It fell behind by more than max_slot_wal_keep_size. Drop it, and copy the tables anew.";
-    throw error;
-  }
+  slots_.require_changes_after(slot_, reached_);
   const bool has_news = scanned_ < settled;
   batch_.messages.clear();
   batch_.tables.clear();

@@ -25,11 +25,11 @@ class FeedReader {
   };
 
   // It begins with the first transaction that ends after `start`.
-  FeedReader(Database& database, ReplicationSlots& slots, ObjectId in_database,
+  FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
              std::vector<std::string> publications, FeedPosition start);
 
-  // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the log has gone on
-  // without it, and is of no use after any failure. The messages say that they were sent `now`.
+  // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the slot is lost,
+  // and is of no use after any failure. The messages say that they were sent `now`.
   const Batch* read(int64_t now);
   // All transactions that end here or before have been given (RP3).
   FeedPosition reached() const { return reached_; }
@@ -57,6 +57,7 @@ class FeedReader {
   void add_commit();
 
   ReplicationSlots& slots_;
+  const std::string slot_;
   const ObjectId database_;
   const std::vector<std::string> publications_;
   Transaction transaction_;

@@ -26,7 +26,8 @@ uint64_t limit_of_feed(Catalog& catalog, uint64_t room_bytes) {
   for (const auto& [name, value] : catalog.server_defaults().current()) {
     if (name == parameter.name) return memory_setting(value);
   }
-  return std::clamp<uint64_t>(room_bytes / 4, GiB, memory_setting(parameter.default_value));
+  const uint64_t most_bytes = memory_setting(parameter.default_value);
+  return room_bytes == 0 ? most_bytes : std::clamp<uint64_t>(room_bytes / 4, GiB, most_bytes);
 }
 
 }  // namespace
@@ -129,12 +130,14 @@ void Engine::tend_change_feed() {
       return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(id) != nullptr;
     };
     try {
-      slots.tidy(limit_of_feed(*catalog_, room_for_data_bytes_), exists);
+      slots.tidy(limit_of_feed(*catalog_, slots.disk_room().bytes()), exists);
     } catch (const SqlError& error) {
       spdlog::debug("cannot record the replication slots for now: {}", error.message);
     }
   }
 }
+
+void Engine::set_room_for_data(uint64_t bytes) { workspace_->replication_slots().disk_room().note(bytes); }
 
 bool Engine::has_replication_slots() const { return !workspace_->replication_slots().all().empty(); }
 

@@ -76,8 +76,8 @@ class Engine {
   // The primary runs this in a task, until that is cancelled.
   void tend_change_feed();
   bool has_replication_slots() const;
-  // By how much the data could grow before a page store's disk is full. From the worker that tends the feed.
-  void set_room_for_data(uint64_t bytes) { room_for_data_bytes_ = bytes; }
+  // By how much the data could grow before a page store's disk is full. It is read every few seconds.
+  void set_room_for_data(uint64_t bytes);
 
   const ActivityMonitor& monitor() const { return *monitor_; }
 
@@ -98,7 +98,6 @@ class Engine {
   std::unique_ptr<ActivityMonitor> monitor_;
   std::unique_ptr<Repairs> repairs_;
   std::unique_ptr<CatalogFollower> follower_;
-  uint64_t room_for_data_bytes_ = UINT64_MAX;  // A new primary gives up no slot on a guess.
 };
 
 }  // namespace spillway::sql

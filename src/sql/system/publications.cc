@@ -123,23 +123,22 @@ void fill_replication_slots(RowWriter& writer) {
     if (database == nullptr) continue;
     const ReplicationSlot::Claim claim = slot.claim.lock();
     const Value position = as_lsn(slot.confirmed);
-    const bool is_lost = slot.confirmed < slots.log().first_kept();
     const uint64_t limit_bytes = slots.limit_bytes();
     const auto safe_bytes =
         static_cast<int64_t>(raw(slot.confirmed) + limit_bytes - raw(slots.log().settled()));
-    writer.add(
-        {{"slot_name", slot.name},
-         {"plugin", "pgoutput"},
-         {"slot_type", "logical"},
-         {"datoid", slot.database},
-         {"database", database->name},
-         {"temporary", slot.is_temporary},
-         {"active", claim != nullptr},
-         {"active_pid", claim ? Value::of_integer(*claim) : Value::null()},
-         {"restart_lsn", position},
-         {"confirmed_flush_lsn", position},
-         {"wal_status", is_lost ? "lost" : "reserved"},
-         {"safe_wal_size", is_lost || limit_bytes == 0 ? Value::null() : Value::of_integer(safe_bytes)}});
+    writer.add({{"slot_name", slot.name},
+                {"plugin", "pgoutput"},
+                {"slot_type", "logical"},
+                {"datoid", slot.database},
+                {"database", database->name},
+                {"temporary", slot.is_temporary},
+                {"active", claim != nullptr},
+                {"active_pid", claim ? Value::of_integer(*claim) : Value::null()},
+                {"restart_lsn", position},
+                {"confirmed_flush_lsn", position},
+                {"wal_status", slot.is_lost() ? "lost" : "reserved"},
+                {"safe_wal_size",
+                 slot.is_lost() || limit_bytes == 0 ? Value::null() : Value::of_integer(safe_bytes)}});
   }
 }
 

@@ -67,6 +67,12 @@ log::Lineage txn::DatabaseParts::lineage_of(const Database& database) {
   return database.parts_->backend->lineage();
 }
 
+bool txn::DatabaseParts::has_begun_history(const Database& database) {
+  const log::Lineage lineage = lineage_of(database);
+  return lineage.history != log::TimelineId{} && lineage.current() == lineage.history &&
+         lineage.timelines.back().start == database.parts_->backend->tail().start();
+}
+
 Lsn txn::DatabaseParts::durable_end_of(const Database& database) {
   return database.parts_->backend->tail().durable();
 }

@@ -1,0 +1,46 @@
+#include "sql/repair/repair_session.h"
+
+#include "io/tasks/preemption.h"
+#include "sql/catalog/engine_errors.h"
+#include "sql/ddl/migration.h"
+#include "sql/system/system.h"
+
+namespace spillway::sql {
+
+RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
+    : settings_({"repair", Access::administrator}, ""),
+      state_(tools.catalog.database(), tools.catalog, system::catalog(), tools.workspace, tools.sessions,
+             client_, settings_, tools.next_backend_id--, nullptr),
+      execution_(state_) {
+  // Not begin_statement(), since the timeouts and modes that ALTER SYSTEM sets are for clients.
+  state_.activity.show_query("REPAIR");
+  state_.activity.begin_statement();
+  state_.activity.begin_transaction();
+  state_.block.begin(state_.clock_timestamp());
+  state_.catalog.lock(id, LockMode::alter);
+  old_ = state_.catalog.schema()->table(id);
+  if (!old_) fail(sqlstate::undefined_table, "the table has been dropped meanwhile");
+  plan_.schema = state_.catalog.schema();
+  plan_.search_path = search_path_of(*plan_.schema, *old_);
+  execution_.start(plan_, {}, std::nullopt);
+}
+
+void RepairSession::build(Table table, ChangeFeed* salvaged_rows) {
+  if (salvaged_rows != nullptr) table.tree = {};
+  std::vector<ColumnOrigin> origins(table.columns.size());
+  for (uint16_t position = 0; ColumnOrigin & origin : origins) origin.column = position++;
+  ParameterTypes no_parameters{.may_grow = false};
+  Planner planner(plan_, no_parameters);
+  planner.binder().set_case_rules(case_rules_of(execution_.schema(), table.parent));
+  const auto check = [this] { return state_.transaction.check_interrupt(); };
+  const io::InterruptScope interruptible(check);
+  migrate(execution_, {"REINDEX", *old_, origins, LockMode::exclusive, {}, salvaged_rows}, table, planner);
+  store(std::move(table));
+}
+
+void RepairSession::commit() {
+  state_.block.commit();
+  or_fail(state_.transaction.confirm());
+}
+
+}  // namespace spillway::sql

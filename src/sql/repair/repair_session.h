@@ -1,0 +1,39 @@
+// A session without a client, for one transaction that alters one table. pg_stat_activity and the progress of
+// builds show it like any other. Its methods throw.
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "sql/executor/execution.h"
+#include "sql/executor/plan.h"
+#include "sql/executor/session_state.h"
+#include "sql/executor/silent_client.h"
+#include "sql/repair/rebuild.h"
+
+namespace spillway::sql {
+
+class RepairSession {
+ public:
+  RepairSession(const RebuildTools& tools, ObjectId id);
+
+  const Table& table() const { return *old_; }
+  Transaction& transaction() { return state_.transaction; }
+  CatalogView& catalog() { return state_.catalog; }
+  Execution& execution() { return execution_; }
+
+  void build(Table table, ChangeFeed* salvaged_rows);
+  void store(Table table) { state_.catalog.store(std::move(table)); }
+  void exclude_others() { state_.catalog.lock(old_->id, LockMode::exclusive); }
+  void commit();
+
+ private:
+  SilentClient client_;
+  Settings settings_;
+  SessionState state_;
+  Plan plan_;
+  Execution execution_;
+  std::shared_ptr<const Table> old_;
+};
+
+}  // namespace spillway::sql
