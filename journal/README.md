@@ -55,6 +55,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does a restore find a time?](time-in-the-log.md) | By ticks that the primary writes into the log, from the median of the clocks |
 | [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |
 | [What if a backup server is lost?](losing-a-backup-server.md) | Each shard can be on two, and the next backup is whole again |
+- [Proof before destroying a backup](proof-before-destroying.md)
 
 ## The pool and the memory nodes
 
@@ -151,6 +152,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does anyone see who blocks, at little cost to payments?](seeing-sessions.md) | Sessions publish their state, and one task samples them all |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
+- [Who is acting when stored code runs](owner-scope.md)
 
 ## Checking, and what it found
 

@@ -79,6 +79,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [An empty leaf of a dropped table vouched for another that had rows](store-release-empty-leaf-vouched.md) |
 |  | [After `release-page` of a leaf, an index led to the wrong row, and nothing said so](store-release-left-indexes-wrong.md) |
 |  | [A replacement retired the keeper that had a shard's last good copy](store-last-copy-retired.md) |
+|  | [A repair left orphans under a foreign key that counted as valid](repair-left-orphans-under-a-valid-key.md) |
 
 ## Backups and the commands
 
@@ -124,6 +125,19 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After a stop and one empty disk, a restore to a time before them is refused needlessly (open)](backup-a-time-before-an-empty-disk.md) |
 |  | [A keeper whose address had two spellings counted as two clocks, and as two nodes](backup-one-clock-counted-twice.md) |
 |  | [Expiry counted a backup of an abandoned history, and kept too few](backup-expiry-across-a-fork.md) |
+|  | [After a change of the log's limit, log was freed that only one server had](backup-archive-after-a-lower-limit.md) |
+|  | [Damaged files of settings switched the archive off](backup-damaged-settings.md) |
+|  | [Expiry could not make room on a full disk](backup-expiry-on-a-full-disk.md) |
+|  | [Expiry removed the log of a sound backup that lacked its plan](backup-expiry-without-a-plan.md) |
+|  | [A restore to a time failed without one of two servers](backup-one-of-two-servers.md) |
+|  | [A complete backup that lacked one label was overwritten](backup-overwritten-without-a-label.md) |
+|  | [A backup and its restore printed a time two seconds after their data](backup-printed-too-late-a-time.md) |
+|  | [A restore chased the archive of a running cluster](backup-restore-chased-the-archive.md) |
+|  | [A restore did not say that the new cluster has no archive](backup-restored-without-an-archive.md) |
+|  | [A resumed backup succeeded with a piece that was cut short](backup-resumed-with-a-short-piece.md) |
+|  | [A server with last week's backup of the same name stopped restores and expiry](backup-server-with-last-weeks-backup.md) |
+|  | [Keepers did not start beside a failed archive](backup-start-beside-a-failed-archive.md) |
+|  | [`--keep 010` kept eight backups](cli-octal-numbers.md) |
 
 ## The pool and the trees
 
@@ -178,6 +192,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Numbers came twice behind an ALTER that drew some itself](txn-alter-that-draws.md) |
 |  | [A scan of a change feed lost its transaction's own rows when they spilled](txn-spill-under-a-feeds-scan.md) |
 |  | [Without a lease, a statement's timeout or cancel is answered only after 4 s](txn-cancel-without-a-lease.md) |
+|  | [Whoever had waited for a table's lock read from before the holder's commit](txn-lock-without-its-commit.md) |
+|  | [SERIALIZABLE forgot what a constraint had read](txn-reads-of-constraints.md) |
+|  | [ROLLBACK TO did not free those who waited for a shared row lock](txn-shares-outlived-their-savepoint.md) |
 
 ## SQL
 
@@ -239,6 +256,16 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After a refusal in a savepoint, COMMIT rolled back without an error](clients-silent-rollback.md) |
 |  | [CLOSE ALL ended the portal that was running it](clients-close-all-closed-itself.md) |
 |  | [A session could be in another time zone than in PostgreSQL](clients-time-zone-of-a-session.md) |
+|  | [A write that was bound before its table was published never reached the feed](feed-bound-write-not-captured.md) |
+|  | [A disk that was full for a moment could cost a slot](feed-full-disk-cost-a-slot.md) |
+|  | [A lost slot came back to life, and its stream stopped or had a hole](feed-lost-slot-came-back.md) |
+|  | [A consumer that asked for a reply got none](feed-no-reply-when-asked.md) |
+|  | [A damaged page of the feed could not be released, and a new slot then stopped writes](feed-page-could-not-be-released.md) |
+|  | [A slot went on after a restore or a repair as if nothing were missing](feed-slot-outlived-restore-or-repair.md) |
+|  | [After a handler had caught an outage, commits were acknowledged before they were durable](gate-caught-refusal.md) |
+|  | [A join with LIMIT dropped errors that had left something undone](gate-lookahead-dropped-errors.md) |
+|  | [Captured changes could lose their place in a temporary file](gate-torn-temporary-append.md) |
+|  | [Under load a cancelled write committed](waits-cancel-at-the-turnstile.md) |
 
 ## Security
 
@@ -285,6 +312,13 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Idle sessions used up the memory of a migration](schema-lists-of-idle-sessions.md) |
 |  | [After a failover, CHECKs counted for more memory than before](schema-checks-after-a-failover.md) |
 |  | [A limit on file sizes killed the primary, and the monitoring port took its descriptors](security-limits-of-the-process.md) |
+|  | [A BEFORE trigger of a cascade ran as the session's role](rights-cascade-before-trigger.md) |
+|  | [Under ON UPDATE CASCADE, a trigger's WHEN and a statement's trigger ran as the session's role](rights-cascade-conditions.md) |
+|  | [A cascade ran the child's expressions as the session's role](rights-cascade-ran-as-the-caller.md) |
+|  | ["No partition found" showed columns that the role could not read](rights-partition-key-in-an-error.md) |
+|  | [REFRESH called a function that was made later, and its owner became a superuser](rights-refresh-called-a-later-function.md) |
+|  | [REFRESH stored other rows, or failed, after an overload or a column was added](rights-refresh-changed-its-meaning.md) |
+|  | [A basic user's materialized view ran as the administrator](rights-view-of-a-basic-user.md) |
 
 ## Found by checking the promises
 
