@@ -395,3 +395,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Schema changes that gave up in front of waiting readers stopped the whole primary](txn-readers-behind-a-queue.md) |
 |  | [A restored cluster lists the old nodes if a database directory comes from `8dac77e`](roster-without-an-id.md) |
 |  | [`status` could not show which nodes had been upgraded](status-one-version-for-all.md) |
+|  | [Beside a switchover, `verify` called a sound log damaged](verify-beside-a-switchover.md) |
+|  | [`verify` did not read the newest log from disk](verify-cached-log.md) |
+|  | [`status` stayed Healthy when a keeper's log was gone](verify-log-gone-and-healthy.md) |
+|  | [`verify` passed although every stored copy of a page was quarantined](verify-quarantined-copies.md) |
+|  | [Each `verify` mended only some of a damaged log](verify-wide-damage.md) |
