@@ -24,15 +24,26 @@ authorities that have met it. An authority is one role at one version of the sea
 With the main job run as a role that has only its grants (76,000 tps, 128 clients, scale 16384, one profile of 6 s), the two functions into which the check is
 inlined, `Execution::start` and `SessionState::begin_statement`, had 205 of the database node's 82,635 samples, their other work included.
 
-## Users of 0.2.0
+## Users of earlier versions
 
-Its manual says that `CREATE USER` gives a reader of everything, and a script for PostgreSQL expects it to give nothing. Keeping the first would let
-`CREATE USER till; GRANT INSERT ...` read the whole ledger in silence. Taking the second would break every existing script. No old script has a grant of a
-privilege, so the implied membership ends with the first one.
+In 0.2.0, `CREATE USER` gave a reader of everything, and `pg_write_all_data` could create, alter and drop any table. 0.3.0 kept both for old scripts, as "basic users" whose
+tables went to the administrator. That took special cases in a dozen files, and [still had a hole](bugs/rights-view-of-a-basic-user.md). 0.4.0 deletes them.
 
-`pg_write_all_data` may alter any table, which was harmless until there were triggers: it could then have the administrator's next INSERT run its code. Taking ALTER away
-would break old migrations. So attaching code needs the rights that PostgreSQL asks for, and since an administrator may still call such a user's function unawares, it runs
-with its owner's rights.
+A reader's implied membership is read as a plain one. Writers are harder, since only an owner may alter a table.
+
+| Option | Verdict |
+|---|---|
+| Membership in the administrator | It allows SET ROLE to a superuser |
+| Giving the tables to a writer | There may be several |
+| Only grants | Every application's next migration would fail |
+| A flag on old roles that keeps the old rules | The special cases would stay for good, and no dump would show them |
+| A plain role that owns the administrator's tables | Chosen, and the only one built. A materialized view that a basic user has planted then runs as that role too |
+
+An owner can read, so a writer that could not read everything gets only grants. Tables of other owners keep them, so old writers can no longer alter those. An owner can also put a
+trigger where the administrator will fire it, which 0.3.0 forbade. So one special case stays: a superuser runs the functions of that role's members as their owners.
+
+The upgrade is one commit at the first login. At the opening of the catalog the Seal is not yet settled, and a background task would race with the first statements.
+Its first version missed the users of 0.2.0, whose rows do not hold the names of their roles. The tests of old data caught that.
 
 ## Wrong passwords
 

@@ -36,9 +36,9 @@ def test_the_life_of_a_user(dsn, connection):
         connection.execute("CREATE USER ada PASSWORD 'draft'")
     assert "failed" in refusal(dsn, "ada", "draft")
 
-    connection.execute("CREATE USER ada PASSWORD 'first' IN ROLE pg_write_all_data")
+    connection.execute("CREATE USER ada PASSWORD 'first' IN ROLE pg_write_all_data; CREATE TABLE hers (n int)")
     with log_in(dsn, "ada", "first") as ada:
-        ada.execute("CREATE TABLE hers (n int)")
+        ada.execute("INSERT INTO hers VALUES (1)")
         hashed = ada.pgconn.encrypt_password("zwölf".encode(), b"ada", b"scram-sha-256").decode()
         ada.execute(f"ALTER USER ada PASSWORD '{hashed}'")
         for forbidden in "CREATE USER eve PASSWORD 'x'", "ALTER USER spillway PASSWORD 'x'", "DROP USER ada":
@@ -47,8 +47,8 @@ def test_the_life_of_a_user(dsn, connection):
     assert "failed" in refusal(dsn, "ada", "first")
 
     connection.execute("REVOKE pg_write_all_data FROM ada")
-    with log_in(dsn, "ada", "zwölf") as ada, pytest.raises(errors.ReadOnlySqlTransaction):
-        ada.execute("DROP TABLE hers")
+    with log_in(dsn, "ada", "zwölf") as ada, pytest.raises(errors.InsufficientPrivilege):
+        ada.execute("DELETE FROM hers")
     connection.execute("DROP USER ada")
     assert "failed" in refusal(dsn, "ada", "zwölf")
 
@@ -70,7 +70,7 @@ def test_two_users_with_one_oid_do_not_see_each_others_statements(dsn, connectio
 def test_a_user_that_loses_its_rights_loses_its_sessions(dsn, connection, change):
     connection.execute("CREATE TABLE t (n int PRIMARY KEY); DROP USER IF EXISTS mallory, bystander")
     for name in "mallory", "bystander":
-        connection.execute(f"CREATE USER {name} PASSWORD 'x' IN ROLE pg_write_all_data")
+        connection.execute(f"CREATE USER {name} PASSWORD 'x' IN ROLE pg_read_all_data, pg_write_all_data")
     idle, holding, busy = (log_in(dsn, "mallory", "x") for _ in range(3))
     bystander = log_in(dsn, "bystander", "x")
     holding.execute("BEGIN; INSERT INTO t VALUES (1)")
@@ -111,7 +111,7 @@ TRICKS = ["", "BEGIN READ WRITE;", "SET TRANSACTION READ WRITE;", "RESET transac
 
 def test_a_read_only_user_finds_no_way_to_write(dsn, connection):
     connection.execute("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
-    connection.execute("CREATE USER auditor PASSWORD 'looks'")
+    connection.execute("CREATE USER auditor PASSWORD 'looks' IN ROLE pg_read_all_data")
     with log_in(dsn, "auditor", "looks") as auditor:
         for trick in TRICKS:
             for write in WRITES:

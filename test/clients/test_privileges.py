@@ -138,16 +138,34 @@ def test_no_payment_begins_after_a_revoke_is_acknowledged_even_across_a_failover
     assert [cashier.result() for cashier in cashiers] and "late" not in outcomes
 
 
-def test_a_basic_user_reads_everything_until_it_is_granted_something(dsn, connection):
-    connection.execute("CREATE TABLE secret (); CREATE TABLE inbox (); CREATE USER guest PASSWORD 'x';"
-                       "CREATE USER inspector PASSWORD 'x' IN ROLE pg_read_all_data")
-    with log_in(dsn, "guest", "x") as guest, log_in(dsn, "inspector", "x") as inspector:
-        guest.execute("TABLE secret")
-        connection.execute("GRANT INSERT ON inbox TO guest, inspector")
-        inspector.execute("INSERT INTO inbox TABLE secret")
-        guest.execute("INSERT INTO inbox DEFAULT VALUES")
-        with pytest.raises(errors.InsufficientPrivilege):
-            guest.execute("TABLE secret")
+def outcome(session, statement):
+    try:
+        with session.transaction(force_rollback=True):
+            cursor = session.execute(statement)
+            while cursor.nextset():
+                pass
+            return cursor.fetchall() if cursor.description else cursor.statusmessage
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("roles", ["", "IN ROLE pg_monitor", "IN ROLE pg_read_all_data", "IN ROLE pg_write_all_data"])
+def test_a_new_user_may_do_just_what_it_may_in_postgres(dsn, postgres_dsn, roles):
+    statements = [
+        "TABLE s.t", "TABLE s.t_id_seq", "INSERT INTO s.t DEFAULT VALUES", "UPDATE s.t SET id = 1", "DELETE FROM s.t",
+        "DELETE FROM s.t WHERE id = 1", "SELECT setval('s.t_id_seq', 5)", "TRUNCATE s.t", "LOCK s.t", "ALTER TABLE s.t ADD n int",
+        "CREATE INDEX ON s.t (id)", "DROP TABLE s.t", "ALTER SEQUENCE s.t_id_seq RESTART", "REFRESH MATERIALIZED VIEW s.m",
+        "CREATE TABLE s.u ()", "CREATE TABLE u ()", "CREATE TABLE open.u (id int REFERENCES s.t)", "CREATE TEMP TABLE u ()",
+        "CREATE TABLE open.u (); SELECT tableowner::text FROM pg_tables WHERE tablename = 'u'", "SHOW transaction_read_only",
+        "SELECT has_sequence_privilege('s.t_id_seq', 'USAGE')"]
+    user, outcomes = f"newcomer_{len(roles)}", []
+    for server in dsn, postgres_dsn:
+        database = new_database(server, user)
+        psql(database, f"""CREATE USER {user} PASSWORD 'x' {roles}; CREATE SCHEMA s; CREATE TABLE s.t (id serial PRIMARY KEY);
+            CREATE MATERIALIZED VIEW s.m AS SELECT 1; CREATE SCHEMA open; GRANT ALL ON SCHEMA open TO PUBLIC""")
+        with log_in(database, user, "x") as session:
+            outcomes.append({statement: outcome(session, statement) for statement in statements})
+    assert outcomes[0] == outcomes[1]
 
 
 def test_what_keeps_a_role_from_logging_in(dsn, connection):
@@ -196,26 +214,6 @@ def test_each_change_is_logged_with_its_outcome(cluster, connection):
     path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
     eventually(lambda: re.findall(r"audit: (?!change)([^,]*),.* TABLE o_(\w+)", path.read_text()) == [
         ("rolled back", "undone"), ("committed", "kept"), ("rolled back", "dragged"), ("failed 42P01", "absent"), ("rolled back", "left")])
-
-
-def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_others(dsn):
-    ledger = make_ledger(dsn, "planted", """CREATE USER planter PASSWORD 'x' IN ROLE pg_write_all_data;
-        CREATE SCHEMA own AUTHORIZATION planter;
-        CREATE FUNCTION echo(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
-        CREATE TABLE t (id int PRIMARY KEY, who text DEFAULT echo(''))""")
-    with log_in(ledger, "planter", "x") as planter:
-        planter.execute("""CREATE FUNCTION own.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
-            CREATE DOMAIN own.name AS text DEFAULT own.who(); CREATE TABLE own.bait (who own.name);
-            CREATE TABLE plain (); ALTER TABLE t ADD n int DEFAULT 1 CHECK (n > 0)""")
-        for statement in [
-            "ALTER TABLE t ALTER who SET DEFAULT own.who()", "ALTER TABLE t ALTER who SET DEFAULT echo('x')",
-            "ALTER TABLE t ADD CHECK (own.who() > '') NOT VALID", "ALTER TABLE t ALTER who TYPE own.name",
-            "CREATE TABLE u (who own.name)", "CREATE VIEW v AS SELECT own.who()", "ALTER TABLE own.bait SET SCHEMA public",
-            "ALTER FUNCTION own.who SET SCHEMA public", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT own.who()'",
-        ]:
-            with pytest.raises(errors.InsufficientPrivilege):
-                planter.execute(statement)
-    assert "planter" in psql(ledger, "INSERT INTO own.bait DEFAULT VALUES RETURNING who")
 
 
 def guess_from(address, dsn):

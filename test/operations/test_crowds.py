@@ -15,7 +15,7 @@ def test_all_get_in_at_once_and_have_the_memory_for_their_payments(start_cluster
     allow_many_connections()
     cluster = start_cluster(local_cache=f"{CACHE_MIB}MiB", remote_memory="1GiB", standbys=0)
     subprocess.run([ROOT / "bench/yardstick/payments", "load", f"--dsn={cluster.dsn}", f"--scale={SCALE}"], check=True)
-    cluster.sql("CREATE USER till PASSWORD 'till' IN ROLE pg_write_all_data")
+    cluster.sql("CREATE USER till PASSWORD 'till' IN ROLE pg_read_all_data, pg_write_all_data")
     done = subprocess.run([SPILLWAY.parent / "load_generator", f"--dsn={cluster.dsn} user=till password=till", f"--scale={SCALE}",
                            f"--clients={CLIENTS}", f"--logins-at-once={CLIENTS}", "--timeout-ms=10000", "--warmup=0", "--seconds=8"],
                           capture_output=True, text=True)

@@ -104,8 +104,8 @@ class Client(Raw):
 def bank():
     allow_many_connections()
     with Cluster(local_cache=f"{CACHE_MIB}MiB", remote_memory="256MiB", memory_nodes=2, standbys=0, database_workers=8) as cluster:
-        cluster.sql("CREATE USER analyst PASSWORD 'a'; CREATE USER auditor PASSWORD 'a';"
-                    "CREATE USER ledger PASSWORD 'a' IN ROLE pg_write_all_data")
+        cluster.sql("CREATE USER analyst PASSWORD 'a' IN ROLE pg_read_all_data; CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data;"
+                    "CREATE USER ledger PASSWORD 'a' IN ROLE pg_read_all_data, pg_write_all_data; GRANT CREATE ON SCHEMA public TO ledger")
         cluster.sql("CREATE TABLE wallet (id int PRIMARY KEY, balance bigint); INSERT INTO wallet VALUES (1, 0), (2, 0);"
                     "CREATE TABLE document (body text); INSERT INTO document VALUES (repeat('x', 4000000))")
         yield cluster

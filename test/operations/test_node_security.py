@@ -116,7 +116,7 @@ def test_a_failover_does_not_tell_which_users_exist(start_cluster):
     assert (salt_of(b"ada"), salt_of(b"nobody")) == before
 
 
-@pytest.mark.parametrize("role, most", [("IN ROLE pg_write_all_data", 7), ("", 4)], ids=["writer", "reader"])
+@pytest.mark.parametrize("role, most", [("IN ROLE pg_read_all_data, pg_write_all_data", 7), ("", 4)], ids=["writer", "reader"])
 def test_the_administrator_gets_in_when_others_have_taken_all_that_they_can(start_cluster, role, most):
     cluster = start_cluster(standbys=0, memory_nodes=0)
     with started_with(cluster, "database-0", "--max-connections=10"):

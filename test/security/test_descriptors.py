@@ -17,7 +17,7 @@ LIMIT = 512
 def cramped(start_cluster):
     allow_many_connections()
     cluster = start_cluster(standbys=0)
-    cluster.sql(f"CREATE TABLE payment (n int); CREATE USER analyst PASSWORD '{verifier_of('a')}'")
+    cluster.sql(f"CREATE TABLE payment (n int); CREATE USER analyst PASSWORD '{verifier_of('a')}' IN ROLE pg_read_all_data")
     cluster.kill("database-0")
     subprocess.run(["prlimit", f"--nofile={LIMIT}", SPILLWAY, "up", "--dir", cluster.directory], check=True, capture_output=True)
     return cluster

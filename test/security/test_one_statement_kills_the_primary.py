@@ -12,7 +12,7 @@ from harness import is_running, peak_resident_bytes
 
 
 def primary_survives(cluster, statement, timeout="1s"):
-    cluster.sql("CREATE USER auditor PASSWORD 'a'")
+    cluster.sql("CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data")
     primary = cluster.primary()["pid"]
     with contextlib.suppress(psycopg.Error), cluster.connect(user="auditor", password="a") as reader:
         reader.execute(f"SET statement_timeout = '{timeout}'")
@@ -55,7 +55,7 @@ def test_a_multiple_assignment_takes_little_memory_and_time(start_cluster, state
     exponential when nested. If it is not stopped, each further level takes ten times as much, so DO NOT RAISE THESE SIZES
     on a machine that you need."""
     cluster = start_cluster(database_workers=1)
-    cluster.sql("CREATE USER auditor PASSWORD 'a'")
+    cluster.sql("CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data")
     primary = cluster.primary()["pid"]
     with contextlib.suppress(psycopg.Error), cluster.connect(user="auditor", password="a") as reader:
         reader.execute("SET statement_timeout = '200ms'")
@@ -97,7 +97,7 @@ def test_a_pipeline_of_settings_does_not_trip_the_watchdog(start_cluster, repeat
         return frame(b"B", b"\0" + name + bytes(7)) + frame(b"E", bytes(5))
 
     cluster = start_cluster()
-    cluster.sql("CREATE USER auditor PASSWORD 'a'")
+    cluster.sql("CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data")
     primary = cluster.primary()["pid"]
     with cluster.connect(user="auditor", password="a") as reader, socket.socket(fileno=os.dup(reader.pgconn.socket)) as wire:
         reader.execute("SET statement_timeout = '1s'")

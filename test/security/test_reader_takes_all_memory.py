@@ -21,8 +21,8 @@ MiB = 1 << 20
 def test_a_readers_bind_messages_stay_within_its_share(start_cluster, parameters):
     allow_many_connections()
     cluster = start_cluster()
-    cluster.sql(f"CREATE TABLE payment (n int); CREATE USER auditor PASSWORD '{verifier_of('a')}';"
-                "CREATE USER till PASSWORD 'a' IN ROLE pg_write_all_data")
+    cluster.sql(f"CREATE TABLE payment (n int); CREATE USER auditor PASSWORD '{verifier_of('a')}' IN ROLE pg_read_all_data;"
+                "CREATE USER till PASSWORD 'a' IN ROLE pg_read_all_data, pg_write_all_data")
     primary, login = cluster.primary()["pid"], cluster.login()
     bind = frame(b"B", bytes(4) + struct.pack("!H", len(parameters)) + b"".join(parameters) + bytes(2))
     with contextlib.ExitStack() as stack:
@@ -48,7 +48,7 @@ def test_a_readers_bind_messages_stay_within_its_share(start_cluster, parameters
 def test_the_parser_takes_no_more_than_is_set_aside_for_it(start_cluster):
     """For this form libpg_query takes up to 1,000 bytes a token."""
     cluster = start_cluster()
-    cluster.sql("CREATE USER auditor PASSWORD 'a'")
+    cluster.sql("CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data")
     primary = cluster.primary()["pid"]
     with cluster.connect(user="auditor", password="a") as reader:
         failure_of(lambda: reader.execute("DROP FUNCTION f(" + "char," * 320_000 + "char)"))
@@ -60,7 +60,7 @@ def test_keys_that_are_worked_out_ahead_stay_within_the_share(start_cluster, len
     """Session::prefetch() evaluates the keys of a pipeline's later statements, and may yield while it holds them. This one
     has 57 MiB."""
     cluster = start_cluster()
-    cluster.sql("CREATE TABLE t (s text PRIMARY KEY); CREATE USER auditor PASSWORD 'a'")
+    cluster.sql("CREATE TABLE t (s text PRIMARY KEY); CREATE USER auditor PASSWORD 'a' IN ROLE pg_read_all_data")
     primary = cluster.primary()["pid"]
     binds = b"".join(frame(b"B", b"\0s\0\0\0\0\1" + struct.pack("!I", len(str(n))) + str(n).encode() + bytes(2)) for n in lengths)
     with contextlib.ExitStack() as stack:
@@ -79,7 +79,7 @@ def test_regular_expressions_stay_within_the_share(start_cluster):
     """RE2 cannot be refused memory, and a task may give way between compiling a pattern and matching it."""
     allow_many_connections()
     cluster = start_cluster()
-    cluster.sql(f"CREATE TABLE t (n int); INSERT INTO t VALUES (100); CREATE USER auditor PASSWORD '{verifier_of('a')}'")
+    cluster.sql(f"CREATE TABLE t (n int); INSERT INTO t VALUES (100); CREATE USER auditor PASSWORD '{verifier_of('a')}' IN ROLE pg_read_all_data")
     primary, login = cluster.primary()["pid"], cluster.login() | {"user": "auditor", "password": "a"}
     with contextlib.ExitStack() as stack:
         readers = [stack.enter_context(contextlib.closing(psycopg.connect(**login))) for _ in range(3500)]

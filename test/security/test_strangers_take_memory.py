@@ -37,7 +37,7 @@ def strangers(address, count, message):
 def test_startup_messages_stay_within_the_share_of_strangers(start_cluster, parameters):
     """A startup message of 10,000 bytes would decode into 280 KB."""
     cluster = start_cluster()
-    cluster.sql("CREATE TABLE payment (n int); CREATE USER till PASSWORD 'a' IN ROLE pg_write_all_data")
+    cluster.sql("CREATE TABLE payment (n int); CREATE USER till PASSWORD 'a' IN ROLE pg_read_all_data, pg_write_all_data")
     primary, login = cluster.primary(), cluster.login()
     with cluster.connect(user="till", password="a") as till:
         till.execute("INSERT INTO payment VALUES (1)")
@@ -142,7 +142,7 @@ def test_a_long_salt_does_not_multiply_in_logins(start_cluster):
     """A writer may set its own verifier. Each attempt to log in under that name holds copies of its salt, and needs no
     password."""
     cluster = start_cluster()
-    cluster.sql("CREATE USER till PASSWORD 'a' IN ROLE pg_write_all_data")
+    cluster.sql("CREATE USER till PASSWORD 'a' IN ROLE pg_read_all_data, pg_write_all_data")
     primary = cluster.primary()
     with contextlib.suppress(psycopg.Error), cluster.connect(user="till", password="a") as till:
         till.execute(f"ALTER USER till PASSWORD '{verifier_of('a', salt=b's' * (4 * MiB))}'")

@@ -16,7 +16,7 @@ def test_a_writer_that_fragments_the_heap_pays_for_the_holes(start_cluster):
     """Each connection stays under 1 MiB, as those of a ledger do. It prepares statements with long names, closes all
     but a few, and goes on with names that the allocator keeps in other pages."""
     cluster = start_cluster()
-    cluster.sql(f"CREATE USER till PASSWORD '{verifier_of('a')}' IN ROLE pg_write_all_data")
+    cluster.sql(f"CREATE USER till PASSWORD '{verifier_of('a')}' IN ROLE pg_read_all_data, pg_write_all_data")
     primary, dsn = cluster.primary()["pid"], make_conninfo(**cluster.login() | {"user": "till", "password": "a"})
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(Raw(dsn)) for _ in range(250)]
@@ -34,7 +34,7 @@ def test_a_writer_that_fragments_the_heap_pays_for_the_holes(start_cluster):
 def test_the_statistics_of_statements_keep_no_holes(start_cluster):
     """Their texts are charged to nobody. A reader lays each between blocks of the same size, which it then frees."""
     cluster = start_cluster()
-    cluster.sql(f"CREATE USER analyst PASSWORD '{verifier_of('a')}'")
+    cluster.sql(f"CREATE USER analyst PASSWORD '{verifier_of('a')}' IN ROLE pg_read_all_data")
     primary, dsn = cluster.primary()["pid"], make_conninfo(**cluster.login() | {"user": "analyst", "password": "a"})
     before = resident_bytes(primary)
     with Raw(dsn) as client:

@@ -34,7 +34,7 @@ def analyzed_nested_joins(depth):
 def test_a_deep_statement_does_not_kill_the_primary(cluster, make, harmless_depth, depth):
     with cluster.connect() as administrator:
         administrator.execute("CREATE TABLE t (a int PRIMARY KEY, b boolean); INSERT INTO t VALUES (1, true), (2, true)")
-        administrator.execute("CREATE USER analyst PASSWORD 'a long enough password'")
+        administrator.execute("CREATE USER analyst PASSWORD 'a long enough password' IN ROLE pg_read_all_data")
         administrator.execute("GRANT pg_read_all_data TO analyst")
     primary = cluster.primary()
 

@@ -29,7 +29,7 @@ def cpu_seconds(pid):
 @pytest.mark.parametrize("output", [pytest.param("{}", id="control"), pytest.param("bool_or({})", id="aggregate")])
 def test_a_timeout_ends_the_statement_and_not_the_primary(cluster, output):
     with cluster.connect() as administrator:
-        administrator.execute("CREATE USER analyst PASSWORD 'a long enough password'")
+        administrator.execute("CREATE USER analyst PASSWORD 'a long enough password' IN ROLE pg_read_all_data")
         administrator.execute("GRANT pg_read_all_data TO analyst")
     pid = cluster.primary()["pid"]
     with cluster.connect(user="analyst", password="a long enough password") as analyst:

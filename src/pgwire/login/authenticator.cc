@@ -84,6 +84,7 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
   if (!is_administrator && !(*stored)->can_log_in)
     return failure(sqlstate::invalid_authorization_specification, R"(role "{}" is not permitted to log in)",
                    name);
+  engine.upgrade_roles();
   user = is_administrator ? sql::User{name, sql::Access::administrator} : engine.user_of(**stored);
   return nullptr;
 }

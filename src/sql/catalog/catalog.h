@@ -18,6 +18,7 @@
 #include "sql/catalog/progress.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/rights.h"
+#include "sql/catalog/role_upgrade.h"
 #include "sql/catalog/schema_history.h"
 #include "sql/catalog/seal.h"
 #include "sql/catalog/setting_defaults.h"
@@ -56,6 +57,8 @@ class Catalog {
   uint64_t begin_ddl();
   uint64_t ddl_clock() const { return ddl_clock_.load(std::memory_order_relaxed); }
 
+  void upgrade_roles() { role_upgrade_.run_if_due(*this); }
+
   ObjectId new_id();
   std::shared_ptr<Counter> new_counter(const Object& holder, int64_t first);
 
@@ -80,6 +83,7 @@ class Catalog {
   BuildRegistry builds_;
   Revocations revocations_;
   AuthorityCache authorities_;
+  RoleUpgrade role_upgrade_;
   ServerDefaults server_defaults_;
   MemoryBudget room_{max_schema_bytes};
 

@@ -19,9 +19,8 @@ Privileges privileges_of_readers(Securable kind) {
 }
 
 Privileges privileges_of_writers(Securable kind) {
-  if (kind == Securable::function || kind == Securable::type || kind == Securable::database)
-    return Privileges::none;
-  return privileges_on(kind) - Privileges::select - Privileges::trigger;
+  using enum Privileges;
+  return kind == Securable::name_space ? usage : privileges_on(kind) & (insert | update | delete_rows);
 }
 
 Privileges granted_to(const Authority& authority, const Acl& acl, int16_t column, Privileges Grant::* part) {
@@ -175,7 +174,7 @@ std::vector<StoredAcl> Rights::scan_acls(const KeyRange& range, std::optional<st
 
 std::vector<Role> Rights::members_of(std::string_view role) {
   std::string mention;
-  Encoder(mention).put_sized(role);
+  if (!is_predefined_role(role)) Encoder(mention).put_sized(role);  // A user of 0.2.0 has bits for those.
   std::vector<Role> members;
   for (const auto& [key, row] : scan(account_keys, mention)) {
     check_for_interrupts();

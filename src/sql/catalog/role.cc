@@ -14,12 +14,14 @@
 namespace spillway::sql {
 namespace {
 
-// No user of 0.2.0 has this first byte.
-constexpr uint8_t role_format = 0x0f;
+// No user of 0.2.0 has one of these as its first byte.
+constexpr uint8_t role_format = 0x0e;
+// That of 0.3.0. Its last flag meant something else, and each membership had one more.
+constexpr uint8_t first_role_format = 0x0f;
 
-constexpr std::array role_flags = {&Role::is_superuser,          &Role::inherits,   &Role::creates_roles,
-                                   &Role::creates_databases,     &Role::can_log_in, &Role::replicates,
-                                   &Role::bypasses_row_security, &Role::is_basic};
+constexpr std::array role_flags = {&Role::is_superuser,          &Role::inherits,      &Role::creates_roles,
+                                   &Role::creates_databases,     &Role::can_log_in,    &Role::replicates,
+                                   &Role::bypasses_row_security, &Role::awaits_upgrade};
 
 constexpr std::pair<std::string_view, uint32_t> predefined_role_oids[] = {
     {predefined_role::database_owner, 6171}, {predefined_role::read_all_data, 6181},
@@ -34,8 +36,10 @@ std::optional<Role> decode_old_user(std::string_view name, uint8_t rights, Bytes
                                                            {0x20, predefined_role::monitor},
                                                            {0x40, predefined_role::signal_backend}};
   if ((rights & 0x0f) > 1) return std::nullopt;
-  Role user{
-      .name = std::string(name), .can_log_in = true, .is_basic = true, .password = std::string(password)};
+  Role user{.name = std::string(name),
+            .can_log_in = true,
+            .awaits_upgrade = (rights & 0x01) != 0,
+            .password = std::string(password)};
   for (const auto& [bit, role] : bits) {
     if ((rights & bit) == bit)
       user.memberships.push_back({std::string(role), std::string(administrator_name)});
@@ -53,15 +57,19 @@ std::string Role::key_of(std::string_view name) {
 std::optional<Role> Role::decode(std::string_view name, Bytes row) {
   using namespace record_fields;
   Decoder in(row);
-  if (const auto first = in.get<uint8_t>(); first != role_format)
-    return decode_old_user(name, first, in.rest());
+  const auto first = in.get<uint8_t>();
+  if (first != role_format && first != first_role_format) return decode_old_user(name, first, in.rest());
   Role role{std::string(name)};
   for (const auto flag : role_flags) role.*flag = get_flag(in);
   role.connection_limit = in.get<int32_t>();
   if (get_flag(in)) role.valid_until = in.get<int64_t>();
-  role.memberships = get_list(in, [](Decoder& from) {
-    return Membership{get_string(from), get_string(from), get_flag(from), get_flag(from)};
+  role.memberships = get_list(in, [&](Decoder& from) {
+    Membership membership{get_string(from), get_string(from), get_flag(from)};
+    if (first == first_role_format) get_flag(from);
+    return membership;
   });
+  if (first == first_role_format)
+    role.awaits_upgrade = role.is_direct_member_of(predefined_role::write_all_data);
   role.password = in.rest();
   return in.ok() ? std::optional(std::move(role)) : std::nullopt;
 }
@@ -74,8 +82,8 @@ std::string Role::encode() const {
   out.put(connection_limit).put<uint8_t>(valid_until.has_value());
   if (valid_until) out.put(*valid_until);
   out.put(static_cast<uint32_t>(memberships.size()));
-  for (const auto& [role, grantor, has_admin_option, is_implied] : memberships)
-    out.put_sized(role).put_sized(grantor).put<uint8_t>(has_admin_option).put<uint8_t>(is_implied);
+  for (const auto& [role, grantor, has_admin_option] : memberships)
+    out.put_sized(role).put_sized(grantor).put<uint8_t>(has_admin_option);
   out.put_raw(password);
   return row;
 }
@@ -88,7 +96,7 @@ std::span<const Role> built_in_roles() {
   static const std::vector<Role> all = [] {
     const ChargedTo nobody(nullptr);  // They outlive the connection that happens to need them first.
     Role administrator{std::string(administrator_name)};
-    for (const auto flag : role_flags) administrator.*flag = flag != &Role::is_basic;
+    for (const auto flag : role_flags) administrator.*flag = flag != &Role::awaits_upgrade;
     std::vector<Role> roles{administrator};
     for (const auto& [name, oid] : predefined_role_oids) {
       roles.push_back({std::string(name)});

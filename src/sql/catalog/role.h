@@ -16,12 +16,14 @@ namespace spillway::sql {
 namespace predefined_role {
 inline constexpr std::string_view database_owner = "pg_database_owner";
 inline constexpr std::string_view read_all_data = "pg_read_all_data";
-// Unlike PostgreSQL's, it may also create, alter and drop tables and sequences.
 inline constexpr std::string_view write_all_data = "pg_write_all_data";
 inline constexpr std::string_view monitor = "pg_monitor";
 inline constexpr std::string_view read_all_stats = "pg_read_all_stats";
 inline constexpr std::string_view signal_backend = "pg_signal_backend";
 }  // namespace predefined_role
+
+// An ordinary role, which RoleUpgrade makes the owner of the administrator's tables.
+inline constexpr std::string_view table_owners_name = "spillway_table_owners";
 
 inline bool is_predefined_role(std::string_view name) { return name.starts_with("pg_"); }
 
@@ -31,7 +33,6 @@ struct Membership {
   std::string role;
   std::string grantor;
   bool has_admin_option = false;
-  bool is_implied = false;  // CREATE USER gave it unasked.
 };
 
 struct Role {
@@ -50,9 +51,7 @@ struct Role {
   bool can_log_in = false;
   bool replicates = false;
   bool bypasses_row_security = false;  // Only shown.
-  // A user that has been given nothing but predefined roles. Without pg_write_all_data, all its transactions
-  // are read-only.
-  bool is_basic = false;
+  bool awaits_upgrade = false;         // See role_upgrade.h.
   int32_t connection_limit = -1;
   std::optional<int64_t> valid_until = {};  // A timestamptz, at which the password expires.
   std::string password = {};                // A PasswordVerifier, or empty.

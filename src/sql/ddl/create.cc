@@ -82,7 +82,6 @@ void create_schema(const ast::CreateSchemaStmt& statement, Execution& execution)
   initialize(made, session, session.search_path().database().value(), name);
   session.catalog.store(made);
   session.rights.set_first_owner(made, owner);
-  end_basic_use(owner, session);
 }
 
 }  // namespace spillway::sql

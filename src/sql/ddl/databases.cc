@@ -116,7 +116,6 @@ void create_database(const ast::CreateDatabaseStmt& statement, Execution& execut
   const std::string owner =
       own_role_named(session, options.owner.empty() ? ast::current_role : options.owner);
   claim_database_name(session, statement.name);
-  end_basic_use(owner, session);
 
   if (!options.alias_of) {
     Catalog& catalog = session.catalog.catalog();

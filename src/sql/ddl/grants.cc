@@ -82,10 +82,6 @@ class GrantRequest {
     session_.rights.store(key, is_usual ? std::nullopt : std::optional(acl), Revokes{!statement_.is_grant});
   }
 
-  void finish() {
-    for (size_t i = 0; has_granted_ && i < grantees_.size(); ++i) end_basic_use(grantees_[i], session_);
-  }
-
  private:
   // What is revoked from a table is also revoked from each of its columns.
   std::map<int16_t, Privileges> wanted_on_columns_of(const Object& object) const {
@@ -161,7 +157,6 @@ class GrantRequest {
         fail(sqlstate::invalid_grant_operation, "grant options can only be granted to roles");
       } else {
         acl.add(grant, RoleInheritance{session_});
-        has_granted_ |= grant.privileges != Privileges::none;
       }
     }
   }
@@ -171,7 +166,6 @@ class GrantRequest {
   std::vector<std::string> grantees_;
   Privileges on_whole_;
   std::map<std::string_view, Privileges> on_columns_;
-  bool has_granted_ = false;
 };
 
 bool is_target_of(GrantTarget target, const Object& object) {
@@ -224,7 +218,6 @@ void change_privileges(const ast::GrantStmt& statement, Execution& execution) {
   for (const std::shared_ptr<const Object>& target : targets) {
     if (done.insert(target->id).second) request.apply_to(*target);
   }
-  request.finish();
 }
 
 void change_default_privileges(const ast::DefaultPrivilegesStmt& statement, Execution& execution) {
@@ -253,7 +246,6 @@ void change_default_privileges(const ast::DefaultPrivilegesStmt& statement, Exec
       request.apply_to_defaults({space, kind, owner}, /*is_in_schema=*/true);
     }
   }
-  request.finish();
 }
 
 }  // namespace spillway::sql

@@ -54,8 +54,6 @@ class CreateMaterializedView final : public Command {
           draft.create();
         }));
     Table table = *session.catalog.schema()->table(definition->id);
-    // Its query runs as its owner, who must therefore be its author.
-    session.rights.set_first_owner(table, std::string(session.rights.authority().name));
     table.definition = std::move(definition);
     table.is_populated = statement_.with_data;
     record_dependencies(table);

@@ -89,7 +89,6 @@ void change_owner(const Object& object, const std::string& successor, SessionSta
     for (const Sequence* sequence : session.catalog.schema()->sequences_of(object.id))
       store_owner(*sequence, successor, session);
   }
-  end_basic_use(successor, session);
 }
 
 void reassign_owned(const ast::ReassignOwnedStmt& statement, Execution& execution) {

@@ -1,5 +1,7 @@
-// OwnerScope, and the methods of SessionRights that look at the open ones.
+// OwnerScope, and the methods of SessionRights that decide as whom stored code runs.
 #include "sql/executor/owner_scope.h"
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "sql/executor/session_state.h"
@@ -80,6 +82,28 @@ bool SessionRights::may_be_planted(const StoredFunction& function, const Executi
     return caller.may_become(author) && !caller.may_become(scope_->owner_);
   };
   return any_caller(would_gain) || would_gain(shared_authority_of(login_role())->authority);
+}
+
+SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Execution* statement) {
+  constexpr size_t most_remembered = 32;
+  const RunsAs declared = function.is_security_definer ? RunsAs::owner : RunsAs::invoker;
+  if (may_be_planted(function, statement)) {
+    // Otherwise it would be the scope's owner who gained rights.
+    if (declared == RunsAs::invoker && !authority().may_become(owner_of(function)))
+      fail_permission_denied(function);
+    return RunsAs::confined_owner;
+  }
+  // SR4. Any other caller would gain rights by it. One that creates roles can make itself the owner's member
+  // anyway.
+  if (!authority().creates_roles || function.id == ObjectId{} ||
+      std::ranges::count(trusted_functions_, function.id) > 0)
+    return declared;
+  const auto owner = shared_authority_of(owner_of(function));
+  if (!owner->authority.may_become(authority().name) && owner->authority.may_become(table_owners_name))
+    return RunsAs::confined_owner;
+  if (trusted_functions_.size() == most_remembered) trusted_functions_.clear();
+  trusted_functions_.push_back(function.id);
+  return declared;
 }
 
 }  // namespace spillway::sql

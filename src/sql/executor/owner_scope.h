@@ -29,7 +29,7 @@ class OwnerScope {
   // chosen to write to it either.
   static Confined for_cascade(SessionState& session, const Object* parent, const Object& child);
 
-  // `statement` is the one that evaluates the object's expressions. It is null for a deferred trigger.
+  // `statement` is the one that evaluates the object's expressions. It is null if there is none.
   OwnerScope(SessionState& session, const Execution* statement, std::string owner, Confined confined);
   OwnerScope(Execution& statement, const Object& object, Confined confined);
   OwnerScope(const OwnerScope&) = delete;

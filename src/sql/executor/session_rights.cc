@@ -15,10 +15,6 @@ constexpr size_t most_remembered_objects = 32;
 // Each change of a list writes all of it again.
 constexpr size_t max_acl_bytes = 256 * KiB;
 
-bool is_table_or_sequence(const Object& object) {
-  return object.kind() == ObjectKind::table || object.kind() == ObjectKind::sequence;
-}
-
 }  // namespace
 
 SessionRights::SessionRights(CatalogView& catalog, Transaction& transaction, SealedChanges& changes,
@@ -63,13 +59,6 @@ bool SessionRights::may_use_role_of_settings() {
       !shared_authority_of(user.name)->authority.is_superuser)
     return false;
   return !settings_.role() || shared_authority_of(session_user())->authority.may_become(*settings_.role());
-}
-
-void SessionRights::follow_user() {
-  user_version_ = seal_version_;
-  if (!settings_.user().may_only_read()) return;
-  const std::optional<Role> own = stored().find_role(settings_.user().name);
-  if (own && !own->is_basic) settings_.note_grants_to_user();
 }
 
 void SessionRights::adopt() {
@@ -181,8 +170,7 @@ bool SessionRights::may_read(const Table& table, std::span<const uint16_t> colum
 
 bool SessionRights::acts_as_owner(const Object& object) {
   const Authority& own = authority();
-  return own.is_superuser || (is_table_or_sequence(object) && own.has(predefined_role::write_all_data)) ||
-         own.has(owner_of(object));
+  return own.is_superuser || own.has(owner_of(object));
 }
 
 void SessionRights::require_owner(const Object& object) {
@@ -236,14 +224,10 @@ std::string SessionRights::owner_of_new(const Object& object) {
   if (const auto* table =
           sequence == nullptr ? nullptr : catalog_.schema()->find<Table>(sequence->owning_column().id))
     return owner_of(*table);
-  // A basic user owns no table. So DROP USER succeeds, and a REVOKE leaves it nothing to write to.
-  const std::optional<Role> creator = stored().find_role(authority().name);
-  return is_table_or_sequence(object) && creator && creator->is_basic ? std::string(administrator_name)
-                                                                      : authority().name;
+  return authority().name;
 }
 
 void SessionRights::on_created(const Object& object) {
-  require_right_to_attach_code(nullptr, object);
   if (!is_temporary(object.id)) return set_first_owner(object, owner_of_new(object));
   // Only now can no rollback bring a dropped one back.
   if (catalog_.changes().empty())
@@ -253,7 +237,6 @@ void SessionRights::on_created(const Object& object) {
 }
 
 void SessionRights::on_changed(const Object& old, const Object& now) {
-  require_right_to_attach_code(&old, now);
   const auto* before = old.as<Table>();
   const auto* table = now.as<Table>();
   if (before == nullptr || table == nullptr || is_temporary(now.id) ||

@@ -4,10 +4,10 @@
 //   SR2. While no right changes, checking a plan compares a few words and takes no lock.
 //   SR3. The settings only name the role. Whether the user may be that role is decided here, each time that
 //        rights change. If it may not, the session may do nothing until it takes another role.
-//   SR4. pg_write_all_data lets its members change others' tables, but never have code run with others'
-//   rights.
-//        They attach a function only where they could without that role. And one of theirs that a superuser
-//        reaches in any way runs with its owner's rights.
+//   SR4. An upgrade gives the administrator's tables to a role (catalog/role_upgrade.h), whose members can
+//   then
+//        put triggers on them. So when a superuser reaches a function of theirs, that runs as its owner,
+//        confined.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -35,12 +35,7 @@ class SessionRights final : private ObjectObserver {
   SessionRights(CatalogView& catalog, Transaction& transaction, SealedChanges& changes, Settings& settings);
 
   // SR1, as a statement begins.
-  void follow(bool begins_transaction) {
-    seal_version_ = seal_.version();
-    if (begins_transaction && user_version_ != seal_version_) [[unlikely]] {
-      follow_user();
-    }
-  }
+  void follow() { seal_version_ = seal_.version(); }
   // After the transaction has disowned what it had seen.
   void forget() { ++resets_; }
   // Rises whenever an answer may have changed.
@@ -85,8 +80,10 @@ class SessionRights final : private ObjectObserver {
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
-  // Whether it does so in this session, by SECURITY DEFINER, SR4 or OS3. `statement` calls it.
-  bool runs_as_owner(const StoredFunction& function, const Execution* statement);
+  // For a call by `statement`. It is the owner by SECURITY DEFINER, and the owner in a confined scope by SR4
+  // or OS3.
+  enum class RunsAs : uint8_t { invoker, owner, confined_owner };
+  RunsAs role_for(const StoredFunction& function, const Execution* statement);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // After a setting has changed, which may have been SET ROLE.
   void require_role_of_settings(std::string_view changed_setting);
@@ -117,16 +114,12 @@ class SessionRights final : private ObjectObserver {
   void on_changed(const Object& old, const Object& now) override;
   void on_dropped(const Object& object) override;
 
-  // attached_code.cc, for SR4. `old` is null for a new object.
-  void require_right_to_attach_code(const Object* old, const Object& now);
-
   // owner_scope.cc, for OS3. The callers are the roles that have opened the scopes.
   bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
   bool may_be_planted(const StoredFunction& function, const Execution* statement);
 
   std::string_view login_role() const;
   std::string_view current_role() const;
-  void follow_user();
   void adopt();
   std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
   bool may_use_role_of_settings();
@@ -139,7 +132,6 @@ class SessionRights final : private ObjectObserver {
   SealedChanges& changes_;
   Settings& settings_;
   uint64_t seal_version_;
-  uint64_t user_version_ = 0;
   uint64_t resets_ = 1;
   uint64_t adopted_version_ = 0;
   AuthorityId id_ = AuthorityId::none;  // That, while the transaction has changed rights itself.

@@ -68,8 +68,7 @@ Notifier& SessionState::notifier() {
 }
 
 void SessionState::audit_refusal(const SqlError& error) const {
-  if (error.state == sqlstate::insufficient_privilege ||
-      (error.state == sqlstate::read_only_sql_transaction && settings.user().may_only_read()))
+  if (error.state == sqlstate::insufficient_privilege)
     log_refusal(activity, settings.current_user(), error.state);
 }
 
@@ -137,7 +136,7 @@ void SessionState::begin_statement(Message message) {
   if (standby && !block.has_failed()) [[unlikely]] {
     standby->begin_statement();
   }
-  rights.follow(begins_transaction);
+  rights.follow();
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();
   }
@@ -156,7 +155,7 @@ void SessionState::begin_chained_transaction() {
 }
 
 void SessionState::begin_transaction_in_procedure() {
-  rights.follow(/*begins_transaction=*/true);
+  rights.follow();
   block.begin(clock_timestamp());
   if (activity.has_cancel_request()) fail(Status(Code::cancelled, "the statement was cancelled"));
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/executor/operator.h"
+#include "sql/executor/owner_scope.h"
 #include "sql/parser/parser.h"
 #include "sql/procedural/interpreter.h"
 
@@ -75,14 +76,19 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   const TransactionBlock::Nesting nesting(session_.block, caller == nullptr ? nullptr : &caller->plan());
   if (function.id != ObjectId{} && !function.returns_trigger)
     session_.rights.require(function, Privileges::execute);
+  using enum SessionRights::RunsAs;
+  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation.caller);
   std::optional<Settings::ActingAs> definer;
-  if (session_.rights.runs_as_owner(function, caller))
-    definer.emplace(session_.settings, session_.rights.owner_of(function));
+  if (role == owner) definer.emplace(session_.settings, session_.rights.owner_of(function));
+  std::unique_ptr<OwnerScope> confined;  // Not on the stack, which bounds how deep calls nest.
+  if (role == confined_owner)
+    confined = std::make_unique<OwnerScope>(session_, nullptr, session_.rights.owner_of(function),
+                                            OwnerScope::Confined::yes);
   SettingScope settings(function, session_);
   Frame frame(plans_of(function, invocation), invocation, session_);
   const bool may_end_transaction = innermost_.may_end_transaction &&
                                    frame.parsed().program.may_end_transaction &&
-                                   (function.is_procedure || function.id == ObjectId{}) && !definer &&
+                                   (function.is_procedure || function.id == ObjectId{}) && role == invoker &&
                                    function.settings.empty() && session_.block.belongs_to_statement();
   const absl::Cleanup back = [this,
                               outer = std::exchange(innermost_, {invocation.firing, may_end_transaction})] {

@@ -41,7 +41,7 @@ class ChangeStream {
       const FeedPosition settled = slots_.log().settled();
       const FeedReader::Batch* batch = reader_.read(session_.clock_timestamp());
       session_.catalog.refresh();
-      session_.rights.follow(/*begins_transaction=*/false);
+      session_.rights.follow();
       require_right_to_replicate(session_);
       if (batch != nullptr) send(*batch);
       // Pausing also under traffic makes the batches large.

@@ -93,10 +93,13 @@ bool Engine::has_database(std::string_view name) const {
   return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(cluster_id, name) != nullptr;
 }
 
+void Engine::upgrade_roles() const {
+  if (!follower_) catalog_->upgrade_roles();
+}
+
 User Engine::user_of(const Role& role) const {
-  const bool may_write = role.is_basic ? role.is_direct_member_of(predefined_role::write_all_data)
-                                       : catalog_->authorities().may_write_anything(seal(), role.name);
-  return {role.name, may_write ? Access::read_write : Access::read_only, role.is_basic, role.is_superuser,
+  const bool may_write = catalog_->authorities().may_write_anything(seal(), role.name);
+  return {role.name, may_write ? Access::read_write : Access::read_only, role.is_superuser,
           role.is_superuser ? -1 : role.connection_limit};
 }
 

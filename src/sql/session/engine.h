@@ -65,6 +65,8 @@ class Engine {
   Repairs& repairs() const { return *repairs_; }
   // Also true of an alias. It goes by the last durable schema.
   bool has_database(std::string_view name) const;
+  // Before a session begins (catalog/role_upgrade.h).
+  void upgrade_roles() const;
   // For a role that has logged in.
   User user_of(const Role& role) const;
   bool may_connect(const User& user, std::string_view database) const;

@@ -45,11 +45,6 @@ Settings::Settings(User user, std::string database) : user_(std::move(user)), da
   refresh();
 }
 
-void Settings::note_grants_to_user() {
-  user_.is_basic = false;
-  refresh();
-}
-
 void Settings::enter_hot_standby() {
   is_in_hot_standby_ = true;
   set_fact("in_hot_standby", "on");
@@ -166,9 +161,6 @@ std::string Settings::checked(const Parameter& parameter, std::string_view value
   // What the value leaves unsaid, of the notation and the order of the fields, stays as it is.
   std::string canonical = parameter.name == "DateStyle" ? changed_date_style(value_of(parameter), value)
                                                         : parameter.canonical(parameter, value);
-  if (parameter.name == "transaction_read_only" && canonical == "off" && user_.may_only_read()) {
-    fail(sqlstate::insufficient_privilege, R"(user "{}" may only read)", user_.name);
-  }
   if (parameter.name == "transaction_read_only" && canonical == "off" && is_in_hot_standby_)
     fail(sqlstate::feature_not_supported, "cannot set transaction read-write mode on a standby");
   return canonical;
@@ -178,7 +170,7 @@ std::string_view Settings::value_of(const Parameter& parameter) const {
   if (const auto value = latest(changes_, parameter)) return *value;
   if (parameter.name == "is_superuser") return is_superuser() ? "on" : "off";
   if (!belongs_to_transaction(parameter)) return committed_value_of(parameter);
-  if (parameter.name == "transaction_read_only" && (user_.may_only_read() || is_in_hot_standby_)) return "on";
+  if (parameter.name == "transaction_read_only" && is_in_hot_standby_) return "on";
 
   return committed_value_of(parameter_named(fmt::format("default_{}", parameter.name)));
 }

@@ -60,8 +60,6 @@ class Settings {
   const std::optional<std::string>& definer() const { return definer_; }
   const std::string& current_user() const { return definer_ ? *definer_ : role_ ? *role_ : session_user_; }
   uint64_t role_version() const { return role_version_; }  // Rises when one of them changes.
-  // The user is no longer a basic one, so its later transactions may write.
-  void note_grants_to_user();
   const std::string& database() const { return database_; }
   void allow_replication_commands() { takes_replication_commands_ = true; }
   bool takes_replication_commands() const { return takes_replication_commands_; }
@@ -72,7 +70,7 @@ class Settings {
   std::chrono::nanoseconds slow_statement_time() const { return slow_statement_time_; }
   const TimeZone& time_zone() const { return time_zone_; }
   const Encoding* client_encoding() const { return client_encoding_; }  // Null if nothing is converted.
-  // The defaults, or what this transaction chose. Always read-only for a read-only user.
+  // The defaults, or what this transaction chose. Always read-only on a standby.
   const TransactionOptions& transaction_options() const { return transaction_options_; }
   // The names in the setting, with the user's for "$user".
   std::vector<std::string> search_path() const;

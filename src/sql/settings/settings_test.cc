@@ -7,7 +7,7 @@
 namespace spillway::sql {
 namespace {
 
-Settings settings_of(Access access = Access::read_write) { return {{"ada", access}, "ledger"}; }
+Settings settings_of() { return {{"ada", Access::read_write}, "ledger"}; }
 
 std::string outcome_of(std::string_view name, std::string_view value, Settings settings = settings_of()) {
   try {
@@ -62,9 +62,10 @@ TEST(Settings, ANewDefaultAppliesFromTheNextTransaction) {
   EXPECT_EQ(settings.transaction_options().isolation, Isolation::serializable);
 }
 
-TEST(Settings, AReadOnlyUserCannotSwitchToWriting) {
-  Settings settings = settings_of(Access::read_only);
-  EXPECT_EQ(outcome_of("transaction_read_only", "off", settings), "42501");
+TEST(Settings, ASessionOnAStandbyCannotSwitchToWriting) {
+  Settings settings = settings_of();
+  settings.enter_hot_standby();
+  EXPECT_EQ(outcome_of("transaction_read_only", "off", settings), "0A000");
   EXPECT_THROW(settings.set("transaction_read_only", std::nullopt, false), SqlError);
   EXPECT_THROW(settings.set_initial("transaction_read_only", "off"), SqlError);
   settings.set("default_transaction_read_only", "off", false);

@@ -26,14 +26,11 @@ struct User {
     return UserId{hash >> 2 | uint32_t{1} << 30};
   }
   bool is_administrator() const { return access == Access::administrator; }
-  // Then all its transactions are read-only.
-  bool may_only_read() const { return is_basic && access == Access::read_only; }
 
   friend bool operator==(const User&, const User&) = default;
 
   std::string name;
   Access access = Access::read_only;
-  bool is_basic = true;  // As in Role.
   bool is_superuser = is_administrator();
   int32_t connection_limit = -1;  // None.
 };

@@ -95,8 +95,6 @@ std::unique_ptr<Command> plan_lock(const ast::LockStmt& statement) {
   return make_action("LOCK TABLE", [&statement](Execution& execution) {
     SessionState& session = execution.session();
     session.block.require_block("LOCK TABLE");
-    if (session.settings.user().may_only_read() && statement.mode != ast::LockStmt::Mode::access_share)
-      fail(sqlstate::insufficient_privilege, "a user who may only read may lock only in ACCESS SHARE mode");
     // It would keep out no writer, since those are on the primary.
     if (session.standby && statement.mode != ast::LockStmt::Mode::access_share)
       fail(sqlstate::read_only_sql_transaction, "a standby can lock only in ACCESS SHARE mode");

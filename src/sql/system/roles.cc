@@ -69,9 +69,7 @@ void fill_roles(RowWriter& writer) {
   for (const Role& role : list_roles(writer.execution().session())) {
     add_role(writer, role);
     writer.amend({{"rolpassword", "********"}});
-    std::vector<Value> config = configs[{role.name, ""}];
-    if (role.is_basic && !role.is_direct_member_of(predefined_role::write_all_data))
-      config.push_back(Value::of_bytes("transaction_read_only=on"));
+    const std::vector<Value>& config = configs[{role.name, ""}];
     if (!config.empty()) writer.amend({{"rolconfig", Array::pack(config, writer.arena())}});
   }
 }

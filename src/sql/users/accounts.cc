@@ -33,7 +33,8 @@ Result<std::optional<Role>> find_account(Database& database, const Seal& seal, s
 
 bool ends_sessions(const Role& before, const Role& after) {
   return (before.can_log_in && !after.can_log_in) || (before.is_superuser && !after.is_superuser) ||
-         (after.is_basic && after.memberships != before.memberships);
+         (before.is_direct_member_of(predefined_role::write_all_data) &&
+          !after.is_direct_member_of(predefined_role::write_all_data));
 }
 
 // Another password counts too, since the row does not tell that from a drop and a new user of the same name.
@@ -120,27 +121,6 @@ void put_account(SessionState& session, const Role& role, Revokes revokes) {
 void erase_account(SessionState& session, std::string_view name) {
   or_fail(seal_of(session).write(session.transaction, session.block.sealed_changes(), Role::key_of(name),
                                  std::nullopt, Revokes::yes));
-}
-
-// A script for PostgreSQL says CREATE USER till, and then GRANT INSERT. That user must not read everything.
-Revokes end_basic_use(Role& role, SessionState& session) {
-  role.is_basic = false;
-  if (role.is_direct_member_of(predefined_role::write_all_data) ||
-      std::erase_if(role.memberships, [](const Membership& each) { return each.is_implied; }) == 0)
-    return Revokes::no;
-  session.notice(NoticeLevel::notice, sqlstate::successful_completion,
-                 fmt::format(R"(user "{}" now reads only what it is granted; to let it go on reading )"
-                             "everything, grant it pg_read_all_data",
-                             role.name));
-  return Revokes::yes;
-}
-
-void end_basic_use(std::string_view name, SessionState& session) {
-  std::optional<Role> role = session.rights.stored().find_role(name);
-  if (role && role->is_basic) role = lock_account(session, name);
-  if (!role || !role->is_basic) return;
-  const Revokes revokes = end_basic_use(*role, session);
-  put_account(session, *role, revokes);
 }
 
 }  // namespace spillway::sql

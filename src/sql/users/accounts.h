@@ -39,9 +39,4 @@ std::optional<Role> lock_account_to_revoke(SessionState& session, const std::str
 void put_account(SessionState& session, const Role& role, Revokes revokes);
 void erase_account(SessionState& session, std::string_view name);
 
-// When a role is given something of its own. If it was a basic user, it has from then on only what it was
-// granted. The first form leaves storing it to the caller.
-Revokes end_basic_use(Role& role, SessionState& session);
-void end_basic_use(std::string_view name, SessionState& session);
-
 }  // namespace spillway::sql

@@ -90,31 +90,14 @@ void set_attributes(Role& role, ast::List<ast::Option> options, const TimeContex
     fail(sqlstate::invalid_parameter_value, "invalid connection limit: {}", role.connection_limit);
 }
 
-// CREATE USER name PASSWORD '...', perhaps IN ROLE some predefined ones.
-bool makes_basic_user(const ast::CreateRoleStmt& statement) {
-  const auto is_basic = [](const ast::Option& option) {
-    return option.name == "password" || (option.name == "canlogin" && option.value == "true") ||
-           (option.name == "addroleto" && std::ranges::all_of(option.names, is_predefined_role));
-  };
-  return statement.is_user && has_option(statement.options, "password") &&
-         std::ranges::all_of(statement.options, is_basic);
-}
-
 void create_role(const ast::CreateRoleStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  Role role{.name = std::string(statement.role),
-            .can_log_in = statement.is_user,
-            .is_basic = makes_basic_user(statement)};
+  Role role{.name = std::string(statement.role), .can_log_in = statement.is_user};
   require_manager_of(role, session);
   require_right_to_set(statement.options, role, session);
   if (lock_account(session, role.name))
     fail(sqlstate::duplicate_object, R"(role "{}" already exists)", role.name);
   set_attributes(role, statement.options, execution.time());
-  if (role.is_basic) {
-    role.memberships.push_back({.role = std::string(predefined_role::read_all_data),
-                                .grantor = session.rights.authority().name,
-                                .is_implied = true});
-  }
   put_account(session, role, Revokes::no);
 
   const ast::Identifiers itself{&statement.role, 1};
@@ -136,7 +119,6 @@ void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
 
   Role role = *before;
   set_attributes(role, statement.options, execution.time());
-  if (role.is_superuser || role.creates_roles || role.creates_databases) end_basic_use(role, session);
   put_account(session, role, Revokes::yes);
   if (ends_sessions(*before, role)) session.block.note_revocation(role.name);
 }

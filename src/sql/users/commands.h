@@ -1,5 +1,5 @@
 // The statements that manage roles and their members. Who may run them is as in PostgreSQL 15. A user's
-// sessions end if it is dropped or loses LOGIN or SUPERUSER, and a basic user's also if its roles change.
+// sessions end if it is dropped or loses LOGIN, SUPERUSER or pg_write_all_data.
 #pragma once
 
 #include <memory>

@@ -26,7 +26,7 @@ void add_membership(Role& member, const Membership& added, SessionState& session
     fail(sqlstate::invalid_grant_operation, R"(role "{}" is a member of role "{}")", added.role, member.name);
   const auto known = std::ranges::find(member.memberships, added.role, &Membership::role);
   if (known != member.memberships.end()) {
-    if (known->is_implied || (added.has_admin_option && !known->has_admin_option)) *known = added;
+    if (added.has_admin_option && !known->has_admin_option) *known = added;
     return;
   }
   if (member.memberships.size() == max_memberships)
@@ -44,6 +44,10 @@ void remove_membership(Role& member, std::string_view group, bool only_option, S
     known->has_admin_option = false;
   } else {
     member.memberships.erase(known);
+    if (group != predefined_role::write_all_data) return;
+    // What an upgrade has given for that role goes with it, or the member would go on writing as an owner.
+    member.awaits_upgrade = false;
+    std::erase_if(member.memberships, [](const Membership& each) { return each.role == table_owners_name; });
   }
 }
 
@@ -76,10 +80,7 @@ void change_members(const ast::GrantRoleStmt& statement, SessionState& session) 
     }
     // A REVOKE that is repeated after 08007 changes nothing, and must wait for the witnesses all the same.
     if (member == *before && statement.is_grant) continue;
-    const bool gains_own =
-        statement.is_grant && (statement.admin_option || !std::ranges::all_of(groups, is_predefined_role));
-    const Revokes revokes = gains_own ? end_basic_use(member, session) : Revokes{!statement.is_grant};
-    put_account(session, member, revokes);
+    put_account(session, member, Revokes{!statement.is_grant});
     if (ends_sessions(*before, member)) session.block.note_revocation(name);
   }
 }
