@@ -168,6 +168,27 @@ def test_a_new_user_may_do_just_what_it_may_in_postgres(dsn, postgres_dsn, roles
     assert outcomes[0] == outcomes[1]
 
 
+def test_no_name_is_looked_up_in_a_schema_without_usage(dsn, postgres_dsn):
+    statements = [
+        "CREATE AGGREGATE a(int) (sfunc = shut.f, stype = int)", "CREATE AGGREGATE a(int) (sfunc = f, finalfunc = shut.g, stype = int)",
+        "CREATE TABLE u (m shut.mood)", "CREATE DOMAIN d AS shut.mood", "CREATE TYPE c AS (m shut.mood)",
+        "CREATE FUNCTION h(shut.mood) RETURNS int LANGUAGE sql AS 'SELECT 1'", "DO 'DECLARE m shut.mood; BEGIN END'",
+        "CREATE FUNCTION h(shut.t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1'", "SELECT 'shut.t'::regclass",
+        "SELECT to_regclass('shut.absent')", "SELECT 'shut.mood'::regtype", "SELECT 'shut.f'::regproc",
+        "SELECT 'shut.g(int)'::regprocedure", "SELECT has_table_privilege('shut.t', 'SELECT')", "CREATE TABLE u (LIKE shut.t)",
+        "CREATE TABLE u (n int DEFAULT shut.g(1))", "CREATE TABLE u (); CREATE TRIGGER t AFTER INSERT ON u EXECUTE FUNCTION shut.fire()"]
+    for server in dsn, postgres_dsn:
+        database = new_database(server, "shut")
+        psql(database, """CREATE USER outsider PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO outsider; CREATE SCHEMA shut;
+            CREATE TABLE shut.t (n int); GRANT SELECT ON shut.t TO PUBLIC; CREATE TYPE shut.mood AS ENUM ();
+            CREATE FUNCTION f(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.f(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.g(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'""")
+        with log_in(database, "outsider", "x") as outsider:
+            assert [statement for statement in statements if outcome(outsider, statement) != "42501"] == []
+
+
 def test_what_keeps_a_role_from_logging_in(dsn, connection):
     private = new_database(dsn, "private")
     connection.execute("CREATE ROLE visitor LOGIN PASSWORD 'x' CONNECTION LIMIT 1; REVOKE CONNECT ON DATABASE private FROM PUBLIC;"
@@ -202,6 +223,19 @@ def test_changes_and_refusals_are_logged_without_their_constants(cluster, dsn):
     assert re.search(r'audit: change, .*: GRANT SELECT ON books.total TO "the board"', log)
     assert len(re.findall(rf'audit: refusal 42501, user "cashier", role "cashier", {place}: UPDATE books.wallet SET holder', log)) == 30
     assert "hush" not in log
+
+
+def test_the_log_has_all_of_a_long_grant_and_the_true_role_of_a_refusal(cluster, dsn, connection):
+    connection.execute("CREATE USER climber PASSWORD 'x'; CREATE ROLE summit; CREATE TABLE rope ()")
+    connection.execute(f"GRANT SELECT ON {'rope, ' * 10_000} rope TO climber")
+    connection.execute(f"DO 'BEGIN GRANT SELECT ON {'rope, ' * 1000} rope TO summit; END'")
+    with log_in(dsn, "climber", "x") as climber, pytest.raises(errors.InsufficientPrivilege):
+        climber.execute("SET ROLE summit")
+    path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
+    eventually(lambda: "SET ROLE summit" in path.read_text())
+    assert re.findall(r'audit: refusal 42501, user "climber", role "(\w+)"', path.read_text()) == ["climber"]
+    assert re.findall(r"audit: (\w+), .* rope TO (\w+)", path.read_text()) == [
+        ("continued", "climber"), ("continued", "climber"), ("change", "summit"), ("committed", "summit")]
 
 
 def test_each_change_is_logged_with_its_outcome(cluster, connection):

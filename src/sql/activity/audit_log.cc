@@ -31,7 +31,18 @@ std::string describe_act(const Activity& activity, std::string_view role, std::s
 
 void write_audit_line(std::string_view event, std::string_view description) {
   const auto refusal = MemoryRefusal::forbidden();
-  spdlog::info("audit: {}, {}", event, description);
+  // The log drops a line that is too long for its queue. Each part names the session, since others may come
+  // between.
+  constexpr size_t most_bytes_in_a_line = 32 * KiB;
+  const size_t session = description.find(", session ");
+  const std::string_view actor = description.substr(0, description.find(": ", session) + 2);
+  std::string_view rest = description.substr(actor.size());
+  do {
+    const std::string_view part =
+        rest.substr(0, std::max<size_t>(clip_text(rest, most_bytes_in_a_line).size(), 1));
+    spdlog::info("audit: {}, {}{}", std::exchange(event, "continued"), actor, part);
+    rest.remove_prefix(part.size());
+  } while (!rest.empty());
 }
 
 }  // namespace
@@ -41,7 +52,8 @@ AuditedChanges::~AuditedChanges() {
   keep_first(0);
 }
 
-void AuditedChanges::begin(const Activity& session, std::string_view role, std::string_view fingerprint) {
+void AuditedChanges::begin(const Activity& session, std::string_view role, std::string_view statement) {
+  const std::string fingerprint = Fingerprint::of(statement, SIZE_MAX).text;
   write_audit_line("change", open_.emplace_back(describe_act(session, role, fingerprint)).description);
 }
 

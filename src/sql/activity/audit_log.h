@@ -1,5 +1,6 @@
 // The lines of the node's log that say who has changed a definition or a right, and who was refused.
 //   AU1. No line holds the value of a parameter or of a constant: statements appear as their Fingerprints.
+//        That of a change is never cut.
 //   AU2. Their number is not limited, or a user could hide one statement behind a burst of others.
 //   AU3. A change is logged before it is made, so no crash can hide it. Unless the process dies, it is logged
 //   once
@@ -23,7 +24,7 @@ class AuditedChanges {
   ~AuditedChanges();
 
   // `role` is current_user.
-  void begin(const Activity& session, std::string_view role, std::string_view fingerprint);
+  void begin(const Activity& session, std::string_view role, std::string_view statement);
   // The number of those of the open transaction, which is also the place of the next.
   size_t size() const { return open_.size(); }
   void note_failure(size_t place, SqlState state);

@@ -253,6 +253,7 @@ DeclaredType find_declared_type(const SessionState& session, const ast::TypeSour
     return {Type(TypeId::record, Type::no_modifier, source.type.is_array)};
   const Schema& schema = *session.catalog.schema();
   const ast::ObjectName& name = source.type.name;
+  session.require_usage_of(name.schema);
   if (source.column.empty())
     return type_written_as(source.type, find_user_type(schema, session.search_path(), name));
   const std::optional<ObjectId> space = session.namespace_of(name.schema, name.name);
@@ -351,6 +352,7 @@ void create_aggregate(const ast::CreateAggregateStmt& statement, Execution& exec
     result = call.type.unmodified();
     const StoredCall* stored = StoredCall::of(call);
     if (stored == nullptr) return std::string(name.name);
+    session.require_usage_of(name_of_namespace(execution.schema(), stored->function().parent));
     session.rights.require(stored->function(), Privileges::execute);
     if (!session.catalog.lock(stored->function().id, LockMode::shared))
       fail(sqlstate::undefined_function, "function {} does not exist", name.name);

@@ -286,6 +286,7 @@ void lock_type(SessionState& session, ObjectId id) {
 }
 
 std::shared_ptr<const Object> lock_type(SessionState& session, const ast::ObjectName& name) {
+  session.require_usage_of(name.schema);
   const auto find = [&]() -> const Object* {
     return find_user_type(*session.catalog.schema(), session.search_path(), name);
   };

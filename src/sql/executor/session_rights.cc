@@ -1,5 +1,7 @@
 #include "sql/executor/session_rights.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -72,14 +74,19 @@ void SessionRights::adopt() {
   adopted_version_ = version();
 }
 
-void SessionRights::require_role_of_settings(std::string_view changed_setting) {
-  if (!equals_ignoring_case(changed_setting, "role") &&
-      !equals_ignoring_case(changed_setting, "session_authorization"))
+void SessionRights::change_setting(std::string_view setting, std::optional<std::string_view> value,
+                                   bool local) {
+  const Settings::Mark before = settings_.mark();
+  settings_.set(setting, value, local);
+  if (!equals_ignoring_case(setting, "role") && !equals_ignoring_case(setting, "session_authorization"))
     return;
+  // The rollback would come only after the refusal has been logged, with current_user.
+  absl::Cleanup take_back = [&] { settings_.rollback_to(before); };
   const std::string name = authority().name;
   if (!stored().find_role(name)) fail(sqlstate::invalid_parameter_value, R"(role "{}" does not exist)", name);
   if (!may_use_role_of_settings())
     fail(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")", name);
+  std::move(take_back).Cancel();
 }
 
 Acl SessionRights::acl_of(const Object& object, Rights& rights) const {
@@ -155,6 +162,8 @@ void SessionRights::require(const Object& object, Privileges privileges) {
 void SessionRights::require_as_helper(const Object& object, Privileges privileges) const {
   const Authority& own = adopted_->authority;
   if (own.is_superuser) return;
+  const auto known = std::ranges::find(held_, object.id, &std::pair<ObjectId, Privileges>::first);
+  if (known != held_.end() && overlap(known->second, privileges)) return;
   Rights rights(seal_, changes_, nullptr);
   const Acl acl = acl_of(object, rights);
   if (!overlap(own.privileges(acl, securable_of(object)), privileges)) fail_permission_denied(object);

@@ -85,8 +85,9 @@ class SessionRights final : private ObjectObserver {
   enum class RunsAs : uint8_t { invoker, owner, confined_owner };
   RunsAs role_for(const StoredFunction& function, const Execution* statement);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
-  // After a setting has changed, which may have been SET ROLE.
-  void require_role_of_settings(std::string_view changed_setting);
+  // As Settings::set(), but it fails, and changes nothing, if that would name a role which the user may not
+  // be.
+  void change_setting(std::string_view setting, std::optional<std::string_view> value, bool local);
 
   // ---- OS2 in owner_scope.h
 

@@ -274,8 +274,7 @@ std::string SessionState::object_name(TypeId kind, uint32_t oid) {
 
 std::string SessionState::set_setting(std::string_view name, std::optional<std::string_view> value,
                                       bool local) {
-  settings.set(name, value, local);
-  rights.require_role_of_settings(name);
+  rights.change_setting(name, value, local);
   block.adopt_settings();
   return settings.show(name);
 }

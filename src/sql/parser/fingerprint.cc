@@ -52,7 +52,7 @@ int64_t highest_parameter(std::string_view statement) {
 
 }  // namespace
 
-Fingerprint Fingerprint::of(std::string_view statement) {
+Fingerprint Fingerprint::of(std::string_view statement, size_t text_bytes) {
   int64_t last_number = highest_parameter(statement);
   TokenHash hash;
   std::string text;
@@ -69,16 +69,16 @@ Fingerprint Fingerprint::of(std::string_view statement) {
     } else {
       hash.add(token);
     }
-    if (text.size() >= max_text_bytes) continue;
+    if (text.size() >= text_bytes) continue;
     if (std::exchange(needs_space, false)) text += ' ';
     if (is_constant(token)) {
       text += fmt::format("${}", ++last_number);
     } else {
-      text += token.text.substr(0, max_text_bytes + 1);
+      text += token.text.substr(0, std::min(text_bytes, token.text.size()) + 1);
     }
   }
   if (text.empty()) return {};
-  return {hash.result(), std::string(clip_text(text, max_text_bytes))};
+  return {hash.result(), std::string(clip_text(text, text_bytes))};
 }
 
 std::string_view clip_text(std::string_view text, size_t bytes) {

@@ -17,7 +17,7 @@ struct Fingerprint {
   static constexpr size_t max_text_bytes = 2 * KiB;
 
   // It takes any bytes, such as a statement that was cut off within a string.
-  static Fingerprint of(std::string_view statement);
+  static Fingerprint of(std::string_view statement, size_t text_bytes = max_text_bytes);
 
   QueryId id{};
   std::string text;  // With $1, $2 and so on for the constants. A long one is cut.

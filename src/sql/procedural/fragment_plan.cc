@@ -64,6 +64,7 @@ class FragmentPlanner final : public Variables {
     made_.plan =
         make_plan(session_, tree, &statement, std::move(parameters), dynamic == nullptr ? this : nullptr);
     Plan& plan = *made_.plan;
+    plan.text = text;
     plan.fingerprint = Fingerprint::of(text);
     made_.query = dynamic_cast<const Query*>(plan.command.get());
     made_.is_plain_write =

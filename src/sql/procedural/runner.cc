@@ -23,8 +23,7 @@ class SettingScope {
       : settings_(session.settings), before_(settings_.mark()) {
     for (const auto& [name, value] : function.settings) {
       old_.push_back({name, settings_.find(name) == nullptr ? "" : settings_.show(name)});
-      settings_.set(name, value, /*local=*/true);
-      session.rights.require_role_of_settings(name);
+      session.rights.change_setting(name, value, /*local=*/true);
     }
     after_ = settings_.mark();
   }

@@ -22,12 +22,12 @@ void set(const ast::SetStmt& statement, SessionState& session) {
   using enum ast::SetStmt::Kind;
   switch (statement.kind) {
     case to_value:
-      return settings.set(statement.name, value_of(statement), statement.local);
+      return session.rights.change_setting(statement.name, value_of(statement), statement.local);
     case from_current:
-      return settings.set(statement.name, settings.show(statement.name), statement.local);
+      return session.rights.change_setting(statement.name, settings.show(statement.name), statement.local);
     case to_default:
     case reset:
-      return settings.set(statement.name, std::nullopt, statement.local);
+      return session.rights.change_setting(statement.name, std::nullopt, statement.local);
     case reset_all:
       return settings.reset_all();
     case transaction:
@@ -76,7 +76,6 @@ std::unique_ptr<Command> plan_set(const ast::SetStmt& statement) {
       statement.kind == ast::SetStmt::Kind::reset || statement.kind == ast::SetStmt::Kind::reset_all;
   return make_action(resets ? "RESET" : "SET", [&statement](Execution& execution) {
     set(statement, execution.session());
-    execution.session().rights.require_role_of_settings(statement.name);
     execution.session().block.adopt_settings();
   });
 }
@@ -90,7 +89,7 @@ std::unique_ptr<Command> plan_show(const ast::ShowStmt& statement) {
 void set_transaction_modes(SessionState& session, ast::List<ast::Option> modes, std::string_view prefix,
                            bool local) {
   for (const ast::Option& mode : modes) {
-    session.settings.set(fmt::format("{}{}", prefix, mode.name), mode.value, local);
+    session.rights.change_setting(fmt::format("{}{}", prefix, mode.name), mode.value, local);
   }
   session.block.adopt_settings();
 }

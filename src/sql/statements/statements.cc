@@ -251,8 +251,7 @@ class AuditedCommand final : public Command {
   Completion run(Execution& execution, RowSink& rows) const override {
     AuditedChanges& changes = execution.session().block.audited_changes();
     const size_t place = changes.size();
-    changes.begin(execution.session().activity, execution.settings().current_user(),
-                  execution.plan().fingerprint.text);
+    changes.begin(execution.session().activity, execution.settings().current_user(), execution.plan().text);
     try {
       return change_->run(execution, rows);
     } catch (const SqlError& error) {
@@ -305,6 +304,7 @@ struct PlanSource {
     variant->schema = plan.schema;  // A portal may run after the session has gone on to another.
     variant->search_path = plan.search_path;
     variant->fingerprint = plan.fingerprint;
+    if (plan.parse_tree) variant->text = plan.text;  // For the audit log.
     fill(*variant, run.session, &run);
     return variant;
   }

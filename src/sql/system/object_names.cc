@@ -43,7 +43,17 @@ std::optional<ClassName> name_of_class(const SessionState& session, uint32_t oid
   return std::nullopt;
 }
 
+// A helper task may be the one that casts a name.
+void require_usage_to_look_in(const SessionState& session, std::string_view qualifier) {
+  if (qualifier.empty()) return;
+  const Schema& schema = *session.catalog.schema();
+  const std::optional<ObjectId> id = session.search_path().find_namespace(schema, qualifier);
+  if (const auto* space = id ? schema.find<Namespace>(*id) : nullptr)
+    session.rights.require_as_helper(*space, Privileges::usage);
+}
+
 std::optional<uint32_t> find_class(const SessionState& session, const QualifiedName& wanted) {
+  require_usage_to_look_in(session, wanted.schema);
   const std::optional<ObjectId> space = session.namespace_of(wanted.schema, wanted.name);
   if (!space) return std::nullopt;
   if (is_system_namespace(*space)) return session.system_catalog.find_relation(*space, wanted.name)->oid;
@@ -62,6 +72,7 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
                         select->targets[0].value->is<ast::TypeCast>();
   if (!is_plain) fail(sqlstate::invalid_name, "invalid name syntax");
   ast::TypeName written = select->targets[0].value->as<ast::TypeCast>()->type;
+  require_usage_to_look_in(session, written.name.schema);
   // In pg_type an array has the name of its element after an underscore.
   if (std::string_view& name = written.name.name;
       name.starts_with('_') && !written.is_array && !session.namespace_of(written.name.schema, name)) {
@@ -79,6 +90,7 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
 // A user's, or else a built-in one. `arguments` are the OIDs of types.
 uint32_t find_any_function(const SessionState& session, const QualifiedName& name,
                            const std::optional<std::vector<uint32_t>>& arguments) {
+  require_usage_to_look_in(session, name.schema);
   std::vector<const StoredFunction*> found =
       find_functions(*session.catalog.schema(), session.search_path(), {name.schema, name.name});
   const auto oid = [](const FunctionParameter* parameter) { return parameter->declared.oid(); };
