@@ -18,7 +18,7 @@ def _is_served(session):
 def come_and_go(dialogue):
     name = f"guest_{dialogue.token}"
     logins = [f"{dsn} user={name} password=welcome" for dsn in dialogue.dsns]
-    dialogue.ask(f"CREATE USER {name} PASSWORD 'welcome'")
+    dialogue.ask(f"CREATE USER {name} PASSWORD 'welcome' IN ROLE pg_read_all_data")
     dialogue.steps.append(["created", name])
     with contextlib.closing(Connection.to_leader(logins, timeout_s=40)) as guest:
         guest.run(dialogue.random.choice([[], ["BEGIN"]]) + ["SELECT count(*) FROM notice"])
