@@ -85,7 +85,8 @@ enum class ViewPurpose : uint8_t {
   // yet, since the locks would bring those to light anyway.
   locking,
   // The latest rows at any isolation level, for a constraint that the caller keeps true with locks of its
-  // own. What is read through it does not make a serializable transaction fail.
+  // own. What is read through it does not make a serializable transaction fail, unless that rolls back to an
+  // earlier savepoint.
   constraint,
 };
 
@@ -287,7 +288,8 @@ class Transaction {
   // transaction has locked the tree against writers, and may have dropped it.
   Result<bool> has_changed_since_snapshot(TreeId tree);
 
-  // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot.
+  // ---- Explicit locks, held until the transaction ends. Neither takes a snapshot. One that is taken
+  // afterwards includes every commit that has held the lock in a conflicting mode.
 
   // The modes shared and write touch no shared cache line. A request for a stronger one holds newcomers up
   // only for moments while it waits. not_found if the tree is gone.
@@ -302,6 +304,8 @@ class Transaction {
   // Locks a key whether or not it exists, so it also serves as a lock on a name.
   Status lock_key(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
   Status lock(const ExternalLock& lock, LockMode mode, LockWait wait = LockWait::wait);
+  // Gives up a hold in mode `shared` before the transaction ends.
+  void unlock_shared(const ExternalLock& lock);
   // In whichever mode.
   bool has_locked_tree(TreeId tree) const;
   // If it has, the lock will outlast rollback_to(), in mode `shared`.
