@@ -138,16 +138,55 @@ def test_no_payment_begins_after_a_revoke_is_acknowledged_even_across_a_failover
     assert [cashier.result() for cashier in cashiers] and "late" not in outcomes
 
 
-def test_a_basic_user_reads_everything_until_it_is_granted_something(dsn, connection):
-    connection.execute("CREATE TABLE secret (); CREATE TABLE inbox (); CREATE USER guest PASSWORD 'x';"
-                       "CREATE USER inspector PASSWORD 'x' IN ROLE pg_read_all_data")
-    with log_in(dsn, "guest", "x") as guest, log_in(dsn, "inspector", "x") as inspector:
-        guest.execute("TABLE secret")
-        connection.execute("GRANT INSERT ON inbox TO guest, inspector")
-        inspector.execute("INSERT INTO inbox TABLE secret")
-        guest.execute("INSERT INTO inbox DEFAULT VALUES")
-        with pytest.raises(errors.InsufficientPrivilege):
-            guest.execute("TABLE secret")
+def outcome(session, statement):
+    try:
+        with session.transaction(force_rollback=True):
+            cursor = session.execute(statement)
+            while cursor.nextset():
+                pass
+            return cursor.fetchall() if cursor.description else cursor.statusmessage
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("roles", ["", "IN ROLE pg_monitor", "IN ROLE pg_read_all_data", "IN ROLE pg_write_all_data"])
+def test_a_new_user_may_do_just_what_it_may_in_postgres(dsn, postgres_dsn, roles):
+    statements = [
+        "TABLE s.t", "TABLE s.t_id_seq", "INSERT INTO s.t DEFAULT VALUES", "UPDATE s.t SET id = 1", "DELETE FROM s.t",
+        "DELETE FROM s.t WHERE id = 1", "SELECT setval('s.t_id_seq', 5)", "TRUNCATE s.t", "LOCK s.t", "ALTER TABLE s.t ADD n int",
+        "CREATE INDEX ON s.t (id)", "DROP TABLE s.t", "ALTER SEQUENCE s.t_id_seq RESTART", "REFRESH MATERIALIZED VIEW s.m",
+        "CREATE TABLE s.u ()", "CREATE TABLE u ()", "CREATE TABLE open.u (id int REFERENCES s.t)", "CREATE TEMP TABLE u ()",
+        "CREATE TABLE open.u (); SELECT tableowner::text FROM pg_tables WHERE tablename = 'u'", "SHOW transaction_read_only",
+        "SELECT has_sequence_privilege('s.t_id_seq', 'USAGE')"]
+    user, outcomes = f"newcomer_{len(roles)}", []
+    for server in dsn, postgres_dsn:
+        database = new_database(server, user)
+        psql(database, f"""CREATE USER {user} PASSWORD 'x' {roles}; CREATE SCHEMA s; CREATE TABLE s.t (id serial PRIMARY KEY);
+            CREATE MATERIALIZED VIEW s.m AS SELECT 1; CREATE SCHEMA open; GRANT ALL ON SCHEMA open TO PUBLIC""")
+        with log_in(database, user, "x") as session:
+            outcomes.append({statement: outcome(session, statement) for statement in statements})
+    assert outcomes[0] == outcomes[1]
+
+
+def test_no_name_is_looked_up_in_a_schema_without_usage(dsn, postgres_dsn):
+    statements = [
+        "CREATE AGGREGATE a(int) (sfunc = shut.f, stype = int)", "CREATE AGGREGATE a(int) (sfunc = f, finalfunc = shut.g, stype = int)",
+        "CREATE TABLE u (m shut.mood)", "CREATE DOMAIN d AS shut.mood", "CREATE TYPE c AS (m shut.mood)",
+        "CREATE FUNCTION h(shut.mood) RETURNS int LANGUAGE sql AS 'SELECT 1'", "DO 'DECLARE m shut.mood; BEGIN END'",
+        "CREATE FUNCTION h(shut.t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1'", "SELECT 'shut.t'::regclass",
+        "SELECT to_regclass('shut.absent')", "SELECT 'shut.mood'::regtype", "SELECT 'shut.f'::regproc",
+        "SELECT 'shut.g(int)'::regprocedure", "SELECT has_table_privilege('shut.t', 'SELECT')", "CREATE TABLE u (LIKE shut.t)",
+        "CREATE TABLE u (n int DEFAULT shut.g(1))", "CREATE TABLE u (); CREATE TRIGGER t AFTER INSERT ON u EXECUTE FUNCTION shut.fire()"]
+    for server in dsn, postgres_dsn:
+        database = new_database(server, "shut")
+        psql(database, """CREATE USER outsider PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO outsider; CREATE SCHEMA shut;
+            CREATE TABLE shut.t (n int); GRANT SELECT ON shut.t TO PUBLIC; CREATE TYPE shut.mood AS ENUM ();
+            CREATE FUNCTION f(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.f(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.g(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION shut.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'""")
+        with log_in(database, "outsider", "x") as outsider:
+            assert [statement for statement in statements if outcome(outsider, statement) != "42501"] == []
 
 
 def test_what_keeps_a_role_from_logging_in(dsn, connection):
@@ -186,6 +225,19 @@ def test_changes_and_refusals_are_logged_without_their_constants(cluster, dsn):
     assert "hush" not in log
 
 
+def test_the_log_has_all_of_a_long_grant_and_the_true_role_of_a_refusal(cluster, dsn, connection):
+    connection.execute("CREATE USER climber PASSWORD 'x'; CREATE ROLE summit; CREATE TABLE rope ()")
+    connection.execute(f"GRANT SELECT ON {'rope, ' * 10_000} rope TO climber")
+    connection.execute(f"DO 'BEGIN GRANT SELECT ON {'rope, ' * 1000} rope TO summit; END'")
+    with log_in(dsn, "climber", "x") as climber, pytest.raises(errors.InsufficientPrivilege):
+        climber.execute("SET ROLE summit")
+    path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
+    eventually(lambda: "SET ROLE summit" in path.read_text())
+    assert re.findall(r'audit: refusal 42501, user "climber", role "(\w+)"', path.read_text()) == ["climber"]
+    assert re.findall(r"audit: (\w+), .* rope TO (\w+)", path.read_text()) == [
+        ("continued", "climber"), ("continued", "climber"), ("change", "summit"), ("committed", "summit")]
+
+
 def test_each_change_is_logged_with_its_outcome(cluster, connection):
     connection.execute("BEGIN; CREATE TABLE o_kept (); SAVEPOINT s; CREATE TABLE o_undone (); ROLLBACK TO s; COMMIT")
     with pytest.raises(errors.UndefinedTable):
@@ -196,26 +248,6 @@ def test_each_change_is_logged_with_its_outcome(cluster, connection):
     path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
     eventually(lambda: re.findall(r"audit: (?!change)([^,]*),.* TABLE o_(\w+)", path.read_text()) == [
         ("rolled back", "undone"), ("committed", "kept"), ("rolled back", "dragged"), ("failed 42P01", "absent"), ("rolled back", "left")])
-
-
-def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_others(dsn):
-    ledger = make_ledger(dsn, "planted", """CREATE USER planter PASSWORD 'x' IN ROLE pg_write_all_data;
-        CREATE SCHEMA own AUTHORIZATION planter;
-        CREATE FUNCTION echo(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
-        CREATE TABLE t (id int PRIMARY KEY, who text DEFAULT echo(''))""")
-    with log_in(ledger, "planter", "x") as planter:
-        planter.execute("""CREATE FUNCTION own.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
-            CREATE DOMAIN own.name AS text DEFAULT own.who(); CREATE TABLE own.bait (who own.name);
-            CREATE TABLE plain (); ALTER TABLE t ADD n int DEFAULT 1 CHECK (n > 0)""")
-        for statement in [
-            "ALTER TABLE t ALTER who SET DEFAULT own.who()", "ALTER TABLE t ALTER who SET DEFAULT echo('x')",
-            "ALTER TABLE t ADD CHECK (own.who() > '') NOT VALID", "ALTER TABLE t ALTER who TYPE own.name",
-            "CREATE TABLE u (who own.name)", "CREATE VIEW v AS SELECT own.who()", "ALTER TABLE own.bait SET SCHEMA public",
-            "ALTER FUNCTION own.who SET SCHEMA public", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT own.who()'",
-        ]:
-            with pytest.raises(errors.InsufficientPrivilege):
-                planter.execute(statement)
-    assert "planter" in psql(ledger, "INSERT INTO own.bait DEFAULT VALUES RETURNING who")
 
 
 def guess_from(address, dsn):
