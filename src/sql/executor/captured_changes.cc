@@ -41,9 +41,8 @@ void CapturedChanges::add(const PublishedTable& table, AppendMessage append_mess
   if (!file_) file_.emplace(session_.workspace.temporary_space(), session_.settings.user());
   const size_t pieces = tail_.size() / feed_piece_bytes;
   const auto refusal = MemoryRefusal::forbidden();
-  file_->append(Bytes(tail_).substr(0, pieces * feed_piece_bytes));
-  for (size_t i = 0; i < pieces; ++i)
-    spilled_.push_back(std::exchange(file_bytes_, file_bytes_ + feed_piece_bytes));
+  const uint64_t offset = file_->append(Bytes(tail_).substr(0, pieces * feed_piece_bytes));
+  for (size_t i = 0; i < pieces; ++i) spilled_.push_back(offset + i * feed_piece_bytes);
   tail_.erase(0, pieces * feed_piece_bytes);
 }
 
@@ -131,7 +130,6 @@ void CapturedChanges::end(bool has_committed) {
   description_ids_.clear();
   std::vector<uint64_t>().swap(spilled_);
   file_.reset();
-  file_bytes_ = 0;
 }
 
 }  // namespace spillway::sql

@@ -44,7 +44,6 @@ class CapturedChanges {
   SessionState& session_;
   std::string tail_;               // What follows the spilled pieces.
   std::vector<uint64_t> spilled_;  // The offset of each in the file.
-  uint64_t file_bytes_ = 0;
   // A rollback must not fail, so it only notes this. The next call reads the piece back that was cut.
   std::optional<uint64_t> kept_bytes_;
   std::optional<TemporaryFile> file_;

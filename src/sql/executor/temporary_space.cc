@@ -93,17 +93,15 @@ uint64_t TemporaryFile::bytes_to_take(uint64_t more_bytes) const {
   return round_up(io::ScratchFile::disk_bytes_for(file_->size() - discarded_bytes_ + more_bytes), step_bytes);
 }
 
-void TemporaryFile::append(Bytes bytes) {
-  or_fail(torn_append_);
+uint64_t TemporaryFile::append(Bytes bytes) {
   const ChargedTo nobody(nullptr);  // A simulated disk keeps the file on the heap.
   if (const uint64_t end = bytes_to_take(bytes.size()); end > taken_bytes_) {
     space_.take(user_, taken_bytes_, end - taken_bytes_);
     taken_bytes_ = end;
   }
-  const uint64_t old_size = file_->size();
-  const Status appended = file_->append(bytes);
-  if (!appended.ok() && file_->size() != old_size) torn_append_ = appended;
-  or_fail(appended);
+  const uint64_t offset = file_->size();
+  or_fail(file_->append(bytes));
+  return offset;
 }
 
 void TemporaryFile::discard(uint64_t from, uint64_t to, uint64_t new_bytes) {

@@ -66,8 +66,8 @@ class TemporaryFile {
   TemporaryFile& operator=(const TemporaryFile&) = delete;
   ~TemporaryFile();
 
-  // After one that has failed half way, all fail. Their bytes would not lie where the caller counts on.
-  void append(Bytes bytes);
+  // Gives their offset. The caller cannot count it, since an append that has failed may have left a part.
+  [[nodiscard]] uint64_t append(Bytes bytes);
   // Fails with XX001 if the bytes have been damaged.
   void read(uint64_t offset, std::span<char> buffer) const;
   // Gives the range back to the disk, if that can take it. Only `new_bytes` of it were not discarded before.
@@ -82,7 +82,6 @@ class TemporaryFile {
   std::optional<io::ScratchFile> file_;
   uint64_t discarded_bytes_ = 0;
   uint64_t taken_bytes_ = 0;
-  Status torn_append_;
 };
 
 }  // namespace spillway::sql

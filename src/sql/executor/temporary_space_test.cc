@@ -1,10 +1,11 @@
 #include "sql/executor/temporary_space.h"
 
+#include <absl/functional/function_ref.h>
 #include <gtest/gtest.h>
 
-#include "base/units.h"
 #include "io/sim/simulation.h"
 #include "io/tasks/task.h"
+#include "sql/executor/operators/spill_file.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -12,25 +13,47 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(TemporaryFiles, NothingIsAppendedBehindHalfOfAnAppend) {
-  io::Simulation simulation(1);
-  io::Machine& machine = simulation.environment();
-  simulation.run([&] {
-    TemporarySpace space(machine.disk(), "/spills", 1 * GiB, 100);
-    TemporaryFile file(space, User());
-    file.append("kept");
-    machine.disk().set_delay({1ms, 1ms});
-    io::TaskGroup neighbour(machine);
+class TemporaryFiles : public testing::Test {
+ protected:
+  // The disk is full from its second write on, and has room again afterwards.
+  void fail_half_way(absl::FunctionRef<void(Bytes)> append) {
+    machine_.disk().set_delay({1ms, 1ms});
+    io::TaskGroup neighbour(machine_);
     neighbour.spawn([&] {
-      io::sleep_for(1500us).ignore();  // The append takes four writes.
-      machine.disk().set_capacity(0);
+      io::sleep_for(1500us).ignore();
+      machine_.disk().set_capacity(0);
     });
-    EXPECT_THROW(file.append(std::string(400 * KiB, 'x')), SqlError);
-    machine.disk().set_capacity(1 * GiB);
-    EXPECT_THROW(file.append("misplaced"), SqlError);
-    std::string start(4, '\0');
-    file.read(0, start);
-    EXPECT_EQ(start, "kept");
+    EXPECT_THROW(append(std::string(400 * KiB, 'x')), SqlError);
+    machine_.disk().set_capacity(1 * GiB);
+  }
+
+  io::Simulation simulation_{1};
+  io::Machine& machine_ = simulation_.environment();
+  TemporarySpace space_{machine_.disk(), "/spills", 1 * GiB};
+};
+
+TEST_F(TemporaryFiles, AnAppendIsFoundBehindHalfOfAnother) {
+  simulation_.run([&] {
+    TemporaryFile file(space_, User());
+    fail_half_way([&](Bytes bytes) { std::ignore = file.append(bytes); });
+    const uint64_t offset = file.append("kept");
+    EXPECT_GT(offset, 0);
+    std::string found(4, ' ');
+    file.read(offset, found);
+    EXPECT_EQ(found, "kept");
+  });
+}
+
+TEST_F(TemporaryFiles, ARunHasNothingOfOneThatFailed) {
+  simulation_.run([&] {
+    SpillFile file(space_, User());
+    file.append({.payload = "given up"});
+    fail_half_way([&](Bytes bytes) { file.append({.payload = bytes}); });
+    file.append({.payload = "kept"});
+    SpillFile::Reader reader(file, file.finish_run());
+    ASSERT_TRUE(reader.next());
+    EXPECT_EQ(reader.record().payload, "kept");
+    EXPECT_FALSE(reader.next());
   });
 }
 

@@ -1,7 +1,10 @@
 #include "sql/executor/operators/spill_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "sql/catalog/engine_errors.h"
 
@@ -40,9 +43,11 @@ SpillFile::Extent SpillFile::finish_run() {
 
 void SpillFile::flush() {
   if (buffer_.empty()) return;
-  file_.append(buffer_);
-  run_.end += buffer_.size();
-  buffer_.clear();
+  const absl::Cleanup clear = [this] { buffer_.clear(); };
+  const Extent written = std::exchange(run_, {});  // It is given up if the append fails.
+  const uint64_t offset = file_.append(buffer_);
+  CHECK(written.bytes() == 0 || written.end == offset);
+  run_ = {offset - written.bytes(), offset + buffer_.size()};
 }
 
 bool SpillFile::Reader::next() {

@@ -54,6 +54,7 @@ class SpillFile {
 
   SpillFile(TemporarySpace& space, const User& user) : file_(space, user) {}
 
+  // If the disk fails either of these, the unfinished run is forgotten, and another can begin.
   void append(const Record& record);
   // The records appended since the last call.
   Extent finish_run();

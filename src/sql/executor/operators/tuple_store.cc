@@ -1,5 +1,7 @@
 #include "sql/executor/operators/tuple_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -22,12 +24,15 @@ void TupleStore::row(std::span<const Value> values) {
   check_for_interrupts();
   pack_slots(values.data(), positions_, packed_);
   recent_.push_back(arena_.copy(packed_));
+  // A function may catch the failure of its RETURN NEXT, and go on.
+  absl::Cleanup take_back = [this] { recent_.pop_back(); };
   const size_t bytes = packed_.size() + 2 * sizeof(Bytes);
   if (when_full_ == WhenFull::fail) {
     memory_.use(bytes, "a recursive query");
   } else if (!memory_.try_use(bytes, memory_limit_bytes_)) {
     spill();
   }
+  std::move(take_back).Cancel();
 }
 
 void TupleStore::spill() {
