@@ -279,3 +279,45 @@ def test_a_function_keeps_to_one_state_while_the_primary_rewrites_its_table(clus
                 standby.execute("""DO $$DECLARE first numeric := (SELECT sum(balance) FROM rewritten); BEGIN FOR i IN 1..20 LOOP
                     ASSERT (SELECT sum(balance) FROM rewritten) = first; END LOOP; END$$""")
         changes.result()
+
+
+# It keeps the total at 100.
+WIDENING = """ALTER TABLE year ADD wider bigint DEFAULT 0; UPDATE year SET wider = amount;
+    ALTER TABLE year DROP amount; ALTER TABLE year RENAME wider TO amount"""
+REPLACEMENT = "CREATE TABLE copied AS TABLE year; DROP TABLE year; ALTER TABLE copied RENAME TO year"
+
+
+def create_years(cluster):
+    cluster.sql("""DROP TABLE IF EXISTS year, late; CREATE TABLE year (id int PRIMARY KEY, amount int);
+        INSERT INTO year VALUES (1, 70), (2, 30);
+        CREATE OR REPLACE FUNCTION total(n int) RETURNS numeric STABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN (SELECT sum(amount) FROM year WHERE id > -n); END'""")
+
+
+@pytest.mark.parametrize("change", [WIDENING, REPLACEMENT], ids=["column", "table"])
+def test_a_cursor_keeps_the_schema_of_its_snapshot(cluster, change):
+    create_years(cluster)
+    with first_reader(cluster) as standby:
+        standby.execute("BEGIN; DECLARE report NO SCROLL CURSOR FOR SELECT total(n) FROM generate_series(1, 3) n")
+        assert one(standby, "FETCH report") == 100
+        cluster.sql(f"{change}; INSERT INTO year VALUES (3, 5)")
+        for _ in range(2):
+            assert one(standby, "FETCH report") == 100
+            assert one(standby, "SELECT total(1)") == 105
+
+
+@pytest.mark.parametrize("query", ["SELECT array_agg(total(n) + read_late(n)) FROM generate_series(1, 2) n", "SELECT in_a_loop()"])
+def test_a_volatile_function_sees_later_commits_and_its_caller_does_not(cluster, query):
+    create_years(cluster)
+    cluster.sql("""CREATE OR REPLACE FUNCTION read_late(n int) RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN (SELECT amount FROM late); END';
+        CREATE OR REPLACE FUNCTION in_a_loop(OUT sums numeric[]) LANGUAGE plpgsql AS 'DECLARE t numeric; BEGIN
+          FOR t IN SELECT total(n) FROM generate_series(1, 2) n LOOP sums = sums || (t + read_late(1)); PERFORM FROM late; END LOOP; END'""")
+    with first_reader(cluster) as standby, ThreadPoolExecutor() as thread:
+        with reader(cluster) as holder:
+            holder.execute("SELECT pg_advisory_lock(1)")
+            blockers = f"SELECT pg_blocking_pids({standby.info.backend_pid})"
+            answer = thread.submit(one, standby, query)
+            eventually(lambda: one(holder, blockers))
+            cluster.sql(f"{WIDENING}; CREATE TABLE late AS SELECT 7 AS amount")
+        assert answer.result() == [107, 107]

@@ -1,5 +1,7 @@
 #include "sql/executor/standby_session.h"
 
+#include "sql/catalog/engine_errors.h"
+#include "sql/executor/plan.h"
 #include "txn/api/read_replica.h"
 
 namespace spillway::sql {
@@ -18,6 +20,23 @@ void StandbySession::begin_statement() {
     sure_until_ = doubt_.ok() ? io::recent_time() + life_of_a_barrier : io::Instant();
   }
   catalog_.advance_on_standby();
+}
+
+void StandbySession::begin_inner_statement() {
+  if (txn::ReadReplica::has_snapshot(transaction_)) return;
+  or_fail(barrier_.await(barrier_.request()));
+  catalog_.advance_on_standby();
+}
+
+void StandbySession::SchemaScope::enter(const Plan* resumed) {
+  outer_ = session_->catalog_.schema();
+  if (resumed != nullptr) session_->use_schema(resumed->schema);
+}
+
+// A transaction with one snapshot has one schema, even if it has taken it within the scope.
+void StandbySession::use_schema(const std::shared_ptr<const Schema>& schema) {
+  if (schema->version() != catalog_.version() && !txn::ReadReplica::has_snapshot(transaction_))
+    catalog_.adopt_on_standby(schema);
 }
 
 // A transaction that waits for its client keeps only the history that its snapshot and its cursors need.

@@ -99,6 +99,7 @@ void Frame::set(VariableId variable, Value value) {
 }
 
 std::pair<const FragmentPlan&, Value> Frame::compute(FragmentId fragment) {
+  if (needs_barriers() && known_plan(fragment) == nullptr) session_.standby->begin_inner_statement();
   if (const FragmentPlan& planned = plan(fragment, nullptr); planned.expression != nullptr) [[likely]] {
     return {planned, value_of_expression(planned)};
   }
@@ -164,6 +165,10 @@ void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
 
 Frame::Prepared Frame::prepare(FragmentId fragment, const FragmentPlan::Dynamic* dynamic,
                                std::span<const Value> arguments) {
+  if (needs_barriers()) [[unlikely]] {
+    const FragmentPlan* const known = dynamic == nullptr ? known_plan(fragment) : nullptr;
+    if (known == nullptr || known->expression == nullptr) session_.standby->begin_inner_statement();
+  }
   const FragmentPlan* planned = nullptr;
   session_.plan_and_lock([&]() -> const Plan& {
     planned = &plan(fragment, dynamic);
@@ -237,7 +242,11 @@ uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_en
       parameters[i] = parameters[i].copy_to(copies);
   }
   const TransactionBlock::Nesting nesting(session_.block, planned.plan.get());
-  return run({planned, parameters}, consume).value_or(0);
+  const auto run_body = [&](std::span<const Value> row) {
+    const StandbySession::SchemaScope schema_of_query(session_.standby.get());
+    return consume(row);
+  };
+  return run({planned, parameters}, run_body).value_or(0);
 }
 
 std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prepared, Consumer consume) {

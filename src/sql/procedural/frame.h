@@ -84,12 +84,19 @@ class Frame {
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   void fetch_keys_on_entry();
+  // Whether its statements must make sure that the standby is up to date.
+  bool needs_barriers() const { return session_.standby != nullptr && view_ == nullptr; }
+  // Null unless it has been planned for the present schema.
+  const FragmentPlan* known_plan(FragmentId fragment) const {
+    return plans_->is_current(session_) ? plans_->plans_of(fragment) : nullptr;
+  }
   Value value_of_expression(const FragmentPlan& planned);
   Value value_of(const Expression& expression, const Value* row, Arena& arena);
   std::optional<uint64_t> run_in(Execution& execution, const Prepared& prepared, Consumer consume);
   void store_part(const FragmentPlan::BoundTarget& target, Value value);
 
   SessionState& session_;
+  const StandbySession::SchemaScope callers_schema_{session_.standby.get()};
   std::shared_ptr<FunctionPlans> plans_;
   const ParsedFunction& parsed_;
   const View* view_;  // FR3.
