@@ -288,5 +288,21 @@ TEST_F(Large, TreesComeAndGoWithTheirTransactions) {
   });
 }
 
+TEST_F(Large, AViewThatIsTooOldDoesNotTakeTheHistoryOfAYoungerOneWithIt) {
+  tell({.tail_bytes = 1 * MiB, .limits = {.history_bytes = 8 * MiB}}, [&] {
+    const auto churn = [&] {
+      for (int round = 0; round < 750; ++round) commit_rows({{"a", std::string(4000, 'a' + round % 26)}});
+    };
+    Client reader = client();
+    const View old = must(reader.start().view());
+    churn();
+    commit_rows({{"a", "young"}});
+    const View young = must(reader.view());
+    churn();
+    EXPECT_CODE(read_all(old.scan(first_tree)), Code::snapshot_too_old);
+    EXPECT_EQ(must(read_all(young.scan(first_tree))), (Rows{{"a", "young"}}));
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -67,7 +67,7 @@ class TemporaryFile {
   ~TemporaryFile();
 
   // Gives their offset. The caller cannot count it, since an append that has failed may have left a part.
-  [[nodiscard]] uint64_t append(Bytes bytes);
+  uint64_t append(Bytes bytes);
   // Fails with XX001 if the bytes have been damaged.
   void read(uint64_t offset, std::span<char> buffer) const;
   // Gives the range back to the disk, if that can take it. Only `new_bytes` of it were not discarded before.

@@ -15,6 +15,7 @@
 
 #include "sql/executor/execution.h"
 #include "sql/executor/function_runner.h"
+#include "sql/executor/session_state.h"
 #include "sql/procedural/function_plans.h"
 
 namespace spillway::sql::procedural {

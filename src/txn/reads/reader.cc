@@ -112,9 +112,24 @@ Result<ReadView*> Reader::open_view(Freshness freshness) {
   view->references_ = 1;
   view->lookups_ = 0;
   view->is_live_ = true;
+  if (is_read_committed) choose_slot(*view);
   live_views_.push_back(view);
   has_begun_reading_ = true;
   return view;
+}
+
+void Reader::choose_slot(ReadView& view) {
+  constexpr uint64_t same_age_bytes = 256 * KiB;
+  view.slot_position_ = view.pinned_;
+  if (live_views_.empty()) return;
+  const ReadView& before = *live_views_.back();
+  if (view.pinned_ > before.slot_position_ + same_age_bytes) {
+    view.own_slot_ =
+        std::make_shared<Snapshots::Loan>(context_.engine().snapshots().new_slot_at(view.pinned_));
+  } else {
+    view.slot_position_ = before.slot_position_;
+    view.own_slot_ = before.own_slot_;
+  }
 }
 
 Result<Snapshot> Reader::export_snapshot(const ReadView& view) {
@@ -146,6 +161,7 @@ void Reader::release(ReadView* view) {
   CHECK(view->references_ > 0);
   if (--view->references_ > 0) return;
   if (view->is_live_) {
+    view->end();
     std::erase(live_views_, view);
     update_pin();
   }
@@ -509,13 +525,13 @@ void Reader::list_steps_of_views(std::vector<Step>& steps) const {
 
 void Reader::end_views_after(Step step) {
   for (; !live_views_.empty() && live_views_.back()->step_ > step; live_views_.pop_back()) {
-    live_views_.back()->is_live_ = false;
+    live_views_.back()->end();
   }
   update_pin();
 }
 
 void Reader::end_transaction() {
-  for (ReadView* view : live_views_) view->is_live_ = false;
+  for (ReadView* view : live_views_) view->end();
   live_views_.clear();
   trees_read_.clear();
   if (std::exchange(has_used_caches_, false)) {

@@ -5,6 +5,8 @@
 //   imported.
 //   D3. Each read of a serializable transaction is in its ReadSet, or is kept true by a lock. If a savepoint
 //   could release that lock, it is in the LockedReads.
+//   D4. History is given up slot by slot. So a view that is much younger than the one before has a slot of
+//   its own too.
 #pragma once
 
 #include <memory>
@@ -33,9 +35,17 @@ class ReadView {
  private:
   friend class Reader;
 
+  void end() {
+    is_live_ = false;
+    own_slot_.reset();
+  }
+
   Reader* reader_ = nullptr;
   Lsn position_ = no_lsn;
   Lsn pinned_ = no_lsn;
+  // D4. Views of about the same age share both. The slot is null for the oldest.
+  Lsn slot_position_ = no_lsn;
+  std::shared_ptr<Snapshots::Loan> own_slot_;
   Step step_{};
   uint32_t references_ = 0;
   bool is_live_ = false;
@@ -158,6 +168,7 @@ class Reader {
 
   Caches& caches();
   void update_pin();
+  void choose_slot(ReadView& view);  // D4.
   ReadSet* locked_reads_for(const Tree& tree, RootId base);
   // durable_reads.cc, as is get_durable().
   Result<bool> find_committed(const Tree& tree, Bytes stored_key, Lsn position, std::string& stored_value,
