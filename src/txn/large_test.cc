@@ -304,5 +304,19 @@ TEST_F(Large, AViewThatIsTooOldDoesNotTakeTheHistoryOfAYoungerOneWithIt) {
   });
 }
 
+TEST_F(Large, NoHistoryIsKeptForASharedSnapshotThatHasEnded) {
+  tell({.tail_bytes = 1 * MiB}, [&] {
+    Client writer = client(), exporter = client();  // No later client gets the snapshot's slot.
+    ASSERT_OK(must(exporter.start().view()).export_snapshot());
+    exporter.rollback();
+    for (int round = 0; round < 500; ++round) {
+      ASSERT_OK(writer.start().put(first_tree, "a", std::string(4000, 'a' + round % 26)));
+      ASSERT_OK(writer.commit());
+    }
+    let_others_run();
+    EXPECT_EQ(database().metric("history_file_bytes"), 0);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

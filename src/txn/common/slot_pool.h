@@ -23,6 +23,7 @@ class SlotPool {
   struct GiveBack {
     SlotPool* pool = nullptr;
     void operator()(Slot* slot) const {
+      if constexpr (requires { slot->unpin(); }) slot->unpin();  // Idle slots are visited too.
       const ChargedTo nobody(nullptr);
       const std::lock_guard guard(pool->latch_);
       pool->idle_.push_back(slot);
