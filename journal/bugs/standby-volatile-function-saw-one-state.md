@@ -17,6 +17,9 @@ Expressions that read nothing pass it only when they are planned.
 
 `test_a_volatile_function_sees_later_commits_and_its_caller_does_not` in `test/operations/test_standby_reads.py`.
 
+An older test there demanded this very bug: one sum throughout a DO block at READ COMMITTED. `test_a_function_keeps_to_its_snapshots_while_the_primary_rewrites_its_table` replaces it.
+It demands that of a STABLE function and of REPEATABLE READ, and whole states in their order of the rest.
+
 ## Cost
 
 A round trip to the primary for each such query, which fails with `53000` if no primary answers. STABLE functions and REPEATABLE READ need none.

@@ -269,15 +269,23 @@ def test_functions_read_here_as_the_primary_has_just_defined_them_and_cannot_wri
         standby.execute("DO $$BEGIN DELETE FROM summed; EXCEPTION WHEN read_only_sql_transaction THEN ASSERT total() = 3610; END$$")
 
 
-def test_a_function_keeps_to_one_state_while_the_primary_rewrites_its_table(cluster):
+@pytest.mark.parametrize("isolation, volatility, claim", [
+    ("read committed", "STABLE", "later = earlier"),
+    ("repeatable read", "VOLATILE", "later = earlier"),
+    ("read committed", "VOLATILE", "later >= earlier AND later % 1000 = 0")])
+def test_a_function_keeps_to_its_snapshots_while_the_primary_rewrites_its_table(cluster, isolation, volatility, claim):
     with cluster.connect() as primary, first_reader(cluster) as standby, ThreadPoolExecutor() as pool:
+        primary.execute("DROP TABLE IF EXISTS rewritten")
         fill(primary, "rewritten", 1000)
+        primary.execute(f"""CREATE OR REPLACE FUNCTION read_often() RETURNS void {volatility} LANGUAGE plpgsql AS $$
+            DECLARE earlier numeric := (SELECT sum(balance) FROM rewritten); later numeric; BEGIN FOR i IN 1..20 LOOP
+            later := (SELECT sum(balance) FROM rewritten); ASSERT {claim}; earlier := later; END LOOP; END$$""")
+        standby.execute(f"SET default_transaction_isolation = '{isolation}'")
         changes = pool.submit(lambda: [primary.execute(f"ALTER TABLE rewritten ALTER balance TYPE {kind} USING balance + 1")
                                        for kind in ["numeric", "bigint"] * 15])
         while not changes.done():
             with suppress(errors.SerializationFailure):
-                standby.execute("""DO $$DECLARE first numeric := (SELECT sum(balance) FROM rewritten); BEGIN FOR i IN 1..20 LOOP
-                    ASSERT (SELECT sum(balance) FROM rewritten) = first; END LOOP; END$$""")
+                standby.execute("SELECT read_often()")
         changes.result()
 
 
