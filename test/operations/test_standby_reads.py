@@ -320,7 +320,8 @@ def test_a_volatile_function_sees_later_commits_and_its_caller_does_not(cluster,
     cluster.sql("""CREATE OR REPLACE FUNCTION read_late(n int) RETURNS int LANGUAGE plpgsql
           AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN (SELECT amount FROM late); END';
         CREATE OR REPLACE FUNCTION in_a_loop(OUT sums numeric[]) LANGUAGE plpgsql AS 'DECLARE t numeric; BEGIN
-          FOR t IN SELECT total(n) FROM generate_series(1, 2) n LOOP sums = sums || (t + read_late(1)); PERFORM FROM late; END LOOP; END'""")
+          FOR t IN SELECT total(n) FROM generate_series(1, 2) n LOOP
+            sums = sums || (t + read_late(1)); PERFORM FROM late; END LOOP; END'""")
     with first_reader(cluster) as standby, ThreadPoolExecutor() as thread:
         with reader(cluster) as holder:
             holder.execute("SELECT pg_advisory_lock(1)")
