@@ -3,8 +3,9 @@
  * Keepers 0, 1 and 2 hold the log. A writer replaces 2 with 3, and then 1 with 4. Any keeper may restart, and
  * may come back with an empty disk, which has a new id, or with an old copy. Among the present members that
  * happens to a minority at most. Nobody looks after the others, so any number of those may be emptied.
- * etcd may lose its record. At any moment a candidate that remembers nothing hears any set of keepers. The model
- * asserts that if their answers are a proof, one of them holds every commit.
+ * At any moment a candidate hears any set of keepers. The newest membership that it, etcd or another database node
+ * remembers may be any that there ever was, unless IS_REMEMBERED. The model asserts that if the answers are a
+ * proof, and that membership does not forbid the election, one of the keepers holds every commit.
  *
  * log.pml and replacement.pml check the steps of an election against each other, so here it is one step.
  * The log is a count of entries, each of which is a commit, and may also be a new membership.
@@ -18,6 +19,9 @@
 #endif
 #ifndef EMPTY_DISKS
 #define EMPTY_DISKS 2
+#endif
+#ifndef IS_REMEMBERED
+#define IS_REMEMBERED false
 #endif
 #define KEEPERS 5
 
@@ -33,15 +37,25 @@
 #define MEMBERS(stage)  (VOTERS(stage) | INCOMING(stage))
 #define QUORUM(stage, set) (COUNT(VOTERS(stage) & (set)) >= 2 && COUNT(INCOMING(stage) & (set)) >= 2)
 #define EVERYONE(stage)    ((MEMBERS(stage) & ~heard) == 0 && QUORUM(stage, ~incomplete))
+#define PROOF_AMONG(set)   (COUNT((set) & heard & admitted) >= 2 || ((set) & ~heard) == 0 && COUNT((set) & ~incomplete) >= 2)
 
 /* The rules, which test/test_log_model.py replaces one at a time. */
 #ifndef OWN_IDS
 #define OWN_IDS (((ids ^ ids_at[view]) & MEMBERS(stage_at[view])) == 0)
 #endif
-#ifndef CONFIRMED
-#define CONFIRMED (record <= view || EVERYONE(stage_at[record]))
+#ifndef PERMITTED
+#define PERMITTED false
 #endif
-#ifndef IS_RECORDED_FIRST  /* It is false too if a standby may put back into etcd what it remembers. */
+#ifndef HAS_MOVED
+#define HAS_MOVED (VOTERS(stage_at[record]) != VOTERS(stage_at[view]) && VOTERS(stage_at[record]) != INCOMING(stage_at[view]))
+#endif
+#ifndef AWAITS_NEWCOMER
+#define AWAITS_NEWCOMER (!(PROOF_AMONG(VOTERS(stage_at[record])) && PROOF_AMONG(INCOMING(stage_at[record]))))
+#endif
+#ifndef FORBIDDEN
+#define FORBIDDEN (record > view && (HAS_MOVED || AWAITS_NEWCOMER))
+#endif
+#ifndef IS_RECORDED_FIRST
 #define IS_RECORDED_FIRST (STAGE % 2 == 1)
 #endif
 
@@ -54,7 +68,7 @@ byte emptied, old_copies;
 byte admitted = 7;
 byte incomplete = 24;
 byte faulty;              /* These lack what they once confirmed. */
-byte oldest_record = 1;   /* etcd has this membership, a later one, or none. */
+byte oldest_record = 1;   /* A sound etcd has this membership, or a later one. */
 
 hidden byte heard, view, record, each, holders;
 
@@ -127,7 +141,12 @@ inline hold_every_election() {
     if
     :: view > 0 && view < committed ->
        assert(!QUORUM(stage_at[view], heard & admitted));
-       for (record : oldest_record .. end) { assert(!(EVERYONE(stage_at[view]) && (OWN_IDS || CONFIRMED))) }
+       for (record : (IS_REMEMBERED -> oldest_record : 1) .. end) {
+         assert(!(EVERYONE(stage_at[view]) && (OWN_IDS || PERMITTED) && !FORBIDDEN))
+       }
+    :: view >= committed ->
+       /* Nor are keepers that hold every commit ever taken for former ones. */
+       for (record : view .. end) { assert(!HAS_MOVED) }
     :: else
     fi
   };

@@ -27,7 +27,7 @@ REPLACEMENT_SIZES = {
 
 FORMER_KEEPERS_SIZES = {
     "two replacements, an old copy and empty disks": dict(LENGTH=6, OLD_COPIES=1, EMPTY_DISKS=2),
-    "the same with only the record, and three old copies": dict(LENGTH=5, OLD_COPIES=3, EMPTY_DISKS=1, OWN_IDS="false"),
+    "three old copies beside a sound record": dict(LENGTH=5, OLD_COPIES=3, EMPTY_DISKS=1, IS_REMEMBERED="true"),
 }
 
 MODELS = {"log.pml": LOG_SIZES, "replacement.pml": REPLACEMENT_SIZES, "former_keepers.pml": FORMER_KEEPERS_SIZES}
@@ -52,8 +52,11 @@ BROKEN_RULES = {
     "a step before the last is committed": ("a replacement and a rival", "IS_COMMITTED=true"),
     "a candidate ignores newer memberships": ("a replacement and a rival", "NEWEST(k)=view"),
     "an empty directory answers for a member": ("two replacements, an old copy and empty disks", "OWN_IDS=true"),
-    "a joint step before its record": ("two replacements, an old copy and empty disks", "IS_RECORDED_FIRST=false"),
-    "any record confirms any membership": ("two replacements, an old copy and empty disks", "CONFIRMED=true"),
+    "a record permits an election": ("two replacements, an old copy and empty disks", "PERMITTED=(record<=view)"),
+    "no record forbids an election": ("three old copies beside a sound record", "FORBIDDEN=false"),
+    "a joint step before its record": ("three old copies beside a sound record", "IS_RECORDED_FIRST=false"),
+    "a recorded newcomer is not waited for": ("three old copies beside a sound record", "AWAITS_NEWCOMER=false"),
+    "any newer record calls the keepers former ones": ("three old copies beside a sound record", "HAS_MOVED=(record>view)"),
 }
 
 

@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "io/tasks/task.h"
+
 namespace spillway::io {
 namespace {
 
-std::string mark_of(std::string_view flag) { return fmt::format("{}.used", flag); }
+constexpr Duration confirmation_interval = std::chrono::milliseconds(100);
 
-}  // namespace
+std::string question_of(std::string_view flag) { return fmt::format("remove-to-{}", flag); }
+std::string mark_of(std::string_view flag) { return fmt::format("{}.used", flag); }
 
 Result<bool> flag_is_unused(Disk& disk, const std::string& directory, std::string_view flag, bool is_given) {
   RETURN_IF_ERROR(disk.create_directories(directory));
@@ -35,10 +38,38 @@ Status use_up_flag(Disk& disk, const std::string& directory, std::string_view fl
   return disk.sync_directory(directory);
 }
 
-Result<bool> use_once(Disk& disk, const std::string& directory, std::string_view flag, bool is_given) {
-  ASSIGN_OR_RETURN(const bool counts, flag_is_unused(disk, directory, flag, is_given));
-  if (counts) RETURN_IF_ERROR(use_up_flag(disk, directory, flag));
-  return counts;
+}  // namespace
+
+std::string confirmation_path(const std::string& directory, std::string_view flag) {
+  return directory + "/" + question_of(flag);
+}
+
+Result<bool> ask_for_confirmation(Disk& disk, const std::string& directory, std::string_view flag,
+                                  bool is_given) {
+  const std::string path = confirmation_path(directory, flag);
+  ASSIGN_OR_RETURN(const bool may_count, flag_is_unused(disk, directory, flag, is_given));
+  if (may_count) {
+    RETURN_IF_ERROR(use_up_flag(disk, directory, flag));
+    RETURN_IF_ERROR(disk.open(path, {.create = true}).status());
+    spdlog::warn(
+        "--{} does not count yet. If you have given it for this very start, remove {} while this node runs",
+        flag, path);
+    return true;
+  }
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list(directory));
+  if (std::ranges::count(names, question_of(flag)) > 0) RETURN_IF_ERROR(disk.remove(path));
+  return false;
+}
+
+// If the mark has gone too, the directory was emptied or unmounted, and that is nobody's word.
+Status wait_for_confirmation(Disk& disk, const std::string& directory, std::string_view flag) {
+  while (true) {
+    RETURN_IF_ERROR(sleep_for(confirmation_interval));
+    const Result<std::vector<std::string>> names = disk.list(directory);
+    if (names.ok() && std::ranges::count(*names, question_of(flag)) == 0 &&
+        std::ranges::count(*names, mark_of(flag)) > 0)
+      return {};
+  }
 }
 
 }  // namespace spillway::io

@@ -157,6 +157,11 @@ bool Admission::lacks_majority() const {
   return space_.code == Code::unavailable;
 }
 
+std::string Admission::why_it_lacks_majority() const {
+  const std::lock_guard guard(latch_);
+  return space_.code == Code::unavailable ? space_.cause : "";
+}
+
 Status Admission::explain_silence() const {
   const std::lock_guard guard(latch_);
   if (space_.code == Code::unavailable) return {space_.code, space_.cause};

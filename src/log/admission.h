@@ -70,6 +70,8 @@ class Admission {
   void refuse_for_ever(Status reason);
   // Whether the Writer has said that no majority takes the log.
   bool lacks_majority() const;
+  // For people. Empty unless it lacks one.
+  std::string why_it_lacks_majority() const;
   // Why nothing becomes durable or is confirmed, as far as the Writer has said.
   Status explain_silence() const;
 

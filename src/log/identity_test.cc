@@ -49,13 +49,14 @@ TEST_F(Identity, ASeatGoesToAnEmptyDirectoryAndBackToTheDiskThatWasMissing) {
   });
 }
 
-TEST_F(Identity, ARestartOfAllWithOneEmptyDiskWaitsForTheRecordOrTheOperator) {
+TEST_F(Identity, ARestartOfAllWithOneEmptyDiskWaitsForTheOperatorWhateverTheRecordSays) {
   for (const bool writer_dies : {false, true}) {
-    for (const bool operator_helps : {false, true}) {
+    for (const bool is_record_down : {false, true}) {
       run([&](SimulatedKeepers& keepers) {
         SimulatedPrimary& first = keepers.elect();
         ASSERT_OK(first.commit("paid"));
-        keepers.record().is_down = true;
+        pass(1s);
+        keepers.record().is_down = is_record_down;
         if (writer_dies) first.crash();
         keepers.crash(0);
         for (const size_t node : {1, 2}) keepers.restart(node);
@@ -64,10 +65,9 @@ TEST_F(Identity, ARestartOfAllWithOneEmptyDiskWaitsForTheRecordOrTheOperator) {
         const Status waiting = writer_dies ? keepers.add_primary().take_over(2s) : first.commit("refused");
         EXPECT_THAT(waiting.to_string(), testing::HasSubstr("storage-0:7000 has another directory"));
 
-        keepers.record().is_down = operator_helps;
         for (const size_t node : {1, 2}) {
-          keepers.node(node).trust_disk = operator_helps;
-          if (operator_helps) keepers.restart(node);
+          keepers.node(node).trust_disk = true;
+          keepers.restart(node);
         }
         pass(2s);
         EXPECT_OK((writer_dies ? keepers.elect() : first).commit("next"));
@@ -75,6 +75,25 @@ TEST_F(Identity, ARestartOfAllWithOneEmptyDiskWaitsForTheRecordOrTheOperator) {
       });
     }
   }
+}
+
+// CT7.
+TEST_F(Identity, AWriterThatWasCutOffAdmitsNoOldCopiesIfTheRecordNamesItsSuccessor) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    keepers.cut(first, {0, 1, 2});
+    const std::array copies{keepers.back_up(0), keepers.back_up(1), keepers.back_up(2)};
+    SimulatedPrimary& second = keepers.elect();
+    ASSERT_OK(second.commit("paid"));
+    pass(1s);
+    second.crash();
+    for (const size_t node : {0, 1, 2}) restart_on(keepers, node, copies[node]);
+    network().heal();
+    pass(5s);
+    for (const size_t node : {0, 1, 2}) EXPECT_FALSE(keepers.is_admitted(node));
+    EXPECT_CODE(first.commit("lost"), Code::fenced);
+  });
 }
 
 TEST_F(Identity, ANewcomerGetsItsVoteOnlyOnceThatIsRecordedAndCommitsDoNotWait) {

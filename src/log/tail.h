@@ -60,6 +60,7 @@ class Tail : public TailView {
   bool is_cut_off() const override;
   // Whether the lease has run out, or nothing has become durable for some seconds although it holds.
   bool lacks_majority() const override { return admission_.lacks_majority(); }
+  std::string why_it_lacks_majority() const { return admission_.why_it_lacks_majority(); }
   size_t max_reservation_bytes() const;
 
   // For committers.

@@ -1,6 +1,7 @@
 #include "storage/node.h"
 
 #include "io/channel/channel_server.h"
+#include "io/one_time_flag.h"
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
 #include "storage/feed/archiving_feed.h"
@@ -21,7 +22,6 @@ log::KeeperOptions keeper_options(const NodeOptions& options) {
           .directory = options.directory + "/log",
           .limit_bytes = options.log_limit_bytes,
           .cache_bytes = options.log_cache_bytes,
-          .trust_disk = options.trust_disk,
           .timing = options.timing};
 }
 
@@ -52,13 +52,12 @@ struct Node::Parts {
     if (options.keepers.empty()) {
       // Before the keeper gives another's votes, and its log is archived under our name.
       RETURN_IF_ERROR(ManifestFiles::check_owner(environment.disk(), store_options(options)));  // N2.
-      ASSIGN_OR_RETURN(const Trust trust, decide_trust(environment.disk(), options.directory,
-                                                       options.trust_disk, options.trust_record));
-      options.trust_disk = trust == Trust::at_once;
+      ASSIGN_OR_RETURN(const bool awaits_word, io::ask_for_confirmation(environment.disk(), options.directory,
+                                                                        trust_flag, options.trust_disk));
       RETURN_IF_ERROR(open_log(environment, options));
-      if (trust == Trust::once_confirmed) {
+      if (awaits_word) {
         confirming_trust.emplace(environment).spawn([this, &environment, directory = options.directory] {
-          if (wait_for_trust_confirmation(environment.disk(), directory).ok()) keeper->trust_disk();
+          if (io::wait_for_confirmation(environment.disk(), directory, trust_flag).ok()) keeper->trust_disk();
         });
       }
       keeper->serve(*server);  // N3.

@@ -20,10 +20,11 @@
 #include "log/protocol/lineage.h"
 #include "storage/common/backup_hooks.h"
 #include "storage/common/store_options.h"
-#include "storage/disk_trust.h"
 #include "storage/store/store_figures.h"
 
 namespace spillway::storage {
+
+inline constexpr std::string_view trust_flag = "trust-disk";
 
 struct NodeOptions {
   ClusterId cluster{};
@@ -52,11 +53,11 @@ struct NodeOptions {
   uint64_t slow_pages_per_second = 0;
 
   // The operator's word that this directory is the very one with which the node last ran, not an older copy.
-  // The node then votes at once, which gains service where the cluster would wait for ever; there is no
+  // The node then votes, which gains service where the cluster would wait for ever; there is no
   // figure to measure. It is off because a wrong word loses commits. Turn it on for one start, when a node
-  // that the others wait for is gone for good (journal/log-protocol.md). One start uses it up (DT1).
+  // that the others wait for is gone for good (journal/log-protocol.md). One start uses it up, and it
+  // counts only once it is confirmed (OF3).
   bool trust_disk = false;
-  TrustRecord trust_record = TrustRecord::missing;
 
   // Tests make these small, to reach in milliseconds what otherwise takes gigabytes.
   log::Timing timing;

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness import eventually, run_spillway
+from harness.operators_word import up_on_trust
 
 from .tools import is_archived, restore_and_ask
 
@@ -47,7 +48,7 @@ def test_nothing_of_what_followed_the_copy_comes_back(ledger, tmp_path):
     daily, archive = tmp_path / "daily", tmp_path / "archive"
     ledger.run("backup", "--to", daily / "abandoned", "--incremental")
     copy_directories(ledger, tmp_path / "copy", ledger.directory)
-    ledger.up()
+    up_on_trust(ledger)
     assert ledger.sql(BOOKS) == [("000000.00",)]
     correct_the_books(ledger, archive, "111111.11")
     ledger.kill(ledger.primary()["name"])
@@ -68,7 +69,7 @@ def test_a_restore_does_not_guess_which_continuation_is_wanted(ledger, tmp_path)
     source = ("--from", tmp_path / "daily" / "before", "--from-archive", archive, "--accept-archive-end")
     assert restore_and_ask(BOOKS, *source)[1] == [("999999.99",)]
     copy_directories(ledger, tmp_path / "copy", ledger.directory)
-    ledger.up()
+    up_on_trust(ledger)
     correct_the_books(ledger, archive, "111111.11")
 
     refusal = restore_and_ask(BOOKS, *source)[0].stderr
@@ -84,7 +85,7 @@ def test_a_store_that_was_not_put_back_stops(ledger, tmp_path):
     eventually(lambda: (store := ledger.metrics("storage-3"))["spillway_store_applied_position"] >= end
                and store["spillway_store_checkpoint_lag_bytes"] == 0)
     copy_directories(ledger, tmp_path / "copy", ledger.directory, but="storage-3")
-    ledger.run("up", check=False)
+    up_on_trust(ledger)
     eventually(lambda: "of another history" in (ledger.directory / "logs" / "storage-3.log").read_text())
     eventually(lambda: ledger.node("storage-3")["pid"] is None)
     assert ledger.sql(BOOKS) == [("000000.00",)]

@@ -6,6 +6,7 @@ import subprocess
 import time
 
 from harness import Cluster, eventually
+from harness.operators_word import up_on_trust
 
 from .tools import restore_and_ask
 
@@ -29,7 +30,7 @@ def test_a_time_before_a_clean_stop_is_restored_although_a_disk_was_then_replace
         time.sleep(2)
         cluster.run("down")
         shutil.rmtree(cluster.directory / "storage-0")
-        cluster.up()
+        up_on_trust(cluster)
         wait_for_health(cluster)
         cluster.sql("INSERT INTO entry VALUES (2)")
     done, rows = restore_and_ask("SELECT id FROM entry", "--from", backup, "--from-archive", archive, "--until", until)

@@ -202,7 +202,7 @@ class Faults:
         node = self._disk_victim(self._with_disks())
         with killed(node):
             node.disk.wipe()
-        self.damaged = None
+        self.damaged, self._rig.emptied = None, node
         yield
 
     @contextmanager

@@ -1,6 +1,7 @@
 """A cluster whose nodes are started one by one, each on a host of its own, as docs/guide/operating.md tells."""
 import contextlib
 import dataclasses
+import json
 import os
 import re
 import subprocess
@@ -39,10 +40,10 @@ class Node:
         self.name, self.host, self.address, self.log = name, host, host.address, log
         self.command, self.disk, self.process, self.zone = None, None, None, None
 
-    def start(self):
+    def start(self, *flags):
         if self.process is None:
             with open(self.log, "a") as log:
-                self.process = subprocess.Popen([*self.host.prefix, *map(str, self.command)], stdout=log, stderr=log)
+                self.process = subprocess.Popen([*self.host.prefix, *map(str, self.command), *flags], stdout=log, stderr=log)
 
     def signal(self, number):
         if self.process:
@@ -78,6 +79,7 @@ class Rig:
     def __init__(self, spillway, directory, shape, disk_type):
         self.shape, self.network, self.nodes = shape, Network(), []
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
+        self.emptied = None  # The storage node whose disk was wiped since the cluster was last whole.
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
         self._keys = self._config.parent / "keys"
@@ -199,8 +201,26 @@ class Rig:
         while (missing := self.missing()) and time.monotonic() < deadline:
             if any(node.exit_status() is not None for node in self.nodes):
                 break
+            self._give_operators_word_if_needed()
             time.sleep(0.1)
+        self.emptied = self.emptied if missing else None
         return missing
+
+    def _give_operators_word_if_needed(self):
+        """The one case in which the cluster need not recover by itself (H3): most keepers have restarted, one on an empty disk."""
+        if self.emptied is None:
+            return
+        troubles = [json.loads(node.fetch("/status") or "{}").get("trouble", "") for node in self.databases]
+        if not any(f"{self.emptied.address}:{NODE_PORT} has another directory" in trouble for trouble in troubles):
+            return
+        others, self.emptied = [node for node in self.storage if node is not self.emptied], None
+        for node in others:
+            for flags in [], ["--trust-disk"]:  # It counts again only after a start without it.
+                node.kill()
+                node.start(*flags)
+                while node.exit_status() is None and node.fetch("/status") is None:
+                    time.sleep(0.1)
+            (node.disk.data / "remove-to-trust-disk").unlink()
 
     def _new_node(self, role):
         number = len(list(self._directory.glob(f"logs/{role}-*")))

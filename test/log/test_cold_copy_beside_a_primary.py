@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import eventually
+from harness.operators_word import confirm
 from harness.rig import Rig
 
 KEEPERS, DATABASES = [1, 2, 3], [11, 12]
@@ -40,8 +41,14 @@ def test_a_copy_that_was_put_back_is_not_ruined(stopped):
             (rig.directory / f"copy-{number}").rename(rig.data[number])
             rig.start(number)
         time.sleep(5)
-        if not stopped:
-            assert rig.sql_somewhere(DATABASES, "SELECT v FROM t WHERE id = 0", timeout_s=25) == [("in the copy",)]
+        for number in KEEPERS:
+            rig.kill(number)
+        for number in KEEPERS:
+            rig.start(number, "--trust-disk")
+            confirm(rig.data[number])
+        for number in stopped:
+            rig.start(number)
+        assert rig.sql_somewhere(DATABASES, "SELECT v FROM t WHERE id = 0", timeout_s=25) == [("in the copy",)]
         for number in rig.processes.keys() - {99}:
             rig.kill(number)
         for number in KEEPERS + DATABASES:

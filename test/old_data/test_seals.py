@@ -39,6 +39,8 @@ def die_before_the_head_is_committed(cluster, tmp_path):
     put_back = copy_of(list(cluster.directory.glob("storage-?")), tmp_path)
     die_before_any_witness_has_the_head(cluster, tmp_path)
     put_back()
+    for roster in cluster.directory.glob("database-*/roster.json"):  # Nor would it have seen the log go on.
+        roster.write_text(json.dumps(json.loads(roster.read_text()) | {"keepers": {}, "durable": {}}))
 
 
 def lose_the_database_node(cluster, _):

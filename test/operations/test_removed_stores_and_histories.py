@@ -6,6 +6,7 @@ import pytest
 
 from harness import eventually
 from harness.machines import DATABASE, KEEPERS, add_rows, create_cluster
+from harness.operators_word import restart_on_trust
 
 from operations.test_names import insist, machines, start_store  # noqa: F401
 from operations.test_removed_stores import DELETABLE, assert_stays_out, join, wait_until_it_serves
@@ -17,11 +18,14 @@ def stop(machines, *numbers):
         machines.processes[number].wait(60)
 
 
-def start_all(machines):
+def start_all(machines, is_copy=False):
     """The store comes first, so that it finds no keeper to ask."""
     start_store(machines, 4, "--name", "old")
-    for number in KEEPERS:
-        machines.start("storage", number)
+    if is_copy:
+        restart_on_trust(machines, *KEEPERS)
+    else:
+        for number in KEEPERS:
+            machines.start("storage", number)
     machines.start_database_node(DATABASE)
     assert machines.sql("SELECT count(*) FROM entry") == [(100,)]
 
@@ -51,7 +55,7 @@ def put_copy_back(machines):
     for number in *KEEPERS, 4:
         shutil.rmtree(machines.disk(number))
         (machines.directory / f"copy-{number}").rename(machines.disk(number))
-    start_all(machines)
+    start_all(machines, is_copy=True)
 
 
 def test_a_store_of_a_copy_starts_although_it_was_removed_later(machines):

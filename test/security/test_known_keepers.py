@@ -12,6 +12,7 @@ from harness import eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
 from harness.intruder import Etcd
 from harness.marks import known_bug
+from harness.operators_word import restart_on_trust, wait_until_status_says
 from operations.test_names import insist, wait_until_known
 
 from .test_lone_keeper import claiming, edit_control
@@ -107,7 +108,6 @@ def probe_health_of_etcd(machines, times):
         eventually(lambda: urllib.request.urlopen(f"http://{machines.address(ETCD)}/health", timeout=30).read(), tolerate=OSError)
 
 
-@known_bug("old record of the keepers", case="are-silent-probed")
 @pytest.mark.parametrize("present_ones, etcd", [("answer", "down"), ("are-silent", "down"), ("are-silent", "restored"),
                                                 ("are-silent", "probed"), ("are-silent", "always-probed")])
 def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, etcd):
@@ -124,7 +124,6 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
     eventually(lambda: etcd_of(machines).get("membership"))
     if etcd == "always-probed":
         probe_health_of_etcd(machines, 400)
-        eventually(lambda: etcd_of(machines).get("membership")["after_raft_index"] >= 200)
     etcdctl("--endpoints", machines.address(ETCD), "snapshot", "save", tmp_path / "snapshot")
     machines.kill(3)
     for leaving, joining in (3, 4), (2, 5):
@@ -151,23 +150,59 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
         machines.start("storage", number)
     if present_ones == "are-silent":
         assert "took over the log" not in wait_for_words(capfd, "took over the log", "so these may be former keepers")
-        if etcd in ("restored", "always-probed"):
-            eventually(lambda: etcdctl("--endpoints", machines.address(ETCD), "get", etcd_of(machines).prefix + "membership").endswith("withdrawn\n"))
         for number in 4, 5:
             machines.start("storage", number)
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
-def test_an_etcd_that_only_restarted_confirms_the_keepers_after_a_power_cut(machines):
+@known_bug("whole copy of former keepers", case="nobody")
+@pytest.mark.parametrize("who_knows", ["etcd", "the-database-node", "nobody"])
+def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_path, capfd, who_knows):
+    create_cluster(machines)
+    await_memory(machines, DATABASE, KEEPERS)
+    shutil.copy(machines.disk(DATABASE) / "roster.json", tmp_path)
+    for number in 1, 2:
+        machines.wait_until_healthy_with(4)
+        machines.kill(number)
+        shutil.copytree(machines.disk(number), tmp_path / f"old-{number}")
+        machines.start("storage", number)
+    machines.wait_until_healthy_with(4)
+    machines.kill(3)
+    replace(machines, 3, 4)
+    replace(machines, 2, 5)
+    machines.sql("INSERT INTO entry VALUES (1, '')")
+    await_memory(machines, DATABASE, (1, 4, 5))
+    eventually(lambda: machines.address(5) in recorded_keepers(machines))
+
+    machines.kill(DATABASE, 1, 4, 5, *([] if who_knows == "etcd" else [ETCD]))
+    if who_knows != "the-database-node":
+        shutil.copy(tmp_path / "roster.json", machines.disk(DATABASE))
+    for number in 1, 2:
+        shutil.rmtree(machines.disk(number))
+        (tmp_path / f"old-{number}").rename(machines.disk(number))
+    capfd.readouterr()
+    machines.start_cluster(())
+    assert "took over the log" not in wait_for_words(capfd, "took over the log", "the log has moved to")
+    for number in 4, 5:
+        machines.start("storage", number)
+    assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
+
+
+@pytest.mark.parametrize("stopped", [(DATABASE,), ()], ids=["all-restart", "the-primary-runs-on"])
+def test_no_record_confirms_restarted_keepers_beside_an_empty_disk_and_status_asks_the_operator(machines, stopped):
     create_cluster(machines)
     machines.sql("INSERT INTO entry VALUES (1, '')")
     eventually(lambda: len((etcd_of(machines).get("membership") or {}).get("ids", ())) == 3)
-    machines.kill(DATABASE, ETCD, *KEEPERS)
+    machines.kill(*stopped, *KEEPERS)
     shutil.rmtree(machines.disk(2))
-    machines.start_etcd()
     for number in KEEPERS:
         machines.start("storage", number)
-    machines.start_database_node(DATABASE)
+    for number in stopped:
+        machines.start_database_node(number)
+    wait_until_status_says(machines, f"{machines.address(2)} has another directory")
+    assert "--trust-disk" in machines.operate("status", check=False).stdout
+    restart_on_trust(machines, 1, 3)
+    machines.wait_until_healthy_with(4)
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
@@ -213,8 +248,7 @@ def test_a_copy_from_before_two_replacements_can_be_put_back_beside_the_present_
     for number in nodes:
         shutil.rmtree(machines.disk(number))
         shutil.copytree(tmp_path / f"copy-{number}", machines.disk(number))
-    for number in KEEPERS:
-        machines.start("storage", number)
+    restart_on_trust(machines, *KEEPERS)
     eventually(lambda: all(map(machines._listens, KEEPERS)))
     assert takes_over(machines, capfd)
 

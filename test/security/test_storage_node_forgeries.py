@@ -14,6 +14,7 @@ import pytest
 
 from chaos.connection import Connection, Refused
 from harness import Cluster, eventually
+from harness.operators_word import confirm, up_on_trust
 from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
 from .heads import Head, await_one_head, await_sealing, witnesses_of
@@ -109,7 +110,9 @@ def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_o
     keepers = {f"storage-{i}": command_of(cluster, f"storage-{i}") for i in range(3)}
     cluster.kill("database-0")
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
-    assert logs_in(cluster, FORGED)
+    assert not logs_in(cluster, FORGED)  # The directory may be a copy from before an earlier use.
+    confirm(cluster.directory / "database-0", "adopt-users")
+    eventually(lambda: logs_in(cluster, FORGED), tolerate=psycopg.OperationalError)
 
     await_sealing(cluster)
     stop_and_swap(cluster, FORGED, CREATED)
@@ -138,7 +141,9 @@ def test_users_are_adopted_while_the_log_is_full(start_cluster):
                 connection.execute("UPDATE t SET body = %s", [secrets.token_hex(size)])
     cluster.kill("database-0")
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
-    assert logs_in(cluster, FORGED)
+    assert not logs_in(cluster, FORGED)  # The directory may be a copy from before an earlier use.
+    confirm(cluster.directory / "database-0", "adopt-users")
+    eventually(lambda: logs_in(cluster, FORGED), tolerate=psycopg.OperationalError)
 
     before = Head(cluster.directory / "database-0")
     for i in range(3):
@@ -350,7 +355,7 @@ def test_a_copy_that_is_put_back_has_its_users(start_cluster, tmp_path, changes_
     await_one_head(witnesses_of(cluster))
     cluster.run("down")
     put_back()
-    cluster.up()
+    up_on_trust(cluster)
     for _ in range(2):
         assert all(logs_in(cluster, user) for user in ("dropped", "changed", "till"))
         cluster.run("switchover")

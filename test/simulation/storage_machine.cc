@@ -1,6 +1,7 @@
 #include "storage_machine.h"
 
 #include "base/check.h"
+#include "io/one_time_flag.h"
 #include "log/keeper/replica.h"
 
 namespace spillway::simulation {
@@ -15,10 +16,15 @@ void StorageMachine::start_if_down() {
   crash();
   is_running_ = true;
   machine_.start([this] {
-    const Result<std::unique_ptr<storage::Node>> node = storage::Node::start(machine_, options_);
+    storage::NodeOptions options = options_;
+    options.trust_disk = std::exchange(is_to_be_trusted_, false);
+    const Result<std::unique_ptr<storage::Node>> node = storage::Node::start(machine_, options);
     failure_to_start_ = node.status();
     if (node.ok()) {
       node_ = node->get();
+      if (node_->id() != voted_as_) voted_as_ = no_node;
+      if (options.trust_disk)
+        machine_.disk().remove(io::confirmation_path(options.directory, storage::trust_flag)).ignore();
       io::sleep_until(io::no_deadline).ignore();
       node_ = nullptr;
     }
@@ -29,6 +35,12 @@ void StorageMachine::start_if_down() {
 void StorageMachine::crash() {
   machine_.resume();
   machine_.crash();
+}
+
+void StorageMachine::restart_on_trust() {
+  crash();
+  is_to_be_trusted_ = true;
+  start_if_down();
 }
 
 void StorageMachine::set_flusher_paused(bool paused) {
@@ -50,7 +62,10 @@ bool StorageMachine::has_checkpointed(Lsn position) const {
 }
 
 bool StorageMachine::is_faulty() {
-  if (is_admitted()) has_forgotten_ = false;
+  if (is_admitted()) {
+    has_forgotten_ = false;
+    voted_as_ = node_->id();
+  }
   return has_forgotten_ || is_damaged_;
 }
 

@@ -28,6 +28,9 @@ class StorageMachine {
 
   // Whether it may lack something that it once confirmed. The protocol allows a minority of these.
   bool is_faulty();
+  // It is faulty, and has run under another id since it was last seen with its vote.
+  bool may_lack_its_seat() { return is_faulty() && voted_as_ == no_node; }
+  void restart_on_trust();
   void back_up() { backup_ = {machine_.disk().snapshot(), is_damaged_}; }
   void roll_back();
   void wipe();
@@ -50,6 +53,8 @@ class StorageMachine {
   bool is_running_ = false;
   Status failure_to_start_;
   Backup backup_;
+  NodeId voted_as_{};
+  bool is_to_be_trusted_ = false;
   bool has_forgotten_ = false;
   bool is_damaged_ = false;  // Damage may lie unnoticed for as long as the disk lasts.
 };

@@ -127,12 +127,36 @@ void World::heal() {
   }
 }
 
+// The one case in which the log need not go on by itself (promise H3): no majority of the keepers has stayed
+// up, and one has lost its disk.
+void World::give_operators_word_if_needed() {
+  const log::Membership& members = record_.entry.membership;
+  const auto is_member = [&](const StorageMachine& node) {
+    return node.keeps_log() && (members.voters.empty() || members.contains(node.address()));
+  };
+  if (std::ranges::none_of(nodes_,
+                           [&](StorageMachine& node) { return is_member(node) && node.may_lack_its_seat(); }))
+    return;
+  const auto votes = [&](const io::Address& seat) {
+    return std::ranges::find(nodes_, seat, &StorageMachine::address)->is_admitted();
+  };
+  if (!members.voters.empty() && members.majority(votes)) return;
+  for (StorageMachine& node : nodes_) {
+    if (is_member(node) && !node.is_faulty() && !node.is_admitted()) node.restart_on_trust();
+  }
+}
+
 Status World::check_that_it_has_healed(Outcome& outcome) {
   const io::Deadline deadline = io::after(time_to_heal);
   const CommitId first_after_healing = history_.next_id();
+  io::Instant operator_looks_at = io::after(time_to_heal / 6);
   const auto calmly = [&](auto check) {
     for (;; io::sleep_for(20ms).ignore()) {
       heal();  // A sync that was made to fail may come only now.
+      if (io::now() >= operator_looks_at) {
+        give_operators_word_if_needed();
+        operator_looks_at = io::after(time_to_heal / 6);
+      }
       if (Status status = check(); status.ok() || io::now() >= deadline) return status;
     }
   };

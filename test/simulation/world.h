@@ -49,6 +49,7 @@ class World {
   void inflict_a_fault();
   void split();
   void heal();
+  void give_operators_word_if_needed();
   Status check_that_it_has_healed(Outcome& outcome);
   Status check_every_member(Outcome& outcome);
   Status check_every_copy(Primary& leader);

@@ -14,17 +14,21 @@ void add_up(Commands& commands) {
     std::string directory;
     LocalSettings settings;
     int timeout_s = 120;
+    bool trusts_disks = false;
   };
   const auto flags = std::make_shared<Flags>();
-  CLI::App& command = commands.add(
-      {local_group,
-       "up",
-       "Create a cluster, or start whatever of it is not running; print how to connect",
-       {"spillway up --dir /var/tmp/ledger",
-        "spillway up --dir /var/tmp/rig --scale 256 --remote-memory 16GiB --slow-storage",
-        "spillway up --dir /var/tmp/zones --zones 3 --zone-round-trip 2ms",
-        "psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\""}},
-      [flags] { return up(flags->directory, flags->settings, std::chrono::seconds(flags->timeout_s)); });
+  CLI::App& command =
+      commands.add({local_group,
+                    "up",
+                    "Create a cluster, or start whatever of it is not running; print how to connect",
+                    {"spillway up --dir /var/tmp/ledger",
+                     "spillway up --dir /var/tmp/rig --scale 256 --remote-memory 16GiB --slow-storage",
+                     "spillway up --dir /var/tmp/zones --zones 3 --zone-round-trip 2ms",
+                     "psql \"$(spillway up --dir /var/tmp/ledger | tail -n 1)\""}},
+                   [flags] {
+                     return up(flags->directory, flags->settings, std::chrono::seconds(flags->timeout_s),
+                               flags->trusts_disks);
+                   });
 
   command.add_option("--dir", flags->directory, "Where all its data and logs live")
       ->required()
@@ -33,6 +37,8 @@ void add_up(Commands& commands) {
   add_count(command, "--timeout", flags->timeout_s, 1, 86400,
             "Seconds to wait for the database to take transactions")
       ->capture_default_str();
+  command.add_flag("--trust-disk", flags->trusts_disks,
+                   "Give that flag to the keepers that it starts, if `status` asks for it");
 }
 
 void add_down(Commands& commands) {

@@ -105,7 +105,6 @@ Status run_storage(const StorageFlags& flags) {
   if (flags.founders.empty()) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
-    process.self.trusts_disk = options.trust_disk;
     return run_node(process,
                     [&](io::Environment& environment,
                         const NodeSettings& settings) -> Result<std::unique_ptr<cluster::Role>> {
@@ -167,8 +166,9 @@ void add_storage(Commands& commands) {
       ->default_str("4GiB");
   add_count(command, "--slow-pages-per-second", flags->options.slow_pages_per_second, 1, 1 << 30,
             "For benchmarks: all storage nodes together send no more pages than this, each 3 ms late");
-  command.add_flag("--trust-disk", flags->options.trust_disk,
-                   "For one start: vote at once, since you vouch that the directory is not an old copy");
+  command.add_flag(
+      "--trust-disk", flags->options.trust_disk,
+      "For one start: vouch for the directory. It counts once you remove remove-to-trust-disk there");
 }
 
 struct DatabaseFlags {
@@ -240,8 +240,9 @@ void add_database(Commands& commands) {
   command
       .add_option("--password-file", flags->password_file, "Of the user \"spillway\"; needed beyond loopback")
       ->type_name("FILE");
-  command.add_flag("--adopt-users", settings.adopts_users,
-                   "Trusts all stored users and orders, sealed or not; counts for one start");
+  command.add_flag(
+      "--adopt-users", settings.adopts_users,
+      "For one start: trust all stored users and orders, once you remove remove-to-adopt-users in --dir");
   add_count(command, "--max-connections", settings.clients.max_connections, 1, 1 << 20, "Of clients")
       ->capture_default_str();
   CLI::Option* certificate = command

@@ -98,8 +98,9 @@ void Launcher::let_settle() {
 Status Launcher::start_missing(const std::vector<NodeRecord>& nodes) {
   for (const NodeRecord& node : nodes) {
     if (started_.contains(node.name)) continue;
-    ASSIGN_OR_RETURN(const bool started,
-                     process_of(manifest_, node).start(command_line_for(manifest_, node)));
+    std::vector<std::string> words = command_line_for(manifest_, node);
+    if (trusts_disks_ && node.is_keeper()) words.emplace_back("--trust-disk");
+    ASSIGN_OR_RETURN(const bool started, process_of(manifest_, node).start(words));
     if (started) started_.insert(node.name);
   }
   return {};

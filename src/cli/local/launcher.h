@@ -13,8 +13,8 @@ namespace spillway::cli {
 
 class Launcher {
  public:
-  Launcher(io::Environment& environment, const Manifest& manifest)
-      : environment_(environment), manifest_(manifest) {}
+  Launcher(io::Environment& environment, const Manifest& manifest, bool trusts_disks = false)
+      : environment_(environment), manifest_(manifest), trusts_disks_(trusts_disks) {}
 
   // Starts those that are not running, and waits until they answer. It does not wait for the
   // others, which may be frozen. If one exits instead, it says why, once the rest are up.
@@ -32,6 +32,7 @@ class Launcher {
 
   io::Environment& environment_;
   const Manifest& manifest_;
+  const bool trusts_disks_;
   std::set<std::string> started_;
 };
 

@@ -61,11 +61,12 @@ Status start_new(io::Environment& environment, const Manifest& manifest, Launche
   return launcher.start(manifest.nodes());
 }
 
-Status start(io::Environment& environment, const Manifest& manifest, bool is_new, io::Duration time_limit) {
+Status start(io::Environment& environment, const Manifest& manifest, bool is_new, io::Duration time_limit,
+             bool trusts_disks) {
   RETURN_IF_ERROR(check_no_other_cluster_answers(environment, manifest));
   RETURN_IF_ERROR(
       write_role_files(environment.disk(), manifest.access().secret_file, manifest.path("credentials")));
-  Launcher launcher(environment, manifest);
+  Launcher launcher(environment, manifest, trusts_disks);
   if (is_new) {
     if (Status status = start_new(environment, manifest, launcher); !status.ok()) {
       stop_cluster(manifest).ignore();
@@ -73,6 +74,10 @@ Status start(io::Environment& environment, const Manifest& manifest, bool is_new
     }
   } else if (const Status status = launcher.start(manifest.nodes()); !status.ok()) {
     fmt::print(stderr, "spillway: going on although {}\n", status.message());
+  }
+  if (trusts_disks) {
+    fmt::print(stderr, "spillway: to confirm --trust-disk, remove {} now\n",
+               manifest.path("storage-*/remove-to-trust-disk"));
   }
   RETURN_IF_ERROR(launcher.wait_for_service(time_limit));
   launcher.let_settle();
@@ -94,7 +99,8 @@ Status introduce(const Manifest& manifest) {
 
 }  // namespace
 
-Status up(const std::string& directory, const LocalSettings& settings, io::Duration time_limit) {
+Status up(const std::string& directory, const LocalSettings& settings, io::Duration time_limit,
+          bool trusts_disks) {
   RETURN_IF_ERROR(Manifest::plan(directory, settings, ClusterId{}).status());
   {
     io::RealEnvironment environment;
@@ -116,7 +122,8 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
 
   ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(manifest->access()));
   io::RealEnvironment environment({.credentials = credentials});
-  RETURN_IF_ERROR(environment.run([&] { return start(environment, *manifest, is_new, time_limit); }));
+  RETURN_IF_ERROR(
+      environment.run([&] { return start(environment, *manifest, is_new, time_limit, trusts_disks); }));
   return introduce(*manifest);
 }
 

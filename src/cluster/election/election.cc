@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/monitor/survey.h"
+
 namespace spillway::cluster {
 namespace {
 
@@ -54,9 +56,11 @@ void Election::claim_turn_for(const std::string& successor) {
     registry_.replace_claim(*claim, successor, Epoch{}).status().ignore();
 }
 
-std::string_view Election::trouble() const {
+std::string Election::trouble() const {
   if (last_poll_ != Code::ok) return "cannot reach the storage nodes";
-  return change_ && io::now() - change_->began > patience_with_a_change_of_role ? change_->trouble : "";
+  if (!obstacle_.empty()) return "is still trying to take over: " + obstacle_;
+  return std::string(change_ && io::now() - change_->began > patience_with_a_change_of_role ? change_->trouble
+                                                                                            : "");
 }
 
 Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
@@ -69,6 +73,7 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
     const io::Instant asked = io::now();
     const Result<log::Tenancy> tenancy = ask_for_tenancy(limit, was_led);
     was_led = tenancy.ok() && *tenancy == log::Tenancy::led;
+    if (was_led) obstacle_.clear();
     limit = std::clamp(2 * (io::now() - asked), short_question_limit, long_question_limit);
     change_.reset();
     const Code outcome = tenancy.status().code();
@@ -141,7 +146,7 @@ std::vector<io::Address> Election::storage_nodes() const {
 }
 
 log::KnownKeepers Election::known_keepers() {
-  if (options_.believes_any_keepers && !has_led_) return {.record = &record_};
+  if (believes_any_keepers_) return {.record = &record_};
   log::KnownKeepers known = watcher_.roster().known_keepers();
   known.recorded = watcher_.recorded_keepers();
   known.named = options_.storage_nodes;
@@ -149,11 +154,23 @@ log::KnownKeepers Election::known_keepers() {
   return known;
 }
 
+std::vector<log::Recollection> Election::ask_database_nodes() {
+  std::vector<NodeRecord> others = watcher_.roster().nodes(NodeKind::database);
+  std::erase_if(others, [&](const NodeRecord& node) { return node.name == options_.name; });
+  std::vector<log::Recollection> all{watcher_.recollection()};
+  for (const Finding& other :
+       ask_over_channels(environment_, options_.cluster, others, io::after(short_question_limit))) {
+    if (other.status.recollection.keepers.is_valid()) all.push_back(other.status.recollection);
+  }
+  return all;
+}
+
 void Election::remember_keepers(const Database& database) {
+  obstacle_.clear();
   if (!database.holds_lease() && !watcher_.roster().keepers.voters.empty())
     return;  // A successor may know better.
   watcher_.note_keepers(database.storage_membership());
-  has_led_ = true;
+  believes_any_keepers_ = false;
 }
 
 Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led) {

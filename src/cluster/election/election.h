@@ -20,7 +20,6 @@ class Election {
     std::string name;
     ClusterId cluster{};
     std::vector<io::Address> storage_nodes;  // Needed only if etcd is down when it first starts.
-    bool believes_any_keepers = false;       // The operator's word, until this node has led.
   };
 
   Election(io::Environment& environment, Options options, Registry& registry, Watcher& watcher)
@@ -42,12 +41,15 @@ class Election {
 
   std::vector<io::Address> storage_nodes() const;
   log::KnownKeepers known_keepers();
+  // On the operator's word, until this node next leads.
+  void believe_any_keepers() { believes_any_keepers_ = true; }
   // For a primary, which calls it several times a second.
   void remember_keepers(const Database& database);
   // Asks whether a majority of the keepers answer.
   Status check_reaches_storage();
   // Why a node that does not lead may be of no use as a standby. Empty if it has just reached that majority.
-  std::string_view trouble() const;
+  std::string trouble() const;
+  void note_failed_takeover(const Status& failure) { obstacle_ = failure.message(); }
   void note_stepping_down() { change_ = {"is still stepping down", io::now()}; }
 
  private:
@@ -57,6 +59,7 @@ class Election {
     io::Instant began;
   };
 
+  std::vector<log::Recollection> ask_database_nodes();
   void claim_turn_for(const std::string& successor);
   Status poll_until_turn(const std::function<Candidate::Rank()>& rank);
   Result<log::Tenancy> ask_for_tenancy(io::Duration limit, bool was_led = false);
@@ -66,13 +69,14 @@ class Election {
   const Options options_;
   Registry& registry_;
   Watcher& watcher_;
-  RecordedMembership record_{environment_, registry_};
+  RecordedMembership record_{environment_, registry_, [this] { return ask_database_nodes(); }};
   io::Wakeup appointed_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
   std::optional<ChangeOfRole> change_;  // Since the last poll.
   size_t handovers_under_way_ = 0;
-  bool has_led_ = false;
+  bool believes_any_keepers_ = false;
+  std::string obstacle_;  // Why the last takeover failed, unless somebody has led since.
 };
 
 }  // namespace spillway::cluster

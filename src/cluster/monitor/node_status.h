@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "cluster/json.h"
 #include "cluster/orders/order.h"
+#include "cluster/registry/membership_json.h"
 #include "cluster/registry/node_record.h"
 #include "spillway/database.h"
 #include "sql/activity/findings.h"
@@ -106,7 +107,8 @@ struct NodeStatus {
   std::string name;
   ClusterId cluster{};
   NodeState state = NodeState::down;
-  std::string trouble;  // What keeps it from its work although it runs, and what to look at.
+  log::Recollection recollection;  // Of a database node.
+  std::string trouble;             // What keeps it from its work although it runs, and what to look at.
   std::string version;
   int pid = 0;
   uint64_t uptime_s = 0;
@@ -135,11 +137,11 @@ struct NodeStatus {
   std::vector<Order> orders;           // Those that are outstanding.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state, trouble, version, pid,
-                                                uptime_s, resident_bytes, held_bytes, epoch, counters,
-                                                commit_p99_ms, outlined_pages, verified_pages, memory_links,
-                                                log_links, store_links, removed_nodes, roster_size, orders,
-                                                locks, forgotten_nodes, free_disk_bytes, capacity, is_warm,
-                                                backlog)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state, recollection, trouble,
+                                                version, pid, uptime_s, resident_bytes, held_bytes, epoch,
+                                                counters, commit_p99_ms, outlined_pages, verified_pages,
+                                                memory_links, log_links, store_links, removed_nodes,
+                                                roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
+                                                capacity, is_warm, backlog)
 
 }  // namespace spillway::cluster

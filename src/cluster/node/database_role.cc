@@ -30,14 +30,9 @@ constexpr io::Duration disk_interval = 5s;
 constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
-// The operator has vouched for the rows as they are now, and not as a standby may find them in a month. And a
-// new directory cannot tell whether the flag was left in the configuration of the node that it replaces.
-io::Deadline time_to_adopt_users(io::Disk& disk, const DatabaseSettings& settings) {
-  if (!settings.adopts_users) return {};
-  if (disk.read_file(settings.directory + "/roster.json").ok()) return io::after(10min);
-  spdlog::warn("--adopt-users adopts nobody in a new directory: start this node without it first");
-  return {};
-}
+constexpr std::string_view adoption_flag = "adopt-users";
+// The operator has vouched for the rows as they are now, and not as a standby may find them in a month.
+constexpr io::Duration time_to_adopt_users = 10min;
 
 class DatabaseRole final : public Role {
  public:
@@ -47,11 +42,9 @@ class DatabaseRole final : public Role {
       : environment_(environment),
         node_(node),
         settings_(settings),
-        adopts_until_(time_to_adopt_users(environment.disk(), settings)),
         registry_(environment, node.etcd, node.cluster),
         watcher_(environment, registry_, settings.directory + "/roster.json", node.cluster),
-        election_(environment, {node.self.name, node.cluster, settings.storage_nodes, settings.adopts_users},
-                  registry_, watcher_),
+        election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
         clients_(std::move(clients)),
         control_(std::move(control)),
         witness_(
@@ -76,6 +69,7 @@ class DatabaseRole final : public Role {
                       [this] { return primary_ ? &primary_->engine() : nullptr; });
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
+    if (settings.adopts_users) tasks_.spawn([this] { await_word_to_adopt_users(); });
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
     tasks_.spawn([this] { watch_disks(); }, io::StackSize::large);
   }
@@ -89,6 +83,7 @@ class DatabaseRole final : public Role {
       standby_.describe(status);
     }
     if (std::string crawl = crawl_guard_.trouble(); !crawl.empty()) status.trouble = std::move(crawl);
+    status.recollection = watcher_.recollection();
     status.removed_nodes = watcher_.roster().removed_names();
     for (const auto& [name, forgotten_at] : watcher_.roster().forgotten) status.forgotten_nodes.insert(name);
     status.roster_size = watcher_.roster().nodes().size();
@@ -120,6 +115,7 @@ class DatabaseRole final : public Role {
     while (follow_until_turn().ok()) {
       if (const Status status = take_over(); !status.ok()) {
         spdlog::warn("could not take over, and will try again: {}", status);
+        election_.note_failed_takeover(status);
         continue;
       }
       io::TaskGroup embedded(environment_);
@@ -143,6 +139,11 @@ class DatabaseRole final : public Role {
     if (standby_.is_colder_than_a_rival()) return Candidate::Rank::behind_a_rival;
     const bool is_alone = standby_.is_warm() && watcher_.roster().nodes(NodeKind::database).size() == 2;
     return is_alone ? Candidate::Rank::only_standby : Candidate::Rank::equal;
+  }
+
+  void await_word_to_adopt_users() {
+    if (io::wait_for_confirmation(environment_.disk(), settings_.directory, adoption_flag).ok())
+      adopts_until_ = io::after(time_to_adopt_users);
   }
 
   // O6.
@@ -172,6 +173,8 @@ class DatabaseRole final : public Role {
     spdlog::info("taking over");
     environment_.set_standing_by(false);
     const io::Instant start = io::now();
+    const bool adopts_users = start < adopts_until_;
+    if (adopts_users) election_.believe_any_keepers();
     standby_.dismiss_readers();
     DatabaseOptions options{.cluster = node_.cluster,
                             .storage_nodes = election_.storage_nodes(),
@@ -183,7 +186,6 @@ class DatabaseRole final : public Role {
                             .guards_first_tree = true,
                             .known_keepers = election_.known_keepers()};
     const std::optional<sql::Head> known = head_in(witness_->head());
-    const bool adopts_users = takeovers_ == 0 && start < adopts_until_;
     if (known && environment_.credentials().keyring && !adopts_users)
       options.known_keepers.durable_points.push_back(known->point);
     WitnessOptions witnesses{.cluster = node_.cluster,
@@ -196,6 +198,7 @@ class DatabaseRole final : public Role {
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
                                    std::move(witnesses), standby_.follower(), start + take_over_time_limit));
+    if (adopts_users) adopts_until_ = {};
     standby_.reset();
     election_.remember_keepers(primary_->database());
     exchange_with_orders();
@@ -212,16 +215,18 @@ class DatabaseRole final : public Role {
   Status lead(io::TaskGroup& embedded) {
     Database& database = primary_->database();
     if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
-    const log::TimelineId timeline = txn::DatabaseParts::lineage_of(database).current();
+    const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database));
+      if (io::now() < adopts_until_) return {Code::cancelled, "it takes over again, to adopt the users"};
       election_.remember_keepers(database);
+      watcher_.note_durable(lineage.point_at(txn::DatabaseParts::durable_end_of(database)));
       exchange_with_orders();
       if (watcher_.roster().has_pool_in(node_.self.zone))
-        bookmark_.note(timeline, txn::DatabaseParts::durable_end_of(database));
+        bookmark_.note(lineage.current(), txn::DatabaseParts::durable_end_of(database));
       primary_->heads().set_database_nodes(database_nodes());
       crawl_guard_.set_standbys(standbys_in(watcher_.roster()));
       RETURN_IF_ERROR(primary_->heads().check());
@@ -345,7 +350,7 @@ class DatabaseRole final : public Role {
   io::Environment& environment_;
   const NodeSettings node_;
   const DatabaseSettings settings_;
-  const io::Deadline adopts_until_;
+  io::Deadline adopts_until_;
   Registry registry_;
   Watcher watcher_;
   Election election_;
@@ -402,8 +407,9 @@ Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, 
                    load_former_seals(environment.disk(), settings.directory, node.cluster));
   ASSIGN_OR_RETURN(auto read_port, open_read_port(environment, node, settings));
   DatabaseSettings of_this_start = settings;
-  ASSIGN_OR_RETURN(of_this_start.adopts_users, io::use_once(environment.disk(), settings.directory,
-                                                            "adopt-users", settings.adopts_users));
+  ASSIGN_OR_RETURN(
+      of_this_start.adopts_users,
+      io::ask_for_confirmation(environment.disk(), settings.directory, adoption_flag, settings.adopts_users));
   return std::make_unique<DatabaseRole>(environment, node, of_this_start, std::move(clients),
                                         std::move(control), std::move(former_seals), std::move(read_port));
 }

@@ -173,6 +173,8 @@ void Primary::report(MetricsVisitor& visitor) const {
 }
 
 std::string Primary::trouble(Readings& readings) const {
+  const std::string obstacle = txn::DatabaseParts::engine_of(*database_).tail().why_it_lacks_majority();
+  if (!obstacle.empty()) return "cannot commit: " + obstacle;
   if (io::now() < refusing_until_ || readings.level("log_full") != 0)
     return "refuses commits: the log is full";
   if (io::now() < damaged_until_)

@@ -48,17 +48,6 @@ std::vector<io::Address> registered_keepers(Registry& registry) {
   return keepers;
 }
 
-// Notes in etcd that the flag is being used, and returns what that said before. A record that a database node
-// has put back may be from any time.
-storage::TrustRecord record_trust(io::Environment& environment, const NodeSettings& settings) {
-  if (settings.etcd.empty()) return storage::TrustRecord::missing;
-  Registry registry(environment, settings.etcd, settings.cluster);
-  Result<std::optional<NodeRecord>> last = registry.read_own_record(settings.self);
-  if (!last.ok() || !*last) return storage::TrustRecord::missing;
-  if (std::exchange((*last)->trusts_disk, true)) return storage::TrustRecord::used;
-  return registry.announce(**last).ok() ? storage::TrustRecord::unused : storage::TrustRecord::missing;
-}
-
 class StorageRole final : public Role {
  public:
   StorageRole(io::Environment& environment, const NodeSettings& settings, const std::string& directory,
@@ -166,7 +155,6 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   storage::NodeOptions named = options;
   named.backup_hooks = &backup::node_hooks();
   named.name = settings.self.name;
-  if (options.trust_disk) named.trust_record = record_trust(environment, settings);
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, named));
   if (options.keepers.empty())
     Witness::serve(environment, options.directory, node->server(), io::Service::witness_in_storage);

@@ -20,7 +20,7 @@ constexpr io::Duration patience_with_cold = 5s;
 }  // namespace
 
 Standby::Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
-                 const Watcher& watcher, PoolBookmark& bookmark, std::unique_ptr<ReadPort> read_port)
+                 Watcher& watcher, PoolBookmark& bookmark, std::unique_ptr<ReadPort> read_port)
     : environment_(environment),
       node_(node),
       options_(options),
@@ -100,6 +100,11 @@ Result<txn::Briefing> Standby::ask(const NodeRecord& node) {
 void Standby::heed(txn::Briefing briefing) {
   briefed_at_ = io::now();
   has_warm_rival_ = briefing.has_warm_rival;
+  // A timeline that has no log of its own yet may still be dropped, although nothing is lost.
+  const log::TimelinePoint durable{.timeline = briefing.timeline, .position = briefing.durable};
+  if (durable.timeline == briefed_durable_.timeline && durable.position > briefed_durable_.position)
+    watcher_.note_durable(durable);
+  briefed_durable_ = durable;
   if (follower_ == nullptr) return begin(briefing);
   if (const Status heeded = follower_->heed(std::move(briefing)); !heeded.ok()) give_up(heeded);
 }

@@ -17,7 +17,7 @@ namespace spillway::cluster {
 class Standby {
  public:
   Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
-          const Watcher& watcher, PoolBookmark& bookmark,
+          Watcher& watcher, PoolBookmark& bookmark,
           std::unique_ptr<ReadPort> read_port);  // It may be null.
 
   // Returns when it is cancelled. The follower goes on reading the log.
@@ -47,11 +47,12 @@ class Standby {
   io::Environment& environment_;
   const NodeSettings& node_;
   txn::FollowerOptions options_;
-  const Watcher& watcher_;
+  Watcher& watcher_;
   PoolBookmark& bookmark_;
 
   const std::unique_ptr<ReadPort> read_port_;
   std::unique_ptr<txn::Follower> follower_;
+  log::TimelinePoint briefed_durable_;
   log::TimelineId timeline_{};
   txn::FollowerStatus seen_;  // Just before the last question.
   std::string primary_;       // The node that answered last.

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "cluster/http/http.h"
+#include "io/tasks/task.h"
 
 namespace spillway::cluster {
 namespace {
@@ -49,21 +50,6 @@ Result<std::optional<Etcd::Entry>> Etcd::get(const std::string& key) {
   return entries.empty() ? std::nullopt : std::optional(entries.front());
 }
 
-Result<Etcd::Dated> Etcd::get_dated(const std::string& key) {
-  const size_t failures = failures_;
-  ASSIGN_OR_RETURN(const std::string answer, call("kv/range", {{"key", encode(key)}}));
-  if (failures_ != failures) return error(Code::unavailable, "etcd: another member would answer next");
-  ASSIGN_OR_RETURN(const int64_t index, raft_index());
-  return read_json(answer, "answer from etcd", [&](const Json& json) {
-    const std::vector<Entry> entries = entries_of(json);
-    if (entries.empty()) return Dated();
-    // Each later revision has taken an index of its own. Unsigned, since etcd may say anything.
-    const uint64_t later = static_cast<uint64_t>(number_in(json.at("header"), "revision")) -
-                           static_cast<uint64_t>(raw(entries.front().revision));
-    return Dated{entries.front(), static_cast<int64_t>(static_cast<uint64_t>(index) - later)};
-  });
-}
-
 Result<std::vector<Etcd::Entry>> Etcd::list(const std::string& prefix) {
   return read_range({{"key", encode(prefix)}, {"range_end", encode(prefix + '\xff')}});
 }
@@ -89,14 +75,12 @@ Result<bool> Etcd::is_full() {
   return answer.find("alarm:NOSPACE") != std::string::npos;
 }
 
-Result<int64_t> Etcd::raft_index() {
-  ASSIGN_OR_RETURN(const std::string answer, call("maintenance/status", Json::object()));
-  return read_json(answer, "answer from etcd", [](const Json& json) { return number_in(json, "raftIndex"); });
-}
-
 Result<std::vector<Etcd::Entry>> Etcd::read_range(const Json& range) {
-  ASSIGN_OR_RETURN(const std::string answer, call("kv/range", range));
-  return read_json(answer, "answer from etcd", entries_of);
+  Result<std::string> answer = call("kv/range", range);
+  while (!answer.ok() && failures_ < endpoints_.size() && !io::is_cancelled())
+    answer = call("kv/range", range);
+  RETURN_IF_ERROR(answer.status());
+  return read_json(*answer, "answer from etcd", entries_of);
 }
 
 Result<std::string> Etcd::call(const std::string& method, const Json& request) {

@@ -1,5 +1,6 @@
 // A client of etcd's JSON gateway, with TLS if the node has it. The tasks of one worker may call it.
-// A call tries one endpoint; after a failure the next call tries the next.
+// A call tries one endpoint; after a failure the next call tries the next. But a read goes on until
+// each has been tried once, since a command may make no second call.
 #pragma once
 
 #include <optional>
@@ -22,25 +23,16 @@ class Etcd {
     Revision revision{};
   };
 
-  struct Dated {
-    std::optional<Entry> entry;
-    // The entry was written no later than this index of etcd's Raft log. A restore from a snapshot keeps the
-    // revisions and begins that log anew, so only a restore can make this fall.
-    int64_t latest_raft_index = 0;
-  };
-
   Etcd(io::Environment& environment, std::vector<io::Address> endpoints)
       : environment_(environment), endpoints_(std::move(endpoints)) {}
 
   Result<std::optional<Entry>> get(const std::string& key);
-  Result<Dated> get_dated(const std::string& key);
   Result<std::vector<Entry>> list(const std::string& prefix);
   Status put(const std::string& key, const std::string& value);
   // False if the key has changed since `expected`.
   Result<bool> put_if_unchanged(const std::string& key, const std::string& value, Revision expected);
   // It then answers reads, and refuses all writes.
   Result<bool> is_full();
-  Result<int64_t> raft_index();
 
  private:
   Result<std::vector<Entry>> read_range(const Json& range);

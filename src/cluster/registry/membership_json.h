@@ -3,11 +3,13 @@
 #pragma once
 
 #include "cluster/json.h"
-#include "log/protocol/membership.h"
+#include "log/protocol/recollection.h"
 
 namespace spillway::log {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, epoch, version, voters, proposed, incoming, ids,
                                                 retired)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TimelinePoint, history, timeline, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, keepers, durable)
 
 }  // namespace spillway::log

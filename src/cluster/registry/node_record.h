@@ -33,7 +33,6 @@ struct NodeRecord {
   bool keeps_log = true;        // Of a storage node,
   std::string zone;             // as is this.
   NodeId id{};                  // Of its directory, once it has run.
-  bool trusts_disk = false;     // It was started with --trust-disk.
   uint64_t announced_at = 0;    // When the node itself last had to write this to etcd.
   io::Address readers;          // Of a database node that serves reads as a standby.
 
@@ -48,8 +47,7 @@ struct NodeRecord {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, kind, address, monitor, clients,
-                                                capacity_bytes, keeps_log, zone, id, trusts_disk,
-                                                announced_at, readers)
+                                                capacity_bytes, keeps_log, zone, id, announced_at, readers)
 
 // Now, by this machine's clock.
 uint64_t announcement_time();

@@ -2,6 +2,9 @@
 // out on the worker that made this.
 #pragma once
 
+#include <functional>
+#include <vector>
+
 #include "cluster/registry/registry.h"
 #include "io/tasks/sync.h"
 
@@ -9,14 +12,22 @@ namespace spillway::cluster {
 
 class RecordedMembership final : public log::MembershipRecord {
  public:
-  RecordedMembership(io::Environment& environment, Registry& registry)
-      : environment_(environment), registry_(registry) {}
+  using AskOthers = std::function<std::vector<log::Recollection>()>;
+
+  RecordedMembership(io::Environment& environment, Registry& registry, AskOthers ask_others)
+      : environment_(environment), registry_(registry), ask_others_(std::move(ask_others)) {}
 
   Result<Entry> read() override {
     return call<Result<Entry>>([&] { return registry_.read_membership(); });
   }
   Status write(const Entry& entry) override {
     return call<Status>([&] { return registry_.write_membership(entry); });
+  }
+  std::vector<log::Recollection> recall() override {
+    std::vector<log::Recollection> all = MembershipRecord::recall();
+    const auto others = call<Result<std::vector<log::Recollection>>>(ask_others_);
+    if (others.ok()) all.insert(all.end(), others->begin(), others->end());
+    return all;
   }
 
  private:
@@ -41,6 +52,7 @@ class RecordedMembership final : public log::MembershipRecord {
 
   io::Environment& environment_;
   Registry& registry_;
+  const AskOthers ask_others_;
   const size_t worker_ = io::worker_index();
 };
 

@@ -17,7 +17,6 @@ constexpr size_t max_membership_bytes = 256 * KiB;  // With ten thousand retired
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
 constexpr const char* withdrawn = "withdrawn";
-constexpr const char* written_after_field = "after_raft_index";
 
 bool is_too_large(const NodeRecord& node) { return to_text(node).size() > max_record_bytes; }
 
@@ -90,13 +89,6 @@ Result<std::optional<NodeRecord>> Registry::read_record(const std::string& name)
   return entry ? record_in(*entry) : std::nullopt;
 }
 
-Result<std::optional<NodeRecord>> Registry::read_own_record(const NodeRecord& node) {
-  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key_of(node)));
-  const std::optional<NodeRecord> record = entry ? record_in(*entry) : std::nullopt;
-  return record && signed_values_.is_signed_by_one_of(*entry, {principal_of(node.kind)}) ? record
-                                                                                         : std::nullopt;
-}
-
 Result<Roster> Registry::read_roster() {
   ASSIGN_OR_RETURN(const std::vector<Etcd::Entry> entries, etcd_.list(roster_prefix_));
   Roster roster;
@@ -127,33 +119,19 @@ Result<bool> Registry::replace_claim(const Claim& previous, const std::string& h
 }
 
 Result<log::MembershipRecord::Entry> Registry::read_membership() {
-  ASSIGN_OR_RETURN(const Etcd::Dated dated, etcd_.get_dated(membership_key_));
-  const std::optional<Etcd::Entry>& entry = dated.entry;
+  ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(membership_key_));
   log::MembershipRecord::Entry found{.revision = entry ? raw(entry->revision) : 0};
   if (!entry || entry->value.size() > max_membership_bytes ||
       !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
     return found;
   }
-  const Result<int64_t> written_after = read_json(entry->value, "membership", [](const Json& json) {
-    return json.value(written_after_field, int64_t{0});
-  });
-  if (!written_after.ok()) return found;
-  if (dated.latest_raft_index <= *written_after) {  // REG3.
-    spdlog::warn("etcd was restored from a snapshot, so its record of the keepers no longer counts");
-    RETURN_IF_ERROR(etcd_.put_if_unchanged(membership_key_, withdrawn, entry->revision).status());
-    return found;
-  }
-  // Health probes take indexes too. A restored etcd must get about half as many as in all its life to pass.
-  found.needs_renewal = dated.latest_raft_index / 2 > *written_after;
   const auto membership = parse_json<log::Membership>(entry->value, "membership");
   if (membership.ok() && membership->is_valid()) found.membership = *membership;
   return found;
 }
 
 Status Registry::write_membership(const log::MembershipRecord::Entry& entry) {
-  Json record = entry.membership;
-  ASSIGN_OR_RETURN(record[written_after_field], etcd_.raft_index());
-  const std::string value = signed_values_.sign(membership_key_, std::move(record));
+  const std::string value = signed_values_.sign(membership_key_, entry.membership);
   ASSIGN_OR_RETURN(const bool is_written,
                    etcd_.put_if_unchanged(membership_key_, value, Revision{entry.revision}));
   return is_written ? Status() : error(Code::conflict, "another primary has recorded the membership");

@@ -9,7 +9,6 @@
 //   REG1. A node's record counts only if a node of that kind has signed it, or a database node that
 //         remembers it.
 //   REG2. A claim counts only if a database node has signed it.
-//   REG3. A membership that came out of a snapshot of etcd may be an old one. Its first reader withdraws it.
 // The tasks of one worker may call it.
 #pragma once
 
@@ -43,8 +42,6 @@ class Registry {
   Status withdraw_if_void(const std::string& name);
   // None if etcd has none that counts.
   Result<std::optional<NodeRecord>> read_record(const std::string& name);
-  // The same, but only if the node has written it itself.
-  Result<std::optional<NodeRecord>> read_own_record(const NodeRecord& node);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr io::Duration interval = std::chrono::milliseconds(300);
 constexpr io::Duration longest_save = std::chrono::seconds(3);
+constexpr io::Duration time_between_saves_of_durable = std::chrono::seconds(1);
 // A node's start waits for one look, and a takeover for a fresh claim.
 constexpr size_t most_put_back_at_once = 32;
 
@@ -46,6 +47,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
       saved_roster_(roster_),
       tasks_(environment) {
   roster_.move_to(cluster);
+  durable_ = roster_.durable;
   tasks_.spawn([this] { keep_saving(); });
   look();
   save_within(longest_save).ignore();
@@ -77,8 +79,18 @@ Status Watcher::refresh_keepers() {
 void Watcher::note_keepers(log::Membership keepers) {
   keepers.signature.clear();
   if (keepers == roster_.keepers) return;
+  // A writer is at work in an earlier epoch, so the operator has given up the history that we knew.
+  if (keepers.epoch < roster_.keepers.epoch) roster_.durable = durable_ = {};
   roster_.keepers = std::move(keepers);
   roster_.seeds.clear();
+  save_soon();
+}
+
+void Watcher::note_durable(const log::TimelinePoint& point) {
+  durable_ = point;
+  if (point.timeline == roster_.durable.timeline && io::now() < next_save_of_durable_) return;
+  next_save_of_durable_ = io::after(time_between_saves_of_durable);
+  roster_.durable = point;
   save_soon();
 }
 

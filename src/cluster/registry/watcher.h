@@ -33,6 +33,9 @@ class Watcher {
 
   // Never suspends. It is saved soon.
   void note_keepers(log::Membership keepers);
+  // Never suspends. It is saved about once a second.
+  void note_durable(const log::TimelinePoint& point);
+  log::Recollection recollection() const { return {roster_.keepers, durable_}; }
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -60,6 +63,8 @@ class Watcher {
   const std::string roster_path_;
   Roster roster_;
   Roster saved_roster_;
+  log::TimelinePoint durable_;
+  io::Instant next_save_of_durable_;
   uint64_t saves_asked_for_ = 0;
   uint64_t saves_done_ = 0;
   Status last_save_;

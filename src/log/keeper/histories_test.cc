@@ -25,6 +25,8 @@ Copy copy_all(SimulatedKeepers& keepers) {
 
 void put_back(SimulatedKeepers& keepers, const Copy& copy, std::initializer_list<size_t> nodes = {0, 1, 2}) {
   for (const size_t node : nodes) keepers.crash(node);
+  if (nodes.size() == copy.size())
+    keepers.record().entry = {};  // Or it would forbid the second history (EL9).
   for (const size_t node : nodes) {
     keepers.roll_back(node, copy[node]);
     keepers.start(node);

@@ -125,10 +125,11 @@ void CommitTracker::note_standstill(io::Instant now) {
 // CT6. Example: while we are frozen, A, B and C become A, D and E. Then A and B come back with old disks, and
 // C with its own. All three answer, and none knows of our successor. A candidate would also ask D and E.
 Status CommitTracker::check_not_left_behind() {
-  if (!has_stood_still_ || !roll_.is_proof(membership_)) return {};
+  if (!(has_stood_still_ || has_successor_on_record_) || !roll_.is_proof(membership_)) return {};
   if (membership_.majority([&](const io::Address& node) { return keeper(node).votes(); })) return {};
   fenced_by_ = next(epoch_);
-  return error(Code::fenced, "this one has stood still, and most storage nodes have restarted since");
+  return error(Code::fenced, "this one has {}, and most storage nodes have restarted since",
+               has_stood_still_ ? "stood still" : "had a successor");
 }
 
 void CommitTracker::draw_conclusions() {
@@ -141,6 +142,7 @@ void CommitTracker::draw_conclusions() {
       membership_.majority([&](const io::Address& node) { return report_of(node).checkpoint; });
   if (checkpoint <= durable_) checkpoint_ = std::max(checkpoint_, checkpoint);
 
+  if (needs_record()) return;  // CT7.
   for (auto& [node, keeper] : keepers_) {
     if (keeper.votes() || keeper.knows_latest_epoch || keeper.report.incarnation == Incarnation{}) continue;
     keeper.knows_latest_epoch = roll_.is_proof(membership_);
@@ -248,7 +250,8 @@ bool CommitTracker::has_lost_log_before(Lsn oldest) const {
 }
 
 std::string CommitTracker::obstacle(Lsn needed_room) const {
-  if (needs_record()) return "no majority of the storage nodes: " + roll_.explain(membership_);
+  if (roll_.is_proof_by_address(membership_) && !roll_.is_proof(membership_))
+    return "no majority of the storage nodes: " + roll_.explain(membership_);
   std::vector<std::string> reasons;
   for (const io::Address& node : membership_.voting_members()) {
     const Keeper& member = keeper(node);

@@ -12,6 +12,8 @@
 //       lowers the number of faults that the log survives.
 //   CT6. A writer that has stood still for long, and has had no lease since, goes on only with a majority
 //       that is still admitted. Otherwise it stops, and leaves it to an election.
+//   CT7. A writer that has lost its admitted majority looks at the record before it admits anybody, and stops
+//       if that names a successor (RL1).
 #pragma once
 
 #include <deque>
@@ -91,9 +93,10 @@ class CommitTracker {
   // What it is known to say. Before each write that becomes nothing, since one that fails may still take
   // effect.
   const Membership& recorded() const { return recorded_; }
-  void set_recorded(Membership recorded) { recorded_ = std::move(recorded); }
-  bool needs_record() const { return roll_.needs_record(membership_); }
-  void on_record(Membership recorded, Round asked_in) { roll_.note_record(std::move(recorded), asked_in); }
+  void set_recorded(Membership recorded);
+  // CT7. `recorded` has no voters if the record did not answer.
+  bool needs_record() const;
+  void on_record(const Membership& recorded, Round asked_in);
 
  private:
   enum class Contact : uint8_t { not_yet, connected, lost };
@@ -144,6 +147,9 @@ class CommitTracker {
   std::optional<io::Address> removable_;
   const bool has_record_;
   Membership recorded_;
+  Round record_asked_in_{};
+  bool has_been_recorded_ = false;
+  bool has_successor_on_record_ = false;
 };
 
 }  // namespace spillway::log

@@ -80,6 +80,22 @@ Membership CommitTracker::record_due(io::Instant now) const {
   return may_become_joint(now) ? next_membership(membership_.voters, {}, wanted_) : membership_;
 }
 
+void CommitTracker::set_recorded(Membership recorded) {
+  recorded_ = std::move(recorded);
+  has_been_recorded_ |= recorded_.epoch == epoch_;
+}
+
+bool CommitTracker::needs_record() const {
+  return has_been_recorded_ && !roll_.is_recent(record_asked_in_) &&
+         !roll_.has_admitted_majority(membership_) && roll_.is_proof(membership_);
+}
+
+// Until we have written it, it may be left over from a history that the operator has given up.
+void CommitTracker::on_record(const Membership& recorded, Round asked_in) {
+  record_asked_in_ = asked_in;
+  if (!recorded.voters.empty()) has_successor_on_record_ = has_been_recorded_ && recorded.epoch > epoch_;
+}
+
 void CommitTracker::step_membership(io::Instant now) {
   if ((wanted_.empty() && !membership_.is_changing()) || !is_membership_committed()) return;
   const auto is_recorded = [&] { return !has_record_ || recorded_ == record_due(now); };  // MR1.

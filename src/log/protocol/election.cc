@@ -54,12 +54,32 @@ void forget_before(Lineage& lineage, Lsn start) {
 
 }  // namespace
 
+Election::Election(WriterId writer, Members seeds, MembershipCheck check)
+    : writer_(writer),
+      seeds_(std::move(seeds)),
+      check_(std::move(check)),
+      recollections_{{.keepers = check_.known().remembered}, {.keepers = check_.known().recorded}},
+      has_asked_others_(check_.known().record == nullptr) {}
+
 Members Election::nodes() const {
   Members nodes = membership_.voters.empty() ? seeds_ : membership_.voting_members();
-  for (const io::Address& node : roll_.record().voting_members()) {
-    if (!includes(nodes, node)) nodes.push_back(node);
+  for (const Recollection& known : recollections_) {
+    if (!needs_recollections() || !known.keepers.is_newer_than(membership_)) continue;
+    for (const io::Address& node : known.keepers.voting_members()) {
+      if (!includes(nodes, node)) nodes.push_back(node);
+    }
   }
   return nodes;
+}
+
+// A log that has had no writer was just created or restored, and what others remember is of another.
+bool Election::needs_recollections() const { return membership_.epoch != Epoch{} && !is_vouched_for(); }
+
+void Election::on_recollections(const std::vector<Recollection>& recollections) {
+  has_asked_others_ = true;
+  for (const Recollection& known : recollections) {
+    if (std::ranges::count(recollections_, known) == 0) recollections_.push_back(known);
+  }
 }
 
 // False if it is newer, and cannot be believed.
@@ -72,7 +92,7 @@ bool Election::learn_membership(const io::Address& node, const Membership& shown
   }
   membership_ = *std::move(believed);
   for (const io::Address& voter : membership_.voting_members()) {
-    if (!ballots_.contains(voter)) roll_.forget(voter);  // It may have answered for the record only.
+    if (!ballots_.contains(voter)) roll_.forget(voter);  // It may have answered for a recollection only.
   }
   return true;
 }
@@ -84,6 +104,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   // EL1. It answers questions, but could not store a promise. The others' promises would depose a writer in
   // vain.
   if (is_surveying() && report.has_hung_disk()) return on_disconnect(node);
+  const bool lacks_word = report.standing == Standing::restarted;
   // EL7. What the candidate remembers may be of a history that was given up for a copy.
   const Membership& remembered = check_.known().remembered;
   const bool was_retired = remembered.is_newer_than(membership_) && remembered.is_retired(report.id) &&
@@ -96,7 +117,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   if (roll_.is_alias(node, report)) return;
   if (!membership_.has_vote(node)) {
     ballots_.erase(node);
-    if (roll_.record().has_vote(node)) roll_.note(node, report);
+    if (!membership_.voters.empty() && includes(nodes(), node)) roll_.note(node, report);
     return;
   }
   if (ballot.vouches) vouchers_[node] = ballot;
@@ -107,10 +128,10 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
     if (is_lost_ || ballot.history.last_epoch() >= epoch_) return;  // Nobody can have adopted it yet.
   }
   roll_.note(node, report);
-  ballots_[node] = {std::move(ballot), now};
+  ballots_[node] = {std::move(ballot), now, lacks_word};
   if (!has_proof()) return;
   contradiction_ = find_other_history();
-  if (!contradiction_.empty()) return;
+  if (!contradiction_.empty() || !find_objection().empty()) return;
   if (is_surveying()) {
     ask_for_promises();
   } else {
@@ -129,6 +150,46 @@ bool Election::has_proof() const {
          (!check_.needs_everyone(membership_) || std::ranges::all_of(membership_.voters, counts));
 }
 
+// The word for a bare majority is what an operator gives when a keeper is gone, in the belief that nothing
+// is lost. So it does not overrule a proof to the contrary.
+std::string Election::find_proof_of_age() const {
+  if (!needs_recollections() || !roll_.is_proof_by_address(membership_)) return {};
+  std::vector<const Ballot*> ballots;
+  bool is_overruled = true;
+  for (const io::Address& node : membership_.voting_members()) {
+    if (roll_.counts(node)) ballots.push_back(&ballots_.at(node).ballot);
+    is_overruled = is_overruled && roll_.counts(node) && !ballots_.at(node).lacks_word;
+  }
+  if (is_overruled) return {};
+  for (const Recollection& known : recollections_) {
+    const std::string lacking = known.find_what_they_lack(membership_, ballots);
+    if (lacking.empty()) continue;
+    return fmt::format(
+        "{}, and the storage nodes that answer do not know that, so these are former keepers, or old copies. "
+        "Start the keepers on their latest disks. Or, to give up all later commits, start every one of {} "
+        "with "
+        "--trust-disk, and then remove the file remove-to-trust-disk from their directories",
+        lacking, fmt::join(membership_.voting_members(), ", "));
+  }
+  return {};
+}
+
+std::string Election::find_objection() const {
+  if (!needs_recollections()) return {};
+  if (std::string proof = find_proof_of_age(); !proof.empty()) return proof;
+  if (!has_proof()) return {};
+  if (!has_asked_others_) return "waiting to hear what etcd and the database nodes remember of the log";
+  if (roll_.has_admitted_majority(membership_)) return {};
+  // A joint step that none of them shows may never have been sent. If it was, the newcomer knows.
+  for (const Recollection& known : recollections_) {
+    const Membership& next = known.keepers;
+    const bool follows = next.voters == membership_.voters || next.voters == membership_.incoming;
+    if (follows && next.is_newer_than(membership_) && !roll_.is_proof_by_address(next))
+      return roll_.explain(next);
+  }
+  return {};
+}
+
 void Election::ask_for_promises() {
   CHECK(is_surveying() && has_proof());  // EL1.
   for (const auto& [node, received] : ballots_) epoch_ = std::max(epoch_, received.ballot.report.promised);
@@ -139,6 +200,7 @@ void Election::ask_for_promises() {
 
 void Election::decide() {
   CHECK(!is_surveying() && !is_lost_ && has_proof());  // EL2.
+  CHECK(find_objection().empty());                     // EL9.
   const Ballot* best = nullptr;
   Lsn remembered_from{};
   Mandate mandate{.writer = writer_, .membership = membership_};
@@ -244,8 +306,7 @@ std::string Election::find_contradiction(const Ballot& best, Lsn durable) const 
 // seem to have gone back, as when a copy is put back. But then C would have restarted.
 std::string Election::find_lost_point(const Ballot& best) const {
   for (const TimelinePoint& point : check_.known().durable_points) {
-    const bool is_forgotten = point.position <= best.lineage.timelines.front().start;  // So not abandoned.
-    if (point.position <= best.report.synced && (is_forgotten || best.lineage.includes(point))) continue;
+    if (best.holds(point)) continue;
     for (const auto& [node, received] : ballots_) {
       if (!stands_by(received.ballot, point) || is_stranger(received.ballot)) continue;
       return fmt::format(
@@ -261,6 +322,7 @@ std::string Election::find_lost_point(const Ballot& best) const {
 
 std::string Election::obstacle() const {
   if (!contradiction_.empty()) return contradiction_;
+  if (std::string objection = find_objection(); !objection.empty()) return objection;
   if (!membership_.voters.empty())
     return roll_.explain(membership_) + (suspicion_.empty() ? "" : "; " + suspicion_);
   if (!suspicion_.empty()) return suspicion_;

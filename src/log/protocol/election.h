@@ -14,6 +14,9 @@
 //   EL8. The winner's log reaches each point that the candidate knows to have been durable, unless every
 //        voter may have gone back to before it. So a liar and a keeper that lags cannot make the log abandon
 //        one.
+//   EL9. Unless a majority have followed a writer since they started, it first asks what others remember, and
+//        keepers that are behind that elect nobody (RL1). Only the operator's word for every disk overrules
+//        it.
 #pragma once
 
 #include <map>
@@ -42,17 +45,16 @@ struct Mandate {
 
 class Election {
  public:
-  Election(WriterId writer, Members seeds, MembershipCheck check = MembershipCheck())
-      : writer_(writer), seeds_(std::move(seeds)), check_(std::move(check)) {}
+  Election(WriterId writer, Members seeds, MembershipCheck check = MembershipCheck());
 
   Members nodes() const;
   Vote request() const { return {epoch_, writer_, roll_.round(), membership_.epoch, membership_.version}; }
 
   void on_ballot(const io::Address& node, Ballot ballot, io::Instant now);
   void on_disconnect(const io::Address& node);
-  // While this holds, the caller reads the record. What it finds takes effect with the next ballot.
-  bool needs_record() const { return !membership_.voters.empty() && roll_.needs_record(membership_); }
-  void on_record(Membership recorded, Round asked_in) { roll_.note_record(std::move(recorded), asked_in); }
+  // EL9. While this holds, the caller keeps asking. What it finds takes effect with the next ballot.
+  bool needs_recollections() const;
+  void on_recollections(const std::vector<Recollection>& recollections);
 
   const std::optional<Mandate>& mandate() const { return mandate_; }
   // A rival has asked for the same or a higher epoch. Begin another Election after a random pause.
@@ -64,11 +66,15 @@ class Election {
   struct Received {
     Ballot ballot;
     io::Instant at;
+    bool lacks_word = false;  // It has a disk for which neither a writer nor the operator has vouched.
   };
 
   bool is_surveying() const { return epoch_ == Epoch{}; }
   bool learn_membership(const io::Address& node, const Membership& shown);
   bool has_proof() const;
+  // EL9. Both are empty if there is none.
+  std::string find_proof_of_age() const;
+  std::string find_objection() const;
   void ask_for_promises();
   void decide();
   bool is_vouched_for() const;
@@ -88,6 +94,8 @@ class Election {
   RollCall roll_;
   std::map<io::Address, Received> ballots_;
   std::map<io::Address, Ballot> vouchers_;  // From the survey too.
+  std::vector<Recollection> recollections_;
+  bool has_asked_others_;
   std::optional<Mandate> mandate_;
   bool is_lost_ = false;
   std::string contradiction_;

@@ -266,7 +266,7 @@ class ElectionAmongFormerKeepers : public testing::Test {
     Election election(me, everybody, knowing(known_));
     for (int turn = 0; turn < 8; ++turn) {
       canvass(election, voters);
-      if (recorded && election.needs_record()) election.on_record(*recorded, election.request().round);
+      if (recorded && election.needs_recollections()) election.on_recollections({{.keepers = *recorded}});
     }
     return election.mandate().has_value();
   }
@@ -274,28 +274,19 @@ class ElectionAmongFormerKeepers : public testing::Test {
   Membership present_ = newer("ade");
   KnownKeepers known_ = remembered;
   Voter a_{0, Standing::restarted}, b_{1, Standing::incomplete}, c_{2, Standing::restarted}, d_{3};
+  Voter old_b_{1, Standing::restarted};
 };
 
-TEST_F(ElectionAmongFormerKeepers, ElectsNobodyUnlessTheRecordConfirmsThem) {
+TEST_F(ElectionAmongFormerKeepers, ElectsNobodyWhateverTheRecordSays) {
   EXPECT_FALSE(elects({&a_, &b_, &c_}));
   EXPECT_FALSE(elects({&a_, &b_, &c_}, Membership()));
   EXPECT_FALSE(elects({&a_, &b_, &c_}, present_));
-  EXPECT_TRUE(elects({&a_, &b_, &c_}, first));
-}
-
-TEST_F(ElectionAmongFormerKeepers, WhatTheRecordSaidBeforeTheyWereHeardDoesNotCount) {
-  known_.recorded = first;
-  Election election(me, everybody, knowing(known_));
-  election.on_record(first, election.request().round);
-  canvass(election, {&a_, &b_, &c_});
-  EXPECT_EQ(election.request().epoch, Epoch{});
-  EXPECT_TRUE(election.obstacle().starts_with("storage node b:1 has another directory"))
-      << election.obstacle();
+  EXPECT_FALSE(elects({&a_, &b_, &c_}, first));
 }
 
 TEST_F(ElectionAmongFormerKeepers, AStepThatWasRecordedAndNeverSentNeedsTheNewcomersAnswerToo) {
-  EXPECT_FALSE(elects({&a_, &b_, &c_}, newer("abc", "", "abd")));
-  EXPECT_TRUE(elects({&a_, &b_, &c_, &d_}, newer("abc", "", "abd")));
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}, newer("abc", "", "abd")));
+  EXPECT_TRUE(elects({&a_, &old_b_, &c_, &d_}, newer("abc", "", "abd")));
 }
 
 TEST_F(ElectionAmongFormerKeepers, OneThatIsKnownToBeRetiredMakesNoMajorityWhateverItsStanding) {
@@ -304,11 +295,44 @@ TEST_F(ElectionAmongFormerKeepers, OneThatIsKnownToBeRetiredMakesNoMajorityWhate
   EXPECT_FALSE(elects({&a_, &b_, &c_}));
 }
 
-TEST_F(ElectionAmongFormerKeepers, ButAWholeCopyElectsEvenAStandbyThatRanOn) {
+TEST_F(ElectionAmongFormerKeepers, WhoeverKnowsANewerMembershipForbidsAWholeCopy) {
+  EXPECT_TRUE(elects({&a_, &old_b_, &c_}, first));  // As after a power cut.
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}, present_));
+  Membership at_the_same_addresses = newer("abc");
+  at_the_same_addresses.retired = present_.retired;
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}, at_the_same_addresses));
+  known_.remembered = present_;
+  known_.named = members;
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}, first));
+}
+
+TEST_F(ElectionAmongFormerKeepers, OnlyTheWordForEveryDiskOverrulesThat) {
   known_.remembered = known_.recorded = present_;
-  Voter b(1, Standing::restarted);
-  b.ballot.membership = signed_by(io::Principal::database, first);
-  EXPECT_TRUE(elects({&a_, &b, &c_}, present_));
+  old_b_.ballot.membership = signed_by(io::Principal::database, first);
+  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}, present_));
+  old_b_.ballot.report.standing = Standing::admitted;
+  EXPECT_TRUE(elects({&a_, &old_b_, &c_}, present_));
+}
+
+TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemembered) {
+  const auto elects = [](const Recollection& known) {
+    Election election(me, members);
+    election.on_recollections({known});
+    Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
+    for (Voter* voter : {&a, &b, &c}) {
+      voter->ballot.history = {{{Epoch{1}, Lsn{0}}}};
+      voter->ballot.lineage = {TimelineId{7}, {{}, {TimelineId{7}, Lsn{8}}}};
+      voter->ballot.report.promised = Epoch{1};
+      voter->ballot.report.synced = Lsn{voter == &c ? 900U : 500U};
+    }
+    canvass(election, {&a, &b, &c});
+    return election.mandate().has_value();
+  };
+  EXPECT_TRUE(elects({first, {.timeline = TimelineId{7}, .position = Lsn{900}}}));
+  EXPECT_FALSE(elects({first, {.timeline = TimelineId{7}, .position = Lsn{901}}}));
+  EXPECT_FALSE(elects({first, {.timeline = TimelineId{9}, .position = Lsn{600}}}));
+  EXPECT_FALSE(elects({.keepers = {.epoch = Epoch{2}, .voters = members}}));
 }
 
 // A user was dropped at position 900 of timeline 7.

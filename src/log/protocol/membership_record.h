@@ -1,5 +1,5 @@
-// MembershipRecord is a place outside the keepers, such as etcd, where a writer records who they are. It lets
-// the log go on by itself when most keepers have restarted and one has lost its disk (RC1).
+// MembershipRecord is a place outside the keepers, such as etcd, where a writer records who they are. It
+// keeps former keepers, and old copies of the present ones, from electing a writer (RL1).
 //   MR1. A writer records a joint membership before it sends it, and before it takes the step after it. So no
 //        keeper has been replaced since the membership that is recorded, except as that one says.
 //   MR2. Only a writer writes it, and only if it has held its lease since it read the record. Nobody puts it
@@ -7,8 +7,10 @@
 // Any task may call it.
 #pragma once
 
+#include <vector>
+
 #include "base/status.h"
-#include "log/protocol/membership.h"
+#include "log/protocol/recollection.h"
 
 namespace spillway::log {
 
@@ -17,7 +19,6 @@ class MembershipRecord {
   struct Entry {
     Membership membership;  // It has no voters if nothing is recorded.
     int64_t revision = 0;
-    bool needs_renewal = false;  // The writer should write it again, even if it is right.
   };
 
   virtual ~MembershipRecord() = default;
@@ -25,6 +26,12 @@ class MembershipRecord {
   virtual Result<Entry> read() = 0;
   // Fails as a conflict unless the record still has that revision.
   virtual Status write(const Entry& entry) = 0;
+  // What the record and anybody else within reach remember. Whoever does not answer soon is left out.
+  virtual std::vector<Recollection> recall() {
+    const Result<Entry> entry = read();
+    if (!entry.ok()) return {};
+    return {{.keepers = entry->membership}};
+  }
 };
 
 }  // namespace spillway::log

@@ -119,6 +119,11 @@ struct Ballot {
   page::ClusterTime time;  // Of the latest tick that it has held.
 
   TimelinePoint durable_point() const { return lineage.point_at(report.durable); }
+  // A point on a timeline that it has forgotten was not abandoned.
+  bool holds(const TimelinePoint& point) const {
+    return point.position <= report.synced &&
+           (point.position <= lineage.timelines.front().start || lineage.includes(point));
+  }
   static auto fields(auto& m) {
     return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership,
                     m.lineage, m.vouches, m.time);

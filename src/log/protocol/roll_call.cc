@@ -5,6 +5,14 @@
 #include "base/check.h"
 
 namespace spillway::log {
+namespace {
+
+// MB1.
+bool holds_for_each_set(const Membership& membership, const auto& holds_for) {
+  return holds_for(membership.voters) && (!membership.is_joint() || holds_for(membership.incoming));
+}
+
+}  // namespace
 
 bool RollCall::note(const io::Address& node, const Report& report) {
   CHECK(!is_alias(node, report));  // One keeper would count twice.
@@ -37,9 +45,8 @@ size_t RollCall::count(const Members& members, Standing standing) const {
   });
 }
 
-void RollCall::note_record(Membership recorded, Round asked_in) {
-  record_ = std::move(recorded);
-  record_asked_in_ = asked_in;
+bool RollCall::are_most_admitted(const Members& members) const {
+  return 2 * count(members, Standing::admitted) > members.size();
 }
 
 bool RollCall::has_everyone(const Members& members) const {
@@ -55,37 +62,36 @@ bool RollCall::is_member_itself(const io::Address& seat, const Membership& membe
   return id == no_node ? answer.standing != Standing::incomplete : answer.id == id;
 }
 
-// A record that is newer may be of a step that its writer never got to send. If all of its voters have
-// answered too, one of them would have shown that step.
-bool RollCall::is_confirmed(const Membership& membership) const {
-  if (record_asked_in_ < counts_from_) return false;
-  if (record_.voters.empty()) return membership.epoch == Epoch{};  // No writer has made one yet.
-  return !record_.is_newer_than(membership) ||
-         (has_everyone(record_.voters) && (!record_.is_joint() || has_everyone(record_.incoming)));
+bool RollCall::is_proof(const Membership& membership) const {
+  const auto is_itself = [&](const io::Address& seat) { return is_member_itself(seat, membership); };
+  return holds_for_each_set(membership, [&](const Members& members) {
+    return are_most_admitted(members) || (has_everyone(members) && std::ranges::all_of(members, is_itself));
+  });
 }
 
-bool RollCall::is_proof(const Membership& membership, bool is_confirmed) const {
-  const auto is_itself = [&](const io::Address& seat) { return is_member_itself(seat, membership); };
-  const auto is_proof_among = [&](const Members& members) {
-    if (2 * count(members, Standing::admitted) > members.size()) return true;
-    return has_everyone(members) && (is_confirmed || std::ranges::all_of(members, is_itself));
-  };
-  return is_proof_among(membership.voters) && (!membership.is_joint() || is_proof_among(membership.incoming));
+bool RollCall::has_admitted_majority(const Membership& membership) const {
+  return holds_for_each_set(membership, [&](const Members& members) { return are_most_admitted(members); });
+}
+
+bool RollCall::is_proof_by_address(const Membership& membership) const {
+  return holds_for_each_set(membership, [&](const Members& members) {
+    return are_most_admitted(members) || has_everyone(members);
+  });
 }
 
 std::string RollCall::explain(const Membership& membership) const {
-  if (needs_record(membership)) {
+  if (is_proof_by_address(membership) && !is_proof(membership)) {
     Members others = membership.voting_members();
     std::erase_if(
         others, [&](const io::Address& seat) { return !counts(seat) || is_member_itself(seat, membership); });
     return fmt::format(
-        "storage node {} has another directory than it had, and etcd {}, so these may be former keepers. If "
-        "you are "
-        "sure that none was replaced, start the others once with --trust-disk",
-        fmt::join(others, " and "),
-        record_.is_newer_than(membership)
-            ? fmt::format("says that the log is kept at {}", fmt::join(record_.voting_members(), ", "))
-            : "has not confirmed who keeps the log");
+        "storage node {} has another directory than it had, and too few others have kept running, so these "
+        "may be "
+        "former keepers, or old copies. Bring its disk back. Or, if you are sure that the others have their "
+        "latest "
+        "disks, start them with --trust-disk, and then remove the file remove-to-trust-disk from their "
+        "directories",
+        fmt::join(others, " and "));
   }
   Members silent;
   Members restarted;
@@ -107,8 +113,12 @@ std::string RollCall::explain(const Membership& membership) const {
   const std::string needed = fmt::format("waiting for storage node {}", fmt::join(silent, " and "));
   restarted.insert(restarted.end(), incomplete.begin(), incomplete.end());
   if (restarted.empty()) return needed;
-  return fmt::format("{}, which may hold commits that {} cannot vouch for after restarting", needed,
-                     fmt::join(restarted, " and "));
+  return fmt::format(
+      "{}, which may hold commits that {} cannot vouch for after restarting. If it is gone for good, and you "
+      "are sure that "
+      "the others have their latest disks, start them with --trust-disk, and then remove the file "
+      "remove-to-trust-disk from their directories",
+      needed, fmt::join(restarted, " and "));
 }
 
 }  // namespace spillway::log

@@ -2,7 +2,6 @@
 // the asker, although a minority of the disks may be old copies.
 //   RC1. The answers are a proof if they come from a majority of admitted keepers, or from every
 //       keeper with no more than a minority incomplete. "Every keeper" means each member's own id (MB4).
-//       Another directory answers for a seat only if the record confirms that the log has not moved on (MR1).
 //   RC2. Only answers count that were asked for after every answering incarnation had been heard
 //       once. So there was a moment at which all of them were running: nobody gave its word, forgot
 //       it, and still helped to make up the number.
@@ -28,15 +27,12 @@ class RollCall {
   void forget_all() { answers_.clear(); }
 
   bool counts(const io::Address& node) const { return find(node) != nullptr; }
-  bool is_proof(const Membership& membership) const { return is_proof(membership, is_confirmed(membership)); }
-
-  // Whether the answers would be a proof if the record confirmed the membership.
-  bool needs_record(const Membership& membership) const {
-    return is_proof(membership, true) && !is_proof(membership);
-  }
-  // It has no voters if there is no record. RC2 holds for it too.
-  void note_record(Membership recorded, Round asked_in);
-  const Membership& record() const { return record_; }
+  // Whether something that was asked for in that round came after every answering incarnation (RC2).
+  bool is_recent(Round asked_in) const { return asked_in >= counts_from_; }
+  bool is_proof(const Membership& membership) const;
+  bool has_admitted_majority(const Membership& membership) const;
+  // Whether the answers would be a proof if any directory could answer for a seat.
+  bool is_proof_by_address(const Membership& membership) const;
 
   // For people: what keeps the answers from being a proof.
   std::string explain(const Membership& membership) const;
@@ -51,16 +47,13 @@ class RollCall {
 
   const Answer* find(const io::Address& node) const;
   size_t count(const Members& members, Standing standing) const;
+  bool are_most_admitted(const Members& members) const;
   bool has_everyone(const Members& members) const;
   bool is_member_itself(const io::Address& seat, const Membership& membership) const;
-  bool is_confirmed(const Membership& membership) const;
-  bool is_proof(const Membership& membership, bool is_confirmed) const;
 
   std::map<io::Address, Answer> answers_;
   Round round_{1};
   Round counts_from_{1};
-  Membership record_;
-  Round record_asked_in_{};
 };
 
 }  // namespace spillway::log

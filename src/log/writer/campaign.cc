@@ -44,10 +44,9 @@ class Campaign {
  private:
   void consult(MembershipRecord& record) {
     while (io::sleep_for(options_.timing.heartbeat).ok()) {
-      if (!election_.needs_record()) continue;
-      const Round round = election_.request().round;
-      if (Result<MembershipRecord::Entry> entry = record.read(); entry.ok())
-        election_.on_record(std::move(entry->membership), round);
+      if (!election_.needs_recollections()) continue;
+      election_.on_recollections(record.recall());
+      io::sleep_for(4 * options_.timing.heartbeat).ignore();
     }
   }
 

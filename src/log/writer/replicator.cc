@@ -149,14 +149,15 @@ void Replicator::keep_record(MembershipRecord& record) {
 
 Status Replicator::update_record(MembershipRecord& record) {
   const Round round = tracker_.round();
-  ASSIGN_OR_RETURN(const MembershipRecord::Entry found, record.read());
-  tracker_.on_record(found.membership, round);
+  const Result<MembershipRecord::Entry> found = record.read();
+  tracker_.on_record(found.ok() ? found->membership : Membership(), round);
+  RETURN_IF_ERROR(found.status());
   const io::Instant now = io::now();
   if (!is_settled_ || now >= tracker_.lease_end()) return {};  // MR2.
   Membership due = tracker_.record_due(now);
-  if (found.membership == due && tracker_.recorded() == due && !found.needs_renewal) return {};
+  if (found->membership == due && tracker_.recorded() == due) return {};
   tracker_.set_recorded({});
-  RETURN_IF_ERROR(record.write({due, found.revision}));
+  RETURN_IF_ERROR(record.write({due, found->revision}));
   tracker_.set_recorded(std::move(due));
   return {};
 }

@@ -33,7 +33,7 @@ if(SPILLWAY_SANITIZER STREQUAL "")
 endif()
 
 # Stories that are told by hand on the same simulated cluster.
-add_executable(simulated_cluster_test removal_test.cc sql_clients_test.cc standby_test.cc step_down_test.cc truth_test.cc)
+add_executable(simulated_cluster_test etcd_test.cc removal_test.cc sql_clients_test.cc standby_test.cc step_down_test.cc truth_test.cc)
 target_link_libraries(simulated_cluster_test PRIVATE simulated_cluster GTest::gmock_main)
 spillway_add_sharded_test(simulated_cluster_test 2)
 

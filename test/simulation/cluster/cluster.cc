@@ -3,6 +3,7 @@
 #include "base/readings.h"
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
+#include "io/one_time_flag.h"
 
 namespace spillway::simulation {
 namespace {
@@ -127,7 +128,8 @@ NodeMachine& Cluster::add_storage_node(const std::vector<io::Address>& keepers_t
     options.trust_disk = to_be_trusted_.erase(settings.self.name) > 0;
     if (keepers_to_follow.empty()) options.archive = archive();
     auto role = cluster::start_storage_role(machine, settings, options);
-    if (options.trust_disk) machine.disk().remove(storage::trust_confirmation_path(directory)).ignore();
+    if (options.trust_disk)
+      machine.disk().remove(io::confirmation_path(directory, storage::trust_flag)).ignore();
     return role;
   };
   return add_node({.kind = NodeKind::storage, .keeps_log = keepers_to_follow.empty()},

@@ -28,6 +28,9 @@ void DiskFaults::observe() {
     if (node->role() == nullptr) continue;
     const Lsn applied{static_cast<uint64_t>(metric_of(*node->role(), "store_applied_position"))};
     farthest_applied_ = std::max(farthest_applied_, applied);
+    NodeId& voted_as = states_[node->name()].voted_as;
+    if (node->role()->id() != voted_as)
+      voted_as = node->role()->status().state == cluster::NodeState::up ? node->role()->id() : no_node;
     std::optional<Lsn>& forgot_at = states_[node->name()].forgot_at;
     if (forgot_at && has_recovered(*node, *forgot_at)) forgot_at.reset();
   }
@@ -41,6 +44,10 @@ bool DiskFaults::has_recovered(NodeMachine& node, Lsn forgot_at) const {
 bool DiskFaults::is_faulty(const NodeMachine& node) const {
   const auto state = states_.find(node.name());
   return state != states_.end() && (state->second.forgot_at || state->second.is_damaged);
+}
+
+bool DiskFaults::may_lack_its_seat(const NodeMachine& node) const {
+  return is_faulty(node) && states_.at(node.name()).voted_as == no_node;
 }
 
 bool DiskFaults::is_damaged(const NodeMachine& node) const {

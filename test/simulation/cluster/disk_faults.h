@@ -18,6 +18,8 @@ class DiskFaults {
 
   // It may lack something that it once confirmed.
   bool is_faulty(const NodeMachine& node) const;
+  // It has been seen with another id since it was last seen with its vote, or was never seen with that.
+  bool may_lack_its_seat(const NodeMachine& node) const;
   bool is_damaged(const NodeMachine& node) const;
   // It runs, and what it once lost is not yet in its files of pages again.
   bool lacks_pages(NodeMachine& node) const;
@@ -43,6 +45,7 @@ class DiskFaults {
     Copy copy;
     std::optional<Lsn> forgot_at;  // How far the log had come, until it has made up for that.
     Lsn last_forgot_at{};
+    NodeId voted_as{};
     bool is_damaged = false;  // Damage may lie unnoticed for as long as the disk lasts.
   };
 

@@ -43,10 +43,6 @@ void FakeEtcd::start_if_down() {
   });
 }
 
-bool FakeEtcd::has_key_ending_with(std::string_view end) const {
-  return std::ranges::any_of(entries_, [&](const auto& entry) { return entry.first.ends_with(end); });
-}
-
 void FakeEtcd::wipe() {
   entries_.clear();
   revision_ = 0;
@@ -61,7 +57,7 @@ Status FakeEtcd::answer(io::Socket& socket) {
   } else if (text.starts_with("POST /v3/kv/put ")) {
     response = put(request);
   } else if (text.starts_with("POST /v3/maintenance/status ")) {
-    response = {{"raftIndex", std::to_string(revision_)}};
+    response = Json::object();
   } else {
     CHECK(text.starts_with("POST /v3/kv/txn "));
     response = transact(request);

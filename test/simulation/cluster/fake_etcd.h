@@ -19,7 +19,6 @@ class FakeEtcd {
 
   void start_if_down();
   void wipe();
-  bool has_key_ending_with(std::string_view end) const;
 
  private:
   // As they travel: in base 64.

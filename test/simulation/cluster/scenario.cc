@@ -130,11 +130,19 @@ Status Scenario::eventually(const std::function<Status()>& check) {
 }
 
 // The one case in which the cluster need not recover by itself (promise H3): no majority of the keepers has
-// stayed up, one has lost its disk, and etcd has lost its record of them.
+// stayed up, and one has lost its disk. The operator acts only if `status` says so.
 void Scenario::give_operators_word_if_needed() {
   const Cluster::Nodes keepers = cluster_.keepers();
   const auto is_faulty = [&](const NodeMachine* keeper) { return disks_.is_faulty(*keeper); };
-  if (cluster_.etcd().has_key_ending_with("/membership") || std::ranges::none_of(keepers, is_faulty)) return;
+  const auto may_lack_its_seat = [&](const NodeMachine* keeper) { return disks_.may_lack_its_seat(*keeper); };
+  const auto asks_for_it = [](NodeMachine* node) {
+    return node->role() != nullptr &&
+           node->role()->status().trouble.find("has another directory") != std::string::npos;
+  };
+  disks_.observe();
+  if (std::ranges::none_of(keepers, may_lack_its_seat) ||
+      std::ranges::none_of(cluster_.nodes(cluster::NodeKind::database), asks_for_it))
+    return;
   for (NodeMachine* keeper : keepers) {
     if (is_faulty(keeper) || keeper->role() == nullptr ||
         keeper->role()->status().state == cluster::NodeState::up)

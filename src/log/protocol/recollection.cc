@@ -1,0 +1,33 @@
+#include "log/protocol/recollection.h"
+
+#include <fmt/format.h>
+
+#include "log/protocol/messages.h"
+
+namespace spillway::log {
+namespace {
+
+// The step that retires a keeper may have reached nobody, but the joint one before it was committed (MB2).
+// The addresses alone do not tell, since a later newcomer may have that of a former keeper.
+bool has_missed_a_replacement(const Membership& shown, const Membership& known) {
+  if (!known.is_newer_than(shown)) return false;
+  if (known.voters == shown.incoming) return false;
+  const auto is_retired = [&](const io::Address& seat) { return known.is_retired(shown.id_at(seat)); };
+  return known.voters != shown.voters || std::ranges::any_of(shown.voters, is_retired);
+}
+
+}  // namespace
+
+std::string Recollection::find_what_they_lack(const Membership& shown,
+                                              std::span<const Ballot* const> ballots) const {
+  if (has_missed_a_replacement(shown, keepers))
+    return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
+  if (keepers.epoch > shown.epoch &&
+      std::ranges::none_of(ballots, [&](const Ballot* one) { return one->report.promised >= keepers.epoch; }))
+    return fmt::format("the log has reached epoch {}", keepers.epoch);
+  if (std::ranges::none_of(ballots, [&](const Ballot* one) { return one->holds(durable); }))
+    return fmt::format("the log has reached position {}", durable.position);
+  return {};
+}
+
+}  // namespace spillway::log

@@ -1,0 +1,28 @@
+// What somebody other than the keepers, such as etcd or a database node, remembers of the log.
+//   RL1. It may be an old copy itself. So it can forbid an election, and never permits one.
+//   RL2. It calls keepers outdated only if they lack what a majority once stored. So it never does if their
+//        answers are a proof (RC1) and only a minority of their disks are old.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "log/protocol/lineage.h"
+#include "log/protocol/membership.h"
+
+namespace spillway::log {
+
+struct Ballot;
+
+struct Recollection {
+  Membership keepers;     // A writer made it, but may not have got to send it.
+  TimelinePoint durable;  // The log was durable up to here.
+
+  // For people: what shows that all these voters are behind. Empty if nothing does. `shown` is the newest
+  // membership among them.
+  std::string find_what_they_lack(const Membership& shown, std::span<const Ballot* const> ballots) const;
+
+  bool operator==(const Recollection&) const = default;
+};
+
+}  // namespace spillway::log
