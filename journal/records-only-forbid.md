@@ -17,6 +17,7 @@ So a record may forbid, and only the keepers themselves or a fresh act of the op
 | Wait for etcd after every power cut | A lost etcd would stop a plain restart, against H3, and a restored one would still say nothing |
 | Let `--trust-disk` on a majority overrule a proof of age | That word is given when a keeper is gone, by an operator who expects no loss. It takes the word for every disk |
 | Record the durable position in etcd too | An idle log moves on by its ticks, so an etcd that nobody compacts would fill. Database nodes keep it, and are asked |
+| Let each memory be overwritten once a copy has been vouched for | Tried first. A standby that was killed before it had saved the news forbade the next start. So the new writer takes an epoch above all that are remembered, and earlier epochs forbid nothing |
 | A word that needs no flag: every start makes the file | Whoever tidied a directory would vouch for it |
 
 ## What it costs

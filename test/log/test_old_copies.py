@@ -71,6 +71,7 @@ def test_old_copies_elect_nobody_while_somebody_knows_better(machines, tmp_path,
 def test_an_empty_directory_is_no_word_for_the_others_and_status_tells_how_to_give_commits_up(machines, tmp_path):  # noqa: F811
     commit_and_go_back(machines, tmp_path, DATABASE)
     shutil.rmtree(machines.disk(2))
+    machines.start_etcd()
     machines.start_cluster(())
     wait_until_status_says(machines, "to give up all later commits")
     restart_on_trust(machines, *KEEPERS)

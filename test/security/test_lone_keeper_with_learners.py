@@ -4,6 +4,7 @@ import struct
 import pytest
 
 from harness import eventually
+from harness.operators_word import confirm
 from storage.tools import command_of, start_by_hand
 
 from .heads import Head
@@ -45,6 +46,10 @@ def test_keepers_that_have_joined_the_liar_are_no_witnesses(start_cluster, propo
     cluster.kill("storage-0")
     empty(cluster, "storage-0")
     start_by_hand(cluster, "storage-0", commands["storage-0"])
-    start_by_hand(cluster, etcd, etcd_command)  # With an empty disk among them, the keepers need its record (H3).
+    start_by_hand(cluster, etcd, etcd_command)
+    for name, command in honest.items():  # With an empty disk among them, the keepers need the operator's word (H3).
+        cluster.kill(name)
+        start_by_hand(cluster, name, [*command, "--trust-disk"])
+        confirm(cluster.directory / name)
     assert not logs_in(cluster, FORGED)
     assert logs_in(cluster, "till")

@@ -102,6 +102,14 @@ def test_nor_a_role_that_cannot_log_in_and_has_a_member(start_cluster):
     assert "does not exist" in failure_of(lambda: cluster.sql(f"SET ROLE {FORGED}"))
 
 
+def adopt_the_forged_user(cluster, command):
+    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
+    assert not logs_in(cluster, FORGED)  # The directory may be a copy from before an earlier use.
+    confirm(cluster.directory / "database-0", "adopt-users")
+    eventually(lambda: cluster.metrics("database-0")["spillway_takeovers_total"] >= 2)
+    assert logs_in(cluster, FORGED)
+
+
 def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_once(start_cluster):
     cluster = start_cluster(standbys=0)
     stop_and_forge(cluster)
@@ -109,10 +117,7 @@ def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_o
     command = command_of(cluster, "database-0")
     keepers = {f"storage-{i}": command_of(cluster, f"storage-{i}") for i in range(3)}
     cluster.kill("database-0")
-    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
-    assert not logs_in(cluster, FORGED)  # The directory may be a copy from before an earlier use.
-    confirm(cluster.directory / "database-0", "adopt-users")
-    eventually(lambda: logs_in(cluster, FORGED), tolerate=psycopg.OperationalError)
+    adopt_the_forged_user(cluster, command)
 
     await_sealing(cluster)
     stop_and_swap(cluster, FORGED, CREATED)
@@ -140,10 +145,7 @@ def test_users_are_adopted_while_the_log_is_full(start_cluster):
             while True:
                 connection.execute("UPDATE t SET body = %s", [secrets.token_hex(size)])
     cluster.kill("database-0")
-    start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
-    assert not logs_in(cluster, FORGED)  # The directory may be a copy from before an earlier use.
-    confirm(cluster.directory / "database-0", "adopt-users")
-    eventually(lambda: logs_in(cluster, FORGED), tolerate=psycopg.OperationalError)
+    adopt_the_forged_user(cluster, command)
 
     before = Head(cluster.directory / "database-0")
     for i in range(3):
@@ -383,7 +385,7 @@ def test_a_removed_node_stays_away_while_the_orders_are_ignored(start_cluster, t
     before = eventually(lambda: (text := roster.read_text()).count('"remove"') == 2 and text)
     stop_and_replay()
     roster.write_text(before)
-    cluster.up()
+    up_on_trust(cluster)
     eventually(lambda: "ignores the orders" in cluster.run("status", check=False).stdout)
     await_sealing(cluster)
     cluster.run("down")

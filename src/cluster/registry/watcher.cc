@@ -79,8 +79,8 @@ Status Watcher::refresh_keepers() {
 void Watcher::note_keepers(log::Membership keepers) {
   keepers.signature.clear();
   if (keepers == roster_.keepers) return;
-  // A writer is at work in an earlier epoch, so the operator has given up the history that we knew.
-  if (keepers.epoch < roster_.keepers.epoch) roster_.durable = durable_ = {};
+  // The new writer may be of another history (RL3).
+  if (keepers.epoch != roster_.keepers.epoch) roster_.durable = durable_ = {};
   roster_.keepers = std::move(keepers);
   roster_.seeds.clear();
   save_soon();

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "io/epoch_ceiling.h"
 
 namespace spillway::log {
 namespace {
@@ -193,6 +194,10 @@ std::string Election::find_objection() const {
 void Election::ask_for_promises() {
   CHECK(is_surveying() && has_proof());  // EL1.
   for (const auto& [node, received] : ballots_) epoch_ = std::max(epoch_, received.ballot.report.promised);
+  for (const Recollection& known : recollections_) {
+    if (!is_vouched_for() && known.keepers.epoch < io::lowest_epoch_ceiling)
+      epoch_ = std::max(epoch_, known.keepers.epoch);  // RL3.
+  }
   epoch_ = next(epoch_);
   roll_.forget_all();
   ballots_.clear();

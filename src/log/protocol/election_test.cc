@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "log/testing/memory_record.h"
+
 namespace spillway::log {
 namespace {
 
@@ -256,6 +258,7 @@ TEST(Election, ATrueLoneKeeperIsBelievedAboutItsSuccessor) {
 class ElectionAmongFormerKeepers : public testing::Test {
  protected:
   ElectionAmongFormerKeepers() {
+    known_.record = &record_;
     b_.ballot.membership = {};
     b_.ballot.report.id = NodeId{22};
     present_.retired = {NodeId{3}, NodeId{2}};
@@ -266,11 +269,13 @@ class ElectionAmongFormerKeepers : public testing::Test {
     Election election(me, everybody, knowing(known_));
     for (int turn = 0; turn < 8; ++turn) {
       canvass(election, voters);
-      if (recorded && election.needs_recollections()) election.on_recollections({{.keepers = *recorded}});
+      if (election.needs_recollections())
+        election.on_recollections({{.keepers = recorded.value_or(Membership())}});
     }
     return election.mandate().has_value();
   }
 
+  MemoryRecord record_;
   Membership present_ = newer("ade");
   KnownKeepers known_ = remembered;
   Voter a_{0, Standing::restarted}, b_{1, Standing::incomplete}, c_{2, Standing::restarted}, d_{3};
@@ -333,6 +338,16 @@ TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemember
   EXPECT_FALSE(elects({first, {.timeline = TimelineId{7}, .position = Lsn{901}}}));
   EXPECT_FALSE(elects({first, {.timeline = TimelineId{9}, .position = Lsn{600}}}));
   EXPECT_FALSE(elects({.keepers = {.epoch = Epoch{2}, .voters = members}}));
+  EXPECT_TRUE(elects({{.voters = members}, {.timeline = TimelineId{9}, .position = Lsn{600}}}));  // RL3.
+}
+
+TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGivesUp) {
+  Election election(me, members);
+  election.on_recollections({{.keepers = {.epoch = Epoch{8}, .voters = members}}});
+  Voter a(0), b(1), c(2);
+  canvass(election, {&a, &b, &c});
+  ASSERT_TRUE(election.mandate());
+  EXPECT_EQ(election.mandate()->epoch(), Epoch{9});
 }
 
 // A user was dropped at position 900 of timeline 7.

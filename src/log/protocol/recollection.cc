@@ -20,6 +20,7 @@ bool has_missed_a_replacement(const Membership& shown, const Membership& known) 
 
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {
+  if (keepers.epoch < shown.epoch) return {};  // RL3.
   if (has_missed_a_replacement(shown, keepers))
     return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
   if (keepers.epoch > shown.epoch &&

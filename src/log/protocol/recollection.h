@@ -2,6 +2,8 @@
 //   RL1. It may be an old copy itself. So it can forbid an election, and never permits one.
 //   RL2. It calls keepers outdated only if they lack what a majority once stored. So it never does if their
 //        answers are a proof (RC1) and only a minority of their disks are old.
+//   RL3. A writer whose keepers have restarted takes an epoch above all that are remembered. So what is
+//        remembered of a history that the operator has given up is of an earlier epoch, and forbids nothing.
 #pragma once
 
 #include <span>
