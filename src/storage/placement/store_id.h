@@ -16,4 +16,7 @@ constexpr bool is_upgraded(NodeId id) { return (raw(id) & 1) != 0; }
 // Draws one if the directory has none, or has lost its pages.
 Result<NodeId> open_store_id(io::Environment& environment, const std::string& node_directory);
 
+std::string store_id_path(const std::string& node_directory);
+std::string encode_store_id(NodeId id);
+
 }  // namespace spillway::storage
