@@ -55,14 +55,17 @@ bool Truth::gets_redo(NodeMachine& storage_node, const NodeMachine& writer) cons
 // H3. It has started on an empty disk, and no primary has heard of that.
 bool Truth::lacks_its_seat(NodeMachine& keeper) const {
   const auto knows_it = [&](NodeMachine* node) {
-    return runs(*node) && node->role()->status().recollection.keepers.id_at(keeper.record().address) == keeper.role()->id();
+    return runs(*node) &&
+           node->role()->status().recollection.keepers.id_at(keeper.record().address) == keeper.role()->id();
   };
-  return disks_.is_faulty(keeper) && !is_up(keeper) && std::ranges::none_of(cluster_.nodes(NodeKind::database), knows_it);
+  return disks_.is_faulty(keeper) && !is_up(keeper) &&
+         std::ranges::none_of(cluster_.nodes(NodeKind::database), knows_it);
 }
 
 bool Truth::meets_a5(NodeMachine& database_node, const Predicate& is_of_use) const {
   const auto works = [&](NodeMachine* keeper) { return works_for(database_node, *keeper); };
-  const bool reaches_all = std::ranges::all_of(cluster_.keepers(), [&](NodeMachine* keeper) { return works(keeper) && !lacks_its_seat(*keeper); });
+  const bool reaches_all = std::ranges::all_of(
+      cluster_.keepers(), [&](NodeMachine* keeper) { return works(keeper) && !lacks_its_seat(*keeper); });
   return is_majority_of_keepers([&](NodeMachine& keeper) {
     return works(&keeper) && is_of_use(keeper) && (reaches_all || (is_up(keeper) && !is_damaged(keeper)));
   });
