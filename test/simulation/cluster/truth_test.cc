@@ -60,5 +60,30 @@ TEST(OwedService, BeginsWithATakeoverIfOnlyAStandbyHasAMajority) {
   });
 }
 
+TEST(OwedService, EndsOnlyIfMostKeepersRestartBeforeAnEmptyOneHasItsSeat) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Random random(1);
+    simulation::Setup setup = simulation::Setup::draw(random);
+    setup.keepers = 3;
+    setup.page_stores = 0;
+    setup.database_nodes = 2;
+    Tally tally;
+    Bank bank(simulation, setup, tally);
+    Cluster cluster(simulation, setup, bank);
+    DiskFaults disks(cluster, setup, random);
+    const Truth truth(simulation.network(), setup, cluster, disks);
+    ASSERT_OK(io::sleep_for(3s));
+    disks.wipe().start_if_down();
+    EXPECT_NE(truth.owed_service(), Service::none);
+    ASSERT_OK(io::sleep_for(3s));
+
+    disks.wipe();
+    for (NodeMachine* keeper : cluster.keepers()) keeper->restart();
+    ASSERT_OK(io::sleep_for(3s));
+    EXPECT_EQ(truth.owed_service(), Service::none);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::simulation
