@@ -30,6 +30,7 @@ class Database;
 namespace txn {
 class ReadReplica;
 class Session;
+struct Outbox;
 }  // namespace txn
 
 enum class Isolation : uint8_t {
@@ -323,6 +324,7 @@ class Transaction {
 
  private:
   friend class txn::ReadReplica;
+  friend struct txn::Outbox;
 
   std::unique_ptr<txn::Session> session_;
 };

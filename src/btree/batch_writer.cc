@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "btree/access/leaf_redo.h"
 #include "btree/access/node.h"
+#include "btree/access/numbered_key.h"
 #include "btree/short_batch.h"
 
 namespace spillway::btree {
@@ -93,6 +94,10 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
     guessed_bytes = std::max(guessed_bytes, cell_bytes);
     unknown_values += mutation.prior == nullptr ? 1 : 0;
     if (mutation.reuses_key) new_bytes += page::GroupBuilder::edit_overhead_bytes + mutation.key.size();
+    if (mutation.numbered_key != nullptr) {
+      CHECK(numbered_ == nullptr && mutation.prior == nullptr);  // NK3.
+      numbered_ = &mutation;
+    }
     previous = &mutation;
   }
   // Refusing a hopeless batch here saves splitting leaves for it.
@@ -171,7 +176,10 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
     pages.push_back(group.resident(run.leaf));
     if (pages.back() != nullptr && !pages.back()->is_leaf()) return std::optional<Lsn>();
   }
+  KeyDraw draw;
   for (const Run& run : runs) {
+    if (numbered_ != nullptr && numbered_ >= &run.mutations.front() && numbered_ <= &run.mutations.back())
+      draw.draw(*numbered_->numbered_key);
     const size_t index = &run - runs.data();
     preload_coming_leaves(runs, {pages.data(), pages.size()}, index);
     const std::optional<LeafChange> change = write_redo(run, pages[index], group);
@@ -186,7 +194,13 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
     return std::optional<Lsn>();
   }
   group.release_early();
-  ASSIGN_OR_RETURN(const Lsn end, validator != nullptr ? group.commit_if(*validator) : group.commit());
+  const auto allow = [&](Lsn start) {
+    if (validator != nullptr) RETURN_IF_ERROR((*validator)(start));
+    draw.keep();
+    return Status();
+  };
+  ASSIGN_OR_RETURN(const Lsn end,
+                   validator != nullptr || draw.has_begun() ? group.commit_if(allow) : group.commit());
   for (const Run* run : shrinking) {
     const pool::SharedPage leaf = workshop_.pool.try_shared(run->leaf, need_of(run->mutations));
     if (leaf) merger_.suggest_if_sparse(*leaf, run->mutations.front());

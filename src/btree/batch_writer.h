@@ -36,6 +36,7 @@ class BatchWriter {
   Merger& merger_;
   const io::Deadline deadline_;
   BatchPlan plan_;
+  const Mutation* numbered_ = nullptr;
   bool lacks_frame_ = false;  // The last attempt found none for a slice that had to grow.
   size_t edit_bytes_ = 0;     // A guess at first. Exact if that has proved too small.
 };

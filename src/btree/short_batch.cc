@@ -9,6 +9,7 @@
 #include "base/memory_account.h"
 #include "btree/access/descents.h"
 #include "btree/access/leaf_redo.h"
+#include "btree/access/numbered_key.h"
 #include "io/tasks/task.h"
 #include "page/apply.h"
 
@@ -21,6 +22,7 @@ struct Group {
   page::GroupBuilder redo;
   bool is_given_up = false;
   Lsn start = no_lsn;
+  NumberedKey* numbered_key = nullptr;
 };
 
 // The mutations of one batch for one leaf.
@@ -34,6 +36,7 @@ struct Run {
   uint32_t record_offset = 0;    // In its group.
   int heat = 0;
   bool is_put_off = false;
+  bool has_numbered_key = false;
   LeafChange change = {};
 };
 
@@ -70,6 +73,7 @@ class Stages {
     asked_at_ = io::now();
     for (size_t index = 0; index < batches.size(); ++index) {
       groups_[index].redo.clear();
+      groups_[index].numbered_key = nullptr;
       groups_[index].is_given_up = !is_short(batches[index]->mutations);
       if (groups_[index].is_given_up) continue;
       for (const Mutation& mutation : batches[index]->mutations) {
@@ -98,6 +102,8 @@ class Stages {
 
   void latch_and_write_redo(pool::BufferPool& pool) {
     for (Run& run : runs_) {
+      if (run.has_numbered_key && !draw_.has_begun())
+        draw_numbers(pool, std::span(runs_).subspan(&run - runs_.data()));
       Group& group = groups_[run.batch];
       group.is_given_up = group.is_given_up || !write_redo(pool, run, group.redo);
     }
@@ -119,6 +125,7 @@ class Stages {
     std::optional<log::Tail::Reservation> log_space = tail.try_reserve(bytes, asked_at_);
     if (!log_space) return {};
     ASSIGN_OR_RETURN(const Lsn start, tail.claim(*log_space, bytes, validator, count));
+    draw_.keep();
 
     Lsn end = start;
     for (size_t index = 0; index < groups_.size(); ++index) {
@@ -133,7 +140,10 @@ class Stages {
     return {};
   }
 
-  void release_leaves() { leaves_.clear(); }
+  void release_latches() {
+    draw_ = {};
+    leaves_.clear();
+  }
 
  private:
   void find_unhinted_leaves(Workshop& workshop) {
@@ -166,6 +176,9 @@ class Stages {
       } else {
         runs_.push_back(run);
       }
+      if (mutation.numbered_key == nullptr) continue;
+      groups_[batch].numbered_key = mutation.numbered_key;
+      runs_.back().has_numbered_key = true;
     }
     for (size_t index = first_run; index < runs_.size(); ++index)
       runs_[index].runs_after = static_cast<uint16_t>(runs_.size() - 1 - index);
@@ -187,6 +200,17 @@ class Stages {
       return &*latched;
     pool::ExclusivePage page = pool.try_exclusive(run.leaf, need_of(run.mutations));
     return page ? &leaves_.emplace_back(run.leaf, std::move(page)) : nullptr;
+  }
+
+  // NK2: the remaining leaves are latched before the counter.
+  void draw_numbers(pool::BufferPool& pool, std::span<const Run> remaining) {
+    for (const Run& run : remaining) {
+      bool& is_given_up = groups_[run.batch].is_given_up;
+      is_given_up = is_given_up || latch_leaf_of(pool, run) == nullptr;
+    }
+    for (const Group& group : groups_) {
+      if (group.numbered_key != nullptr && !group.is_given_up) draw_.draw(*group.numbered_key);
+    }
   }
 
   bool write_redo(pool::BufferPool& pool, Run& run, page::GroupBuilder& redo) {
@@ -260,6 +284,7 @@ class Stages {
   std::vector<Leaf> leaves_;
   std::vector<Descent> descents_;  // One for each mutation without a hint.
   Lsn descended_at_ = no_lsn;
+  KeyDraw draw_;
   std::string log_bytes_;
   io::Instant asked_at_;
 };
@@ -275,7 +300,7 @@ Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatc
   stages.plan(workshop, batches);
   stages.latch_and_write_redo(workshop.pool);
   Status allowed = stages.log_and_apply(workshop, merger, batches, validator);
-  stages.release_leaves();
+  stages.release_latches();
   return allowed;
 }
 

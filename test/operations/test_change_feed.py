@@ -179,6 +179,45 @@ def test_a_consumer_that_asks_for_a_reply_gets_one(feed):
         assert feed.await_keepalive(seconds=9)  # Unasked, one comes every ten.
 
 
+def test_generated_columns_are_left_out(cluster, feed):
+    cluster.sql("ALTER TABLE t ADD twice int GENERATED ALWAYS AS (2 * amount) STORED, ADD last int; ALTER TABLE t REPLICA IDENTITY FULL")
+    feed.start("s", "p")
+    cluster.sql("INSERT INTO t (id, amount, last) VALUES (1, 5, 9); DELETE FROM t")
+    _, [relation, *changes] = next(feed.transactions(seconds=60))
+    assert b"twice" not in relation
+    assert list(map(rows_in, changes)) == [{"N": ["1", None, "5", "9"]}, {"O": ["1", None, "5", "9"]}]
+
+
+def test_a_change_that_goes_by_its_partitioned_table_has_that_tables_identity(cluster, feed):
+    cluster.sql("""CREATE TABLE whole (id int, amount int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF whole (PRIMARY KEY (id)) DEFAULT;
+                   INSERT INTO whole VALUES (1, 10); ALTER PUBLICATION p ADD TABLE whole; ALTER PUBLICATION p SET (publish_via_partition_root)""")
+    feed.start("s", "p")
+    cluster.sql("UPDATE whole SET amount = 11; DELETE FROM whole")
+    assert next_changes(feed) == [("U", {"O": ["1", "10"], "N": ["1", "11"]}), ("D", {"O": ["1", "11"]})]
+
+
+def test_a_truncation_goes_by_the_name_of_its_time(cluster, feed):
+    feed.start("s", "p")
+    cluster.sql("TRUNCATE t; ALTER TABLE t RENAME TO z; TRUNCATE z; ALTER TABLE z RENAME TO t")
+    assert bytes(message[0] for message in next(feed.transactions(seconds=60))[1]) == b"RTRT"
+
+
+def test_a_transaction_after_an_exported_snapshot_commits_whole(cluster, feed):
+    with cluster.connect(replication="database") as connector:
+        connector.execute("CREATE_REPLICATION_SLOT exporter TEMPORARY LOGICAL pgoutput")
+        with connector.transaction():
+            connector.execute("INSERT INTO t VALUES (%s)", [1])  # By the extended protocol.
+            connector.execute("INSERT INTO t VALUES (2)")
+    assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+
+
+def test_a_limit_without_a_unit_is_in_megabytes(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("ALTER SYSTEM SET max_slot_wal_keep_size = 10240")
+    cluster.sql("SELECT pg_reload_conf()")
+    assert cluster.sql("SHOW max_slot_wal_keep_size") == [("10GB",)]
+
+
 def test_a_consumer_needs_its_rights(cluster, feed):
     cluster.sql("CREATE ROLE clerk LOGIN PASSWORD 'a long enough secret'; INSERT INTO t VALUES (1)")
 

@@ -1,9 +1,13 @@
 """A transaction comes whole or not at all, whatever becomes of publications and slots beside it."""
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
+from chaos.connection import Refused
 from chaos.feed import Consumer, rows_in
+from harness import eventually
 from harness.wire import Wire
 
 MAKE_SLOT = "SELECT pg_create_logical_replication_slot('{}', 'pgoutput')"
@@ -42,3 +46,84 @@ def test_a_bound_write_follows_what_its_session_has_changed_since(books, write, 
         assert wire.parse(write, "w").bind("p", "w").sync() == wire.query(change) == []
         assert wire.execute("p").sync() == wire.query("COMMIT") == []
     assert fed(books) == [["N7"], rows]
+
+
+def run_beside(cluster, statement, writer, rest):
+    """The writer does the rest once the statement waits for it, or has ended without."""
+    with ThreadPoolExecutor() as threads:
+        running = threads.submit(cluster.sql, statement)
+        eventually(lambda: running.done() or cluster.sql("SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+        writer.execute(rest)
+        running.result()
+
+
+def test_a_slot_waits_for_a_writer_in_a_schema_that_nobody_sees_yet(books):
+    with books.connect() as writer:
+        writer.execute("BEGIN; CREATE SCHEMA tenant; CREATE TABLE tenant.t (id int); INSERT INTO tenant.t VALUES (1)")
+        books.sql("CREATE PUBLICATION q FOR ALL TABLES")
+        run_beside(books, MAKE_SLOT.format("new"), writer, "INSERT INTO tenant.t VALUES (2); COMMIT")
+    assert fed(books, "new", "q") == []
+
+
+@pytest.mark.parametrize("work", ["INSERT INTO u VALUES (1)", "CREATE PUBLICATION q FOR TABLE t"])
+def test_a_transaction_that_has_written_makes_no_slot(books, work):
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        books.sql(f"{work}; {MAKE_SLOT.format('new')}")
+
+
+@pytest.mark.parametrize(("change", "table", "transactions"), [
+    ("ADD TABLE t", "t", [["N3"]]),
+    ("DROP TABLE u", "u", [["N1", "N2"]]),
+    ("SET TABLE t, last_word", "t", [["N3"]]),
+    ("SET TABLE t, last_word", "u", [["N1", "N2"]])])
+def test_a_publication_changes_between_transactions(books, change, table, transactions):
+    with books.connect() as writer:
+        writer.execute(f"BEGIN; INSERT INTO {table} VALUES (1)")
+        run_beside(books, f"ALTER PUBLICATION p {change}", writer,
+                   f"DELETE FROM t WHERE id = 0; DELETE FROM u WHERE id = 0; INSERT INTO {table} VALUES (2); COMMIT")
+        writer.execute(f"INSERT INTO {table} VALUES (3)")
+    assert fed(books) == transactions
+
+
+def test_a_writer_that_has_waited_for_a_change_of_a_publication_is_sent(books):
+    with books.connect() as migration:
+        migration.execute("BEGIN; ALTER PUBLICATION p ADD TABLE t")
+        run_beside(books, "INSERT INTO u VALUES (1); INSERT INTO t VALUES (2)", migration, "COMMIT")
+    assert fed(books) == [["N1", "N2"]]
+
+
+def test_a_writer_that_nobody_has_waited_for_fails_if_its_publication_is_redefined(books):
+    with books.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        books.sql("DROP PUBLICATION p; CREATE PUBLICATION p FOR ALL TABLES")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            writer.execute("INSERT INTO t VALUES (2); COMMIT")
+    assert fed(books) == []
+
+
+@pytest.mark.parametrize("table", ["t", "u"])
+def test_an_old_slot_gets_an_error_for_a_transaction_that_is_older_than_its_publication(books, table):
+    with books.connect() as writer:
+        writer.execute(f"BEGIN; INSERT INTO {table} VALUES (1)")
+        books.sql("CREATE PUBLICATION q FOR ALL TABLES")
+        writer.execute("INSERT INTO u VALUES (2); COMMIT")
+    with pytest.raises(Refused, match="55000"):
+        fed(books, publication="q")
+    assert eventually(lambda: fed(books), tolerate=Refused) == [["N1", "N2"] if table == "u" else ["N2"]]
+
+
+def test_a_write_that_was_taken_back_does_not_count_against_a_new_publication(books):
+    with books.connect() as writer:
+        writer.execute("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1)")
+        books.sql("CREATE PUBLICATION q FOR ALL TABLES")
+        writer.execute("INSERT INTO t VALUES (2); ROLLBACK TO s")
+        books.sql(MAKE_SLOT.format("new"))
+        writer.execute("INSERT INTO t VALUES (3); COMMIT")
+    assert fed(books, "new", "q") == [["N3"]]
+
+
+def test_a_publication_that_was_gone_for_a_while_leaves_no_silent_hole(books):
+    for statement in "DROP PUBLICATION p", "INSERT INTO u VALUES (1)", "CREATE PUBLICATION p FOR TABLE u, last_word":
+        books.sql(statement)
+    with pytest.raises(Refused, match="55000"):
+        fed(books)

@@ -1,5 +1,6 @@
 """A consumer of the change feed gets every change, or an error. Nothing brings a lost slot back."""
 import contextlib
+import signal
 import time
 
 import psycopg
@@ -158,3 +159,18 @@ def test_a_disk_that_is_full_for_a_moment_does_not_lower_the_limit(tmp_path):
         while time.monotonic() < two_readings:
             assert safe_gibibytes() > 1.3
             time.sleep(0.2)
+
+
+@pytest.mark.slow
+def test_a_drop_that_is_refused_leaves_the_slot(start_cluster):
+    cluster = publish(start_cluster(standbys=0))
+    stores = [node["name"] for node in cluster.nodes("storage")[:2]]
+    with cluster.connect() as operator, contextlib.ExitStack() as outage:
+        for name in stores:
+            cluster.signal(name, signal.SIGSTOP)
+            outage.callback(cluster.signal, name, signal.SIGCONT)
+        with pytest.raises(psycopg.OperationalError):
+            eventually(lambda: operator.execute("TABLE t").fetchall())
+        with pytest.raises(psycopg.OperationalError) as refusal:
+            operator.execute("SELECT pg_drop_replication_slot('s')")
+    assert refusal.value.sqlstate in (None, "08007") or read_to_the_end(cluster)[1] == []

@@ -34,6 +34,8 @@ struct Prior {
   bool is_presumed() const { return read_in == no_lsn; }
 };
 
+struct NumberedKey;
+
 // Sets a key or, without a value, erases it. Setting a key to the value that it has still counts as
 // a change; erasing an absent key does not.
 struct Mutation {
@@ -44,6 +46,7 @@ struct Mutation {
   bool reuses_key = false;     // If the key is there, history counts this among its erasures.
   bool keeps_leaf = false;  // It causes no merge. A batch gives this for all of a tree's mutations, or none.
   const Prior* prior = nullptr;
+  NumberedKey* numbered_key = nullptr;  // If `key` is its bytes. A batch has one at most.
 };
 
 }  // namespace spillway::btree

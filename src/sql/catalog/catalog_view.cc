@@ -270,6 +270,8 @@ void CatalogView::rebuild() {
   hides_indexes_ = !hidden.empty();
   if (hides_indexes_) schema_ = catalog_.overlay(committed, own, std::move(hidden));
   version_ = schema_->version();
+  if (const auto old = std::exchange(committed_, committed); on_follow_ && old != committed)
+    on_follow_(*old, *committed);
 }
 
 // A snapshot that is taken later includes all that is in the schema now, so this need not be asked again

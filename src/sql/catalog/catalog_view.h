@@ -49,6 +49,9 @@ class CatalogView final : public EnumCatalog {
   std::vector<CompositeField> row_fields(Type type) const override;
 
   void set_observer(ObjectObserver& observer) { observer_ = &observer; }
+  // It is called whenever schema() has come to lie over another committed one, and must not fail (V5).
+  using OnFollow = std::function<void(const Schema& old, const Schema& now)>;
+  void set_on_follow(OnFollow on_follow) { on_follow_ = std::move(on_follow); }
   Catalog& catalog() const { return catalog_; }
   const std::shared_ptr<const Schema>& schema() const { return schema_; }
   SchemaVersion version() const { return version_; }
@@ -152,6 +155,8 @@ class CatalogView final : public EnumCatalog {
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
   std::optional<CommittedSchema> on_standby_;
+  std::shared_ptr<const Schema> committed_;
+  OnFollow on_follow_;
   ObjectChanges temporaries_;  // The committed ones.
   uint32_t last_temporary_id_ = static_cast<uint32_t>(temporary_namespace_id);
 };

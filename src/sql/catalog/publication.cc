@@ -31,6 +31,24 @@ std::vector<const Publication*> publications_of(const Schema& schema, ObjectId d
   return found;
 }
 
+std::vector<const Table*> tables_published_differently(const Schema& schema, const Publication* one,
+                                                       const Publication* other) {
+  const auto treatment = [](const Publication* publication,
+                            const Table& table) -> std::pair<std::string_view, bool> {
+    if (publication == nullptr) return {};
+    if (table.is_partitioned() && publication->lists(table.id))
+      return {publication->actions, publication->via_root};
+    if (!publication->shows(table) && !publication->shows_as_whole(table)) return {};
+    return {publication->actions, publication->shows_as_whole(table)};
+  };
+  std::vector<const Table*> tables;
+  for (const Object* object : schema.objects_in((one != nullptr ? one : other)->parent)) {
+    const auto* table = object->as<Table>();
+    if (table != nullptr && treatment(one, *table) != treatment(other, *table)) tables.push_back(table);
+  }
+  return tables;
+}
+
 const Publication* find_publication(const Schema& schema, ObjectId database, std::string_view name) {
   const Object* holder = schema.holder_of(database, Publication::key_of(name));
   return holder == nullptr ? nullptr : holder->as<Publication>();

@@ -37,6 +37,9 @@ struct Publication final : ObjectOfKind<Publication, ObjectKind::publication> {
 };
 
 std::vector<const Publication*> publications_of(const Schema& schema, ObjectId database);
+// Those whose changes the two would send differently, and their partitioned tables. One may be null.
+std::vector<const Table*> tables_published_differently(const Schema& schema, const Publication* one,
+                                                       const Publication* other);
 // Null if there is none.
 const Publication* find_publication(const Schema& schema, ObjectId database, std::string_view name);
 

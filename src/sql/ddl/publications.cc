@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/owners.h"
@@ -37,8 +38,30 @@ void set_publication_options(Publication& publication, ast::List<ast::Option> op
   }
 }
 
-// No writer is waited for. A slot does that when it is made, and only from then on are changes owed to
-// anybody.
+// GA2 in sql/executor/publication_gaps.h. Waiting for one table while holding another could catch a payment
+// in a deadlock. So it lets go, and begins again with the table that was busy. Only if that keeps failing
+// does it wait for all in turn.
+void exclude_writers(const Publication& old, const Publication& changed, SessionState& session) {
+  const std::shared_ptr<const Schema> schema = session.catalog.schema();
+  const std::vector<const Table*> tables = tables_published_differently(*schema, &old, &changed);
+  const auto is_busy = [&](const Table* table) {
+    const Status locked =
+        session.transaction.lock_tree(table->lock_tree(), LockMode::sole_writer, LockWait::no_wait);
+    if (!locked.is(Code::lock_unavailable) && !locked.is(Code::not_found)) or_fail(locked);
+    return locked.is(Code::lock_unavailable);
+  };
+  constexpr int most_attempts = 16;
+  const Savepoint before = or_fail(session.transaction.savepoint());
+  for (int attempt = 0; attempt < most_attempts; ++attempt) {
+    const auto busy = std::ranges::find_if(tables, is_busy);
+    if (busy == tables.end()) break;
+    or_fail(session.transaction.rollback_to(before));
+    session.catalog.lock((*busy)->id, LockMode::sole_writer);
+  }
+  or_fail(session.transaction.release(before));
+  for (const Table* table : tables) session.catalog.lock(table->id, LockMode::sole_writer);
+}
+
 void change_published_tables(Publication& publication, const ast::PublicationStmt& statement,
                              SessionState& session) {
   if (statement.tables.empty()) return;
@@ -106,13 +129,16 @@ void change_publication(const ast::PublicationStmt& statement, Execution& execut
     const bool is_new = statement.action == PublicationAction::create;
     const auto old = is_new ? nullptr : lock_publication(name, statement.if_exists, database, session);
     if (statement.action == PublicationAction::drop) {
-      if (old) session.catalog.remove({&old->id, 1});
+      if (!old) continue;
+      session.block.captured_changes(session).gaps().note_own_drop(old->name);
+      session.catalog.remove({&old->id, 1});
     } else if (statement.action == PublicationAction::set_owner) {
       change_owner(*old, role_named(session, statement.owner).name, session);
     } else {
       Publication publication = is_new ? new_publication(statement, database, session) : *old;
       set_publication_options(publication, statement.options, execution);
       change_published_tables(publication, statement, session);
+      if (old) exclude_writers(*old, publication, session);
       session.catalog.store(std::move(publication));
     }
   }

@@ -14,6 +14,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t most_unspilled_bytes = 4 * feed_piece_bytes;
+constexpr size_t most_bytes_without_pointer = 2000;  // Longer values are worth compressing.
 constexpr size_t most_idle_bytes = 1 * KiB;
 
 }  // namespace
@@ -30,10 +31,15 @@ void CapturedChanges::add(const PublishedTable& table, AppendMessage append_mess
       Encoder(copied_descriptions_).put_sized(table.description());
     }
   }
+  append(table.id(), append_message);
+}
+
+template <typename AppendMessage>
+void CapturedChanges::append(DescriptionId id, AppendMessage append_message) {
   Appender out(tail_);
   if (bytes() == 0) out.put(FeedHeader{});
   const size_t start = out.size();
-  append_message(out.put(uint32_t{0}).put(table.id()));
+  append_message(out.put(uint32_t{0}).put(id));
   out.replace(start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
   out.flush();
   if (tail_.size() < most_unspilled_bytes) return;
@@ -93,31 +99,44 @@ Bytes CapturedChanges::description_of(DescriptionId id) const {
 
 void CapturedChanges::store() {
   apply_rollback();
-  const uint64_t total = bytes();
-  if (total == 0) return;
-  const FeedHeader header{total, session_.clock_timestamp(),
-                          session_.search_path().database().value_or(ObjectId{})};
-  const FeedLog::Reservation& place =
-      reservation_.emplace(session_.workspace.replication_slots().log(), total, description_ids_);
+  if (!gaps_.is_empty()) [[unlikely]] {
+    for (const std::string& publication : gaps_.settle())
+      append(DescriptionId::gap, [&](Appender& out) { out.put_raw(publication); });
+  }
+  if (bytes() == 0) return;
+  const FeedHeader header{bytes(), session_.clock_timestamp(), session_.database()};
+  FeedLog& log = session_.workspace.replication_slots().log();
+  const FeedLog::Reservation& place = reservation_.emplace(log, description_ids_);
   if (place.tree() == TreeId{}) return;
 
-  Transaction& transaction = session_.transaction;
   for (const DescriptionId id : place.missing_descriptions())
-    or_fail(transaction.put(place.tree(), description_key(id, place.begin()), description_of(id)));
-  for (uint64_t number = 0; number * feed_piece_bytes < total; ++number) {
-    // An only piece gets its number where it is, since the other buffer has gone cold.
-    std::string& piece = total <= feed_piece_bytes && spilled_.empty()
-                             ? tail_.insert(0, sizeof(uint32_t), '\0')
-                             : read_piece(number);
-    if (number == 0) spillway::store(&piece[sizeof(uint32_t)], header);
-    const FeedPosition end{raw(place.begin()) + std::min(total, (number + 1) * feed_piece_bytes)};
-    or_fail(transaction.append(place.tree(), piece_key(place.stripe(), end), piece));
+    or_fail(session_.transaction.append(place.tree(), description_key(id, place.name()), description_of(id)));
+  const auto stripe = static_cast<char>(place.stripe());
+  row_.assign(log.end(), header.bytes, {&stripe, 1}, store_pieces(header));
+  or_fail(txn::Outbox::add_to_commit(session_.transaction, place.tree(), row_));  // FL1.
+}
+
+// It gives what belongs under the transaction's position.
+Bytes CapturedChanges::store_pieces(const FeedHeader& header) {
+  if (header.bytes <= most_bytes_without_pointer) {
+    spillway::store(tail_.data(), header);
+    return tail_.insert(0, sizeof(uint32_t), '\0');  // The other buffer has gone cold.
   }
+  const std::string name = reservation_->name();
+  for (uint32_t number = 0; number * feed_piece_bytes < header.bytes; ++number) {
+    std::string& piece = read_piece(number);
+    if (number == 0) spillway::store(&piece[sizeof(uint32_t)], header);
+    or_fail(session_.transaction.append(reservation_->tree(), named_piece_key(name, number), piece));
+  }
+  piece_.clear();
+  Encoder(piece_).put(FeedPointer{.bytes = header.bytes});
+  return piece_.append(name);
 }
 
 void CapturedChanges::end(bool has_committed) {
   kept_bytes_.reset();
-  if (description_ids_.empty()) return;
+  if (description_ids_.empty() && gaps_.is_empty()) return;
+  gaps_.clear();
   if (reservation_ && has_committed) reservation_->note_commit();
   reservation_.reset();
   for (std::string* buffer : {&tail_, &piece_}) {

@@ -10,9 +10,11 @@
 #include <vector>
 
 #include "spillway/transaction.h"
+#include "sql/executor/publication_gaps.h"
 #include "sql/executor/temporary_space.h"
 #include "sql/feed/feed_log.h"
 #include "sql/feed/published_table.h"
+#include "txn/api/outbox.h"
 
 namespace spillway::sql {
 
@@ -20,7 +22,9 @@ class SessionState;
 
 class CapturedChanges {
  public:
-  explicit CapturedChanges(SessionState& session) : session_(session) {}
+  explicit CapturedChanges(SessionState& session) : session_(session), gaps_(session) {}
+
+  PublicationGaps& gaps() { return gaps_; }
 
   // As in PublishedTable::action_of().
   void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
@@ -37,11 +41,15 @@ class CapturedChanges {
  private:
   template <typename AppendMessage>
   void add(const PublishedTable& table, AppendMessage append_message);
+  template <typename AppendMessage>
+  void append(DescriptionId id, AppendMessage append_message);
   void apply_rollback();
+  Bytes store_pieces(const FeedHeader& header);
   std::string& read_piece(size_t number);
   Bytes description_of(DescriptionId id) const;
 
   SessionState& session_;
+  PublicationGaps gaps_;
   std::string tail_;               // What follows the spilled pieces.
   std::vector<uint64_t> spilled_;  // The offset of each in the file.
   uint64_t file_bytes_ = 0;
@@ -54,6 +62,7 @@ class CapturedChanges {
   std::string copied_descriptions_;  // One for each of those, with its size.
   std::string piece_;
   std::optional<FeedLog::Reservation> reservation_;
+  txn::NumberedRow row_;  // The one under its position.
 };
 
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/publication.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/system_catalog.h"
@@ -68,6 +69,10 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
     settings.set_fact("lc_ctype", locale_name(case_rules_of(*catalog.schema(), entry->id)));
     search_path_ = SearchPath(*catalog.schema(), entry->database(), {});
   }
+  catalog.set_on_follow([this](const Schema& old, const Schema& now) {
+    if (block.is_open() && publications_of(old, this->database()) != publications_of(now, this->database()))
+      block.captured_changes(*this).gaps().follow(old, now);
+  });
 }
 
 const Namespace* SessionState::namespace_named(std::string_view name) const {

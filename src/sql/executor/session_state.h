@@ -90,6 +90,9 @@ class SessionState final : public FunctionHost {
   // Locks the tables of a plan that is not current, and tells whether nothing but their names has changed.
   bool lock_if_it_still_fits(const Plan& plan);
 
+  // Zero once it has been dropped.
+  ObjectId database() const { return search_path_.database().value_or(ObjectId{}); }
+
   // Logs the error if it is a refusal for want of a right.
   void audit_refusal(const SqlError& error) const;
   void notice(NoticeLevel level, SqlState state, std::string message) const {

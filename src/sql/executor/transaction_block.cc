@@ -308,7 +308,9 @@ Status TransactionBlock::undo_to(const Mark& mark) {
   }
   if (captured_) captured_->keep_first(mark.captured_bytes);
   advisory_locks_.release_since(mark.advisory_locks);
-  return transaction_.rollback_to(mark.savepoint);
+  RETURN_IF_ERROR(transaction_.rollback_to(mark.savepoint));
+  if (captured_) captured_->gaps().forget_undone_writes();
+  return {};
 }
 
 void TransactionBlock::undo_all() {

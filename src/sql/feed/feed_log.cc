@@ -36,10 +36,15 @@ FeedPosition end_of_piece(Bytes key) {
   return FeedPosition{be64toh(load<uint64_t>(key.data() + 1))};
 }
 
-std::string description_key(DescriptionId id, FeedPosition writer) {
+std::string description_key(DescriptionId id, Bytes writer) {
   std::string key(1, '\xff');
   append_big_endian<uint64_t>(key, raw(id));
-  append_big_endian<uint64_t>(key, raw(writer));
+  return key.append(writer);
+}
+
+std::string named_piece_key(Bytes writer, uint32_t number) {
+  std::string key = piece_key(0, {}).append(writer);
+  append_big_endian<uint32_t>(key, number);
   return key;
 }
 
@@ -51,7 +56,7 @@ void FeedLog::Stripes::unlock() {
   for (const Stripe& stripe : *this) stripe.latch.unlock();
 }
 
-FeedLog::Reservation::Reservation(FeedLog& log, uint64_t bytes, std::span<const DescriptionId> descriptions)
+FeedLog::Reservation::Reservation(FeedLog& log, std::span<const DescriptionId> descriptions)
     : log_(log), stripe_(static_cast<uint8_t>(io::worker_index() % feed_stripes)) {
   const auto refusal = MemoryRefusal::forbidden();
   Stripe& stripe = log.stripes_[stripe_];
@@ -63,7 +68,7 @@ FeedLog::Reservation::Reservation(FeedLog& log, uint64_t bytes, std::span<const 
     held.lock();
   }
   const ChargedTo nobody(nullptr);
-  begin_ = FeedPosition{log.end_.fetch_add(log.is_wanted_ ? bytes : 0)};
+  begin_ = FeedPosition{log.end_.last.load()};
   number_ = stripe.first_open + stripe.open.size();
   stripe.open.push_back(begin_);
   if (!log.is_wanted_) return;
@@ -86,19 +91,26 @@ FeedLog::Reservation::~Reservation() {
     stripe.open.pop_front();
 }
 
+std::string FeedLog::Reservation::name() const {
+  std::string name(1, static_cast<char>(stripe_));
+  append_big_endian<uint64_t>(name, raw(begin_));
+  append_big_endian<uint64_t>(name, number_);
+  return name;
+}
+
 void FeedLog::resume(FeedPosition first_kept, FeedPosition end, std::deque<Segment> segments,
                      bool is_wanted) {
   CHECK(!is_wanted || !segments.empty());
   first_kept_ = first_kept;
-  end_ =
-      raw(end) + (is_wanted || segments.empty() ? 0 : 1);  // The gap of stop_storing() may not be recorded.
+  // The gap of stop_storing() may not have been recorded.
+  end_.last = raw(end) + (is_wanted || segments.empty() ? 0 : 1);
   segments_ = std::move(segments);
   is_wanted_ = is_wanted;
 }
 
 // FL2. The end is read first, so whoever has a place before it is found in their stripe, or has finished.
 FeedPosition FeedLog::settled() const {
-  FeedPosition settled{end_.load()};
+  FeedPosition settled{end_.last.load()};
   for (const Stripe& stripe : stripes_) {
     const std::lock_guard held(stripe.latch);
     if (!stripe.open.empty()) settled = std::min(settled, stripe.open.front());
@@ -136,7 +148,7 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
     or_fail(io::sleep_for(time_between_looks));
   }
   is_wanted_ = true;
-  const FeedPosition position{end_.load()};
+  const FeedPosition position{end_.last.load()};
   held.unlock();
   act(position);
   return true;
@@ -144,7 +156,8 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
 
 void FeedLog::stop_storing() {
   const std::lock_guard held(stripes_);
-  if (std::exchange(is_wanted_, false)) ++end_;
+  const std::lock_guard no_draw(end_.latch);
+  if (std::exchange(is_wanted_, false)) ++end_.last;
 }
 
 bool FeedLog::is_storing() const {
@@ -154,10 +167,22 @@ bool FeedLog::is_storing() const {
 
 void FeedLog::begin_segment(TreeId tree) {
   const std::lock_guard held(stripes_);
-  if (!segments_.empty()) segments_.back().end = FeedPosition{end_.load()};
+  CHECK(std::ranges::count(segments_, FeedPosition::endless, &Segment::end) <= 1);  // FL3.
   segments_.push_back({tree});
   ++segments_begun_;
-  for (Stripe& stripe : stripes_) stripe.described.clear();
+  for (Stripe& stripe : stripes_) {
+    stripe.described.clear();
+    stripe.first_of_last_segment = stripe.first_open + stripe.open.size();
+  }
+}
+
+bool FeedLog::try_to_end_former_segment() {
+  const std::lock_guard held(stripes_);
+  if (segments_.size() < 2 || segments_[segments_.size() - 2].end != FeedPosition::endless) return true;
+  const auto uses_it = [](const Stripe& stripe) { return stripe.first_open < stripe.first_of_last_segment; };
+  if (std::ranges::any_of(stripes_, uses_it)) return false;
+  segments_[segments_.size() - 2].end = FeedPosition{end_.last.load()};
+  return true;
 }
 
 void FeedLog::drop_first_segment() {

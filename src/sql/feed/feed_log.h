@@ -1,18 +1,17 @@
 // FeedLog orders the changes that transactions store for the change feed (journal/change-feed.md). Each
 // writes its own into a tree as part of its commit, as in a transactional outbox. Any thread may call it.
-//   FL1. A transaction takes its place while it still holds its locks, and before others can see its work.
-//        So it comes after all transactions that it depends on.
-//   FL2. Every transaction that has a place before settled() has committed or failed. One that failed leaves
-//        a gap.
-//   FL3. The log is a series of segments, each a tree, so that old changes leave at once. No transaction
-//        spans two.
+//   FL1. A transaction draws its position as its commit gets its place in the write-ahead log, so both logs
+//        have the same order (NK1 in btree/access/numbered_key.h). There may be gaps between transactions.
+//   FL2. Every transaction that ends at settled() or before has committed, and a new view shows it.
+//   FL3. The log is a series of segments, each with a tree, so that old changes leave at once. A transaction
+//        chooses one tree before it has its position. So a tree has nothing beyond its segment's end, but it
+//        may have the last transactions of the segment before.
 //   FL4. Commits on different workers write to only one common cache line, that of the log's end.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -24,6 +23,7 @@
 #include "base/ids.h"
 #include "base/latch.h"
 #include "base/units.h"
+#include "btree/access/numbered_key.h"
 #include "io/tasks/sync.h"
 #include "spillway/keys.h"
 #include "sql/feed/published_table.h"
@@ -37,8 +37,10 @@ enum class FeedPosition : uint64_t { endless = UINT64_MAX };
 std::string to_string(FeedPosition position);
 
 // A transaction's bytes are this header, and then for each change its size, its DescriptionId and the change
-// (packed_change.h). They are stored in pieces, each under the position of its end, and with its number in
-// the transaction before it.
+// (packed_change.h). They are stored in pieces, each with its number in the transaction before it. A short
+// transaction's only piece is under the position of its end. A longer one has a FeedPointer there, followed
+// by its Reservation::name(), by which its pieces are found. 0.3.0 put every piece under the position of its
+// end.
 struct FeedHeader {
   uint64_t bytes;  // With the header.
   int64_t commit_time;
@@ -46,25 +48,33 @@ struct FeedHeader {
   uint32_t unused = 0;
 };
 static_assert(sizeof(FeedHeader) == 24);
+struct FeedPointer {
+  uint32_t mark = UINT32_MAX;  // In place of a piece's number.
+  uint32_t unused = 0;
+  uint64_t bytes = 0;
+};
+static_assert(sizeof(FeedPointer) == 16);
 inline constexpr size_t feed_piece_bytes = 32 * KiB;
 // Each worker appends to a range of keys of its own, or all commits would need the same leaf.
 inline constexpr uint8_t feed_stripes = 32;
 std::string piece_key(uint8_t stripe, FeedPosition end);
 FeedPosition end_of_piece(Bytes key);
 // Transactions that store the same description at once must not wait for each other, so each has its own key.
-std::string description_key(DescriptionId id, FeedPosition writer);
+std::string description_key(DescriptionId id, Bytes writer);
+// These come before all positions, so that a commit writes them before it draws its own (NK2).
+std::string named_piece_key(Bytes writer, uint32_t number);
 
 class FeedLog {
  public:
   struct Segment {
     TreeId tree{};
-    FeedPosition end = FeedPosition::endless;  // So it is for the one that is being written.
+    FeedPosition end = FeedPosition::endless;  // So it is while its tree is being written.
   };
 
-  // One transaction's place, from just before its commit until that has succeeded or failed.
+  // One transaction's right to a position, from just before its commit until that has succeeded or failed.
   class Reservation {
    public:
-    Reservation(FeedLog& log, uint64_t bytes, std::span<const DescriptionId> descriptions);
+    Reservation(FeedLog& log, std::span<const DescriptionId> descriptions);
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
@@ -72,7 +82,8 @@ class FeedLog {
     // Zero if no slot wants the changes.
     TreeId tree() const { return tree_; }
     uint8_t stripe() const { return stripe_; }
-    FeedPosition begin() const { return begin_; }
+    // No other transaction in the tree has the same, not even one of an earlier primary.
+    std::string name() const;
     // Those that the transaction has to store too.
     std::span<const DescriptionId> missing_descriptions() const { return missing_; }
     void note_commit() { has_committed_ = true; }
@@ -82,7 +93,7 @@ class FeedLog {
     const uint8_t stripe_;
     uint64_t number_ = 0;
     uint64_t segments_begun_ = 0;
-    FeedPosition begin_{};
+    FeedPosition begin_{};  // The log's end at the time.
     TreeId tree_{};
     bool has_committed_ = false;
     std::vector<DescriptionId> missing_;
@@ -91,6 +102,7 @@ class FeedLog {
   // Before any other call.
   void resume(FeedPosition first_kept, FeedPosition end, std::deque<Segment> segments, bool is_wanted);
 
+  btree::KeyCounter& end() { return end_; }
   FeedPosition settled() const;
   FeedPosition first_kept() const;
   std::deque<Segment> segments() const;
@@ -102,8 +114,10 @@ class FeedLog {
   void stop_storing();
   bool is_storing() const;
 
-  // The tree is empty.
+  // The tree is empty, and all segments but the last have ended.
   void begin_segment(TreeId tree);
+  // Ends the segment before the last, unless a transaction that has chosen its tree is still committing.
+  bool try_to_end_former_segment();
   // The caller may then empty its tree.
   void drop_first_segment();
 
@@ -112,7 +126,8 @@ class FeedLog {
     mutable Latch latch;
     // Where each reservation begins, or `endless` once it has ended. The first has not.
     std::deque<FeedPosition> open;
-    uint64_t first_open = 0;            // The number of that one.
+    uint64_t first_open = 0;  // The number of that one.
+    uint64_t first_of_last_segment = 0;
     std::set<DescriptionId> described;  // In the last segment, by transactions that have committed.
   };
   struct Stripes : std::array<Stripe, feed_stripes> {
@@ -121,8 +136,7 @@ class FeedLog {
   };
 
   Stripes stripes_;
-  // It grows under the latch of the stripe that takes the place.
-  alignas(cache_line_bytes) std::atomic<uint64_t> end_ = 0;
+  btree::KeyCounter end_;
 
   // These change under all the stripes' latches, so any one will do for reading them.
   alignas(cache_line_bytes) FeedPosition first_kept_{};

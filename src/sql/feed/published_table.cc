@@ -24,12 +24,18 @@ bool is_known_by_whole_row(const Table& table) {
   return table.has_full_identity || table.primary_key() == nullptr;
 }
 
-std::vector<bool> identity_columns(const Table& table) {
-  std::vector<bool> is_identity(table.columns.size(), is_known_by_whole_row(table));
-  if (const Index* key = table.primary_key()) {
-    for (const IndexColumn& part : key->columns) is_identity[part.column] = true;
+// A subscriber computes the generated ones itself. But it could not find a row without all of its key.
+std::vector<PublishedColumn> published_columns(const Table& table, bool by_whole_row) {
+  std::vector<PublishedColumn> columns;
+  const Index* const key = table.primary_key();
+  for (size_t position = 0; position < table.columns.size(); ++position) {
+    const Column& column = table.columns[position];
+    const bool is_in_key =
+        key != nullptr && std::ranges::count(key->columns, position, &IndexColumn::column) > 0;
+    if (is_in_key || !column.is_generated)
+      columns.push_back({column.type, static_cast<uint16_t>(position), is_in_key || by_whole_row});
   }
-  return is_identity;
+  return columns;
 }
 
 std::string begin_naming_message(char kind, uint32_t oid, std::string_view name_space,
@@ -39,15 +45,16 @@ std::string begin_naming_message(char kind, uint32_t oid, std::string_view name_
   return message.append(name_space).append(1, '\0').append(name).append(1, '\0');
 }
 
-TableDescription::Relation describe_relation(const Schema& schema, const Table& table) {
+TableDescription::Relation describe_relation(const Schema& schema, const Table& table, bool by_whole_row) {
   TableDescription::Relation relation{table.id};
   std::string message = begin_naming_message('R', static_cast<uint32_t>(table.id),
                                              name_of_namespace(schema, table.parent), table.name);
-  message += is_known_by_whole_row(table) ? 'f' : 'd';
-  append_big_endian<uint16_t>(message, table.columns.size());
-  const std::vector<bool> is_identity = identity_columns(table);
-  for (size_t position = 0; const Column& column : table.columns) {
-    message.append(1, is_identity[position++] ? 1 : 0).append(column.name).append(1, '\0');
+  message += by_whole_row ? 'f' : 'd';
+  const std::vector<PublishedColumn> columns = published_columns(table, by_whole_row);
+  append_big_endian<uint16_t>(message, columns.size());
+  for (const PublishedColumn& published : columns) {
+    const Column& column = table.columns[published.position];
+    message.append(1, published.is_identity ? 1 : 0).append(column.name).append(1, '\0');
     append_big_endian<uint32_t>(message, oid_of(column.type));
     append_big_endian<int32_t>(message, reported_modifier(column.type));
     if (const auto* type = schema.find<UserType>(ObjectId{oid_of(column.type.element())})) {
@@ -100,45 +107,50 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
     if (is_as_whole) std::erase(description.listings.back().actions, 'T');  // It would empty the whole.
   }
   if (description.listings.empty()) return nullptr;
-  description.own = describe_relation(schema, table);
-  if (table.is_partition())
-    description.whole = describe_relation(schema, partitioned_table_of(schema, table));
-  return std::make_shared<const PublishedTable>(table, description);
+  bool by_whole_row = is_known_by_whole_row(table);
+  if (table.is_partition()) {
+    const Table& whole = partitioned_table_of(schema, table);
+    description.whole = describe_relation(schema, whole, is_known_by_whole_row(whole));
+    // A change that goes by the partitioned table's name must have all that identifies a row there.
+    by_whole_row |= is_known_by_whole_row(whole) &&
+                    std::ranges::any_of(description.listings, &TableDescription::Listing::is_as_whole);
+  }
+  description.own = describe_relation(schema, table, by_whole_row);
+  return std::make_shared<const PublishedTable>(table, description, by_whole_row);
 }
 
-PublishedTable::PublishedTable(const Table& table, const TableDescription& description)
+PublishedTable::PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row)
     : description_(description.encode()),
       id_(DescriptionId{XXH3_64bits(description_.data(), description_.size())}),
-      is_known_by_whole_row_(is_known_by_whole_row(table)) {
-  for (const bool is_identity : identity_columns(table))
-    columns_.push_back({table.columns[columns_.size()].type, is_identity});
+      is_known_by_whole_row_(by_whole_row),
+      columns_(published_columns(table, by_whole_row)) {
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 
 void PublishedTable::append_change(const Value* old_row, const Value* new_row, Appender& out) const {
   const char action = action_of(old_row, new_row);
   const std::span<const PublishedColumn> columns = columns_;
-  const auto is_kept = [&](size_t column) {
-    return action == 'U' && identical(columns[column].type, old_row[column], new_row[column]);
+  const auto is_kept = [&](const PublishedColumn& column) {
+    return action == 'U' && identical(column.type, old_row[column.position], new_row[column.position]);
+  };
+  const auto changes_identity = [&](const PublishedColumn& column) {
+    return column.is_identity && !is_kept(column);
   };
   out.put(action);
-  if (old_row != nullptr) {
-    bool needs_old_row = is_known_by_whole_row_;
-    for (size_t column = 0; column < columns.size() && !needs_old_row; ++column)
-      needs_old_row = columns[column].is_identity && !is_kept(column);
-    if (needs_old_row) out.put(is_known_by_whole_row_ ? 'O' : 'K');
-    for (size_t column = 0; column < columns.size() && needs_old_row; ++column)
-      append_packed_column(columns[column].type,
-                           columns[column].is_identity ? old_row[column] : Value::null(), out);
+  if (old_row != nullptr && (is_known_by_whole_row_ || std::ranges::any_of(columns, changes_identity))) {
+    out.put(is_known_by_whole_row_ ? 'O' : 'K');
+    for (const PublishedColumn& column : columns)
+      append_packed_column(column.type, column.is_identity ? old_row[column.position] : Value::null(), out);
   }
   if (new_row == nullptr) return;
   out.put('N');
-  for (size_t column = 0; column < columns.size(); ++column) {
-    const bool is_long = new_row[column].has_bytes() && new_row[column].bytes().size() >= least_omitted_bytes;
-    if (is_long && !columns[column].is_identity && is_kept(column)) {
+  for (const PublishedColumn& column : columns) {
+    const Value& value = new_row[column.position];
+    const bool is_long = value.has_bytes() && value.bytes().size() >= least_omitted_bytes;
+    if (is_long && !column.is_identity && is_kept(column)) {
       out.put(PackedForm::unchanged);
     } else {
-      append_packed_column(columns[column].type, new_row[column], out);
+      append_packed_column(column.type, value, out);
     }
   }
 }

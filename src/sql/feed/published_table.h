@@ -17,7 +17,9 @@
 
 namespace spillway::sql {
 
-enum class DescriptionId : uint64_t {};  // A hash of the description.
+// A hash of the description. A change with the id `gap` is none, but names a publication for which its
+// transaction is not whole (GA3 in sql/executor/publication_gaps.h).
+enum class DescriptionId : uint64_t { gap = 0 };
 
 struct TableDescription {
   struct Relation {
@@ -38,11 +40,17 @@ struct TableDescription {
   std::vector<Listing> listings;
 };
 
+struct PublishedColumn {
+  Type type;
+  uint16_t position;
+  bool is_identity;
+};
+
 class PublishedTable {
  public:
   // Null if no publication has the table.
   static std::shared_ptr<const PublishedTable> of(const Schema& schema, const Table& table);
-  PublishedTable(const Table& table, const TableDescription& description);
+  PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row);
 
   DescriptionId id() const { return id_; }
   const std::string& description() const { return description_; }
@@ -56,15 +64,10 @@ class PublishedTable {
   void append_change(const Value* old_row, const Value* new_row, Appender& out) const;
 
  private:
-  struct PublishedColumn {
-    Type type;
-    bool is_identity;
-  };
-
   const std::string description_;
   const DescriptionId id_;
   const bool is_known_by_whole_row_;
-  std::vector<PublishedColumn> columns_;
+  const std::vector<PublishedColumn> columns_;
   std::string actions_;
 };
 

@@ -32,7 +32,7 @@ std::string key_of_slots() { return record_key(RecordKind::replication_slots, {}
 FeedPosition last_end_in(TreeId segment, Transaction& transaction) {
   FeedPosition last{};
   for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
-    const std::string begin = piece_key(stripe, {});
+    const std::string begin = piece_key(stripe, start_of_feed);
     const std::string end = piece_key(stripe, FeedPosition::endless);
     Cursor cursor = or_fail(transaction.scan(segment, {begin, end}, Direction::backward));
     if (or_fail(cursor.next())) last = std::max(last, end_of_piece(cursor.key()));
@@ -122,9 +122,22 @@ void ReplicationSlots::open(Database& database) {
   }
 }
 
+// In an outage each holder waits seconds for its refusal, and clients must not queue up for that.
+std::unique_lock<io::Mutex> ReplicationSlots::take_turn() {
+  while (true) {
+    const Status locked = changing_.lock_until(io::after(std::chrono::milliseconds(500)));
+    if (locked.ok()) return {changing_, std::adopt_lock};
+    if (!locked.is(Code::timed_out)) fail(locked);
+    check_for_interrupts();
+    if (txn::DatabaseParts::engine_of(*database_).tail().is_cut_off())
+      fail(Status(Code::unavailable,
+                  "the replication slots cannot be changed while the log's keepers are away"));
+  }
+}
+
 FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<void()> at_start) {
   check_slot_name(slot.name);
-  const std::lock_guard alone(changing_);
+  const std::unique_lock alone = take_turn();
   const std::vector<ReplicationSlot> others = all();
   if (std::ranges::count(others, slot.name, &ReplicationSlot::name) > 0)
     fail(sqlstate::duplicate_object, R"(replication slot "{}" already exists)", slot.name);
@@ -164,7 +177,7 @@ ReplicationSlot ReplicationSlots::claim(std::string_view name, const Replication
 }
 
 void ReplicationSlots::drop(std::string_view name, int32_t backend_id) {
-  const std::lock_guard alone(changing_);
+  const std::unique_lock alone = take_turn();
   const auto own = std::make_shared<const int32_t>(backend_id);
   claim(name, own);
   record([name](FeedRecord& next) {
@@ -220,13 +233,19 @@ void ReplicationSlots::lose_by_repair(ObjectId database, absl::FunctionRef<void(
 bool ReplicationSlots::give_up_tree(TreeId tree) {
   const std::lock_guard alone(changing_);
   if (std::ranges::count(trees_, tree) == 0) return false;
-  const auto drop_until = [this](FeedPosition end) {
-    while (log_.settled() < end) or_fail(io::sleep_for(std::chrono::milliseconds(10)));
+  const auto await_commits = [this](FeedPosition until) {
+    while (!log_.try_to_end_former_segment() || log_.settled() < until)
+      or_fail(io::sleep_for(std::chrono::milliseconds(10)));
+  };
+  const auto drop_until = [&](FeedPosition end) {
+    await_commits(end);
     record([end](FeedRecord& next) { next.drop_segments_until(end, SlotLoss::damage); });
   };
+  await_commits({});
   if (!log_.segments().empty() && log_.segments().back().tree == tree) {
     if (log_.segments().size() == feed_trees) drop_until(log_.segments().front().end);
     begin_segment();
+    await_commits({});
   }
   for (const FeedLog::Segment& segment : log_.segments()) {
     if (segment.tree == tree) drop_until(segment.end);
@@ -240,6 +259,7 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
   const std::lock_guard alone(changing_);
   if (log_.segments().empty()) return;
   limit_bytes_ = limit_bytes;
+  log_.try_to_end_former_segment();
   record([&](FeedRecord& next) {
     std::erase_if(next.slots, [&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
     FeedPosition needed = next.end;
@@ -258,6 +278,7 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
 
 // The gap of an abandoned feed counts too, so no new slot goes on in a damaged tree.
 void ReplicationSlots::begin_segment_if_due() {
+  if (!log_.try_to_end_former_segment()) return;
   const std::deque<FeedLog::Segment> segments = log_.segments();
   const uint64_t end = raw(log_.settled());
   const uint64_t kept_bytes = end - raw(log_.first_kept());
@@ -279,6 +300,7 @@ void ReplicationSlots::begin_segment() {
   });
   empty_trees_.erase(tree);
   log_.begin_segment(tree);
+  log_.try_to_end_former_segment();
 }
 
 void ReplicationSlots::make_empty(TreeId tree) {
@@ -315,7 +337,7 @@ void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
   change(next);
   std::string bytes = next.encode();
   if (bytes != std::exchange(recorded_, {})) or_fail(transaction.put(first_tree, key_of_slots(), bytes));
-  or_fail(as_side_commit(transaction.commit()));
+  or_fail(transaction.commit());
 
   recorded_ = std::move(bytes);
   recorded_end_ = next.end;

@@ -62,6 +62,7 @@ class ReplicationSlots {
   uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
+  std::unique_lock<io::Mutex> take_turn();
   // RP6. Memory follows the record once that is durable.
   void record(absl::FunctionRef<void(FeedRecord&)> change);
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);

@@ -19,6 +19,16 @@ constexpr size_t feed_batch_bytes = 512 * KiB;
 constexpr size_t feed_read_ahead_bytes = 3 * feed_batch_bytes;
 constexpr size_t most_known_tables = 4096;
 
+[[noreturn]] void fail_at_gap(std::string_view publication, FeedPosition end) {
+  SqlError error(
+      sqlstate::object_not_in_prerequisite_state,
+      fmt::format(
+          R"(publication "{}" lacks changes, since it was made or dropped during the transaction that ends at {})",
+          publication, to_string(end)));
+  error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
+  throw error;
+}
+
 }  // namespace
 
 template <typename Append>
@@ -44,14 +54,15 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   const FeedPosition recorded = slots_.recorded_end();
   const FeedPosition settled = log.settled();
   const std::deque<FeedLog::Segment> segments = log.segments();
-  const FeedLog::Segment& segment = *std::ranges::upper_bound(segments, scanned_, {}, &FeedLog::Segment::end);
+  const auto segment = std::ranges::upper_bound(segments, scanned_, {}, &FeedLog::Segment::end);
+  const std::vector with_next(segment, std::ranges::next(segment, 2, segments.end()));  // FL3.
 
   const absl::Cleanup end = [this] {  // FR2.
     view_.reset();
     transaction_.rollback();
   };
   or_fail(transaction_.begin({.isolation = Isolation::read_committed, .read_only = true}));
-  or_fail(transaction_.lock_tree(segment.tree, LockMode::shared));
+  for (const FeedLog::Segment& each : with_next) or_fail(transaction_.lock_tree(each.tree, LockMode::shared));
   slots_.require_changes_after(slot_, reached_);
   const bool has_news = scanned_ < settled;
   batch_.messages.clear();
@@ -59,7 +70,7 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   if (has_news) {
     sent_at_ = now;
     ++announcement_round_;
-    read_segment(segment, std::min(settled, segment.end));
+    read_segments(with_next, std::min(settled, segment->end));
     out_.flush();
     or_fail(transaction_.confirm());  // FR1.
   }
@@ -70,37 +81,46 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
 // A backlog has left the cache. A batch takes only a leaf or two from each stripe, which is too few for its
 // cursor to read ahead, so they would come one after another. Taking a first part starts the fetches of a
 // range.
-void FeedReader::read_ahead() {
+void FeedReader::read_ahead(TreeId tree) {
   for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
     const std::string begin = piece_key(stripe, scanned_);
     const std::string end = piece_key(stripe, FeedPosition{raw(scanned_) + feed_read_ahead_bytes});
-    ParallelScan scan = or_fail(ParallelScan::open(*view_, tree_, {begin, end}, /*most_readers=*/1));
+    ParallelScan scan = or_fail(ParallelScan::open(*view_, tree, {begin, end}, /*most_readers=*/1));
     or_fail(ParallelScan::Reader(scan).next_part());
   }
 }
 
-void FeedReader::read_segment(const FeedLog::Segment& segment, FeedPosition until) {
+void FeedReader::read_segments(std::span<const FeedLog::Segment> segments, FeedPosition until) {
   // The latest, since a commit that is settled need not be durable yet.
   view_.emplace(or_fail(transaction_.view(ViewPurpose::locking)));
-  tree_ = segment.tree;
-  if (raw(until) - raw(scanned_) > feed_read_ahead_bytes) read_ahead();
+  read_bytes_ = 0;
+  if (raw(until) - raw(scanned_) > feed_read_ahead_bytes) read_ahead(segments.front().tree);
   struct Stripe {
     FeedPosition next;  // The end of the piece at the cursor.
     std::unique_ptr<Cursor> cursor;
+    TreeId tree;
   };
   std::vector<Stripe> stripes;
   for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
     const std::string begin = piece_key(stripe, FeedPosition{raw(scanned_) + 1});
     const std::string end = piece_key(stripe, FeedPosition{raw(until) + 1});
-    auto cursor = std::make_unique<Cursor>(or_fail(view_->scan(tree_, {begin, end})));
-    if (or_fail(cursor->next())) stripes.push_back({end_of_piece(cursor->key()), std::move(cursor)});
+    for (const FeedLog::Segment& segment : segments) {
+      auto cursor = std::make_unique<Cursor>(or_fail(view_->scan(segment.tree, {begin, end})));
+      if (or_fail(cursor->next()))
+        stripes.push_back({end_of_piece(cursor->key()), std::move(cursor), segment.tree});
+    }
   }
-  for (size_t bytes = 0; !stripes.empty();) {
+  while (!stripes.empty()) {
     check_for_interrupts();
     const auto first = std::ranges::min_element(stripes, {}, &Stripe::next);
     Cursor& cursor = *first->cursor;
-    bytes += cursor.value().size();
-    if (!take_piece(first->next, cursor.value()) || bytes >= feed_batch_bytes) return;
+    tree_ = first->tree;
+    if (Decoder(cursor.value()).get<uint32_t>() == FeedPointer().mark) {
+      follow_pointer(first->next, cursor.value());
+    } else if (!take_piece(first->next, cursor.value())) {
+      return;
+    }
+    if (read_bytes_ >= feed_batch_bytes) return;
     if (or_fail(cursor.next())) {
       first->next = end_of_piece(cursor.key());
     } else {
@@ -110,7 +130,24 @@ void FeedReader::read_segment(const FeedLog::Segment& segment, FeedPosition unti
   scanned_ = until;
 }
 
+void FeedReader::follow_pointer(FeedPosition end, Bytes value) {
+  Decoder in(value);
+  const uint64_t begin = raw(end) - in.get<FeedPointer>().bytes;
+  if (!in.ok() || begin >= raw(end)) fail_damaged_feed();
+  const std::string writer(in.rest());
+  auto number = static_cast<uint32_t>(end_ == end ? (raw(scanned_) - begin) / feed_piece_bytes : 0);
+  const std::string first = named_piece_key(writer, number);
+  const std::string last = named_piece_key(writer, UINT32_MAX);
+  Cursor pieces = or_fail(view_->scan(tree_, {first, last}));
+  do {
+    check_for_interrupts();
+    const FeedPosition end_of_this = std::min(end, FeedPosition{begin + ++number * feed_piece_bytes});
+    if (!or_fail(pieces.next()) || !take_piece(end_of_this, pieces.value())) fail_damaged_feed();
+  } while (scanned_ < end && read_bytes_ < feed_batch_bytes);
+}
+
 bool FeedReader::take_piece(FeedPosition end, Bytes value) {
+  read_bytes_ += value.size();
   Decoder in(value);
   const uint64_t number = in.get<uint32_t>();
   const uint64_t begin = raw(end) - (value.size() - sizeof(uint32_t));
@@ -154,6 +191,11 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
 }
 
 void FeedReader::take_change(Bytes change) {
+  if (change.size() > sizeof(DescriptionId) && load<DescriptionId>(change.data()) == DescriptionId::gap) {
+    const Bytes publication = change.substr(sizeof(DescriptionId));
+    if (std::ranges::count(publications_, publication) > 0) fail_at_gap(publication, end_);
+    return;
+  }
   if (change.size() < sizeof(DescriptionId) + 2) fail_damaged_feed();
   KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
   const Bytes message = change.substr(sizeof(DescriptionId));
@@ -178,6 +220,7 @@ void FeedReader::announce(KnownTable& table) {
   const auto& [id, announcements] = table.relation;
   batch_.tables.insert({id, table.whole});
   if (std::string& announced = announced_[id]; announced != announcements.back()) {
+    if (std::ranges::count(truncated_, id) > 0) add_truncation();  // It goes by the name of its time.
     for (const std::string& announcement : announcements) add_message({}, announcement);
     announced = announcements.back();
     ++announcement_round_;  // Another description of this relation may come again.
@@ -188,7 +231,7 @@ void FeedReader::announce(KnownTable& table) {
 FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
   if (const auto known = tables_.find(id); known != tables_.end()) return known->second;
   const std::string begin = description_key(id, {});
-  const std::string end = description_key(id, FeedPosition::endless);
+  const std::string end = description_key(id, "\xff");
   Cursor stored = or_fail(view_->scan(tree_, {begin, end}));
   if (!or_fail(stored.next())) fail_damaged_feed();
   const TableDescription description = TableDescription::decode(stored.value());

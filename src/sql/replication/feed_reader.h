@@ -42,8 +42,10 @@ class FeedReader {
     uint64_t announced_in_round = 0;
   };
 
-  void read_ahead();
-  void read_segment(const FeedLog::Segment& segment, FeedPosition until);
+  void read_ahead(TreeId tree);
+  void read_segments(std::span<const FeedLog::Segment> segments, FeedPosition until);
+  // It stops early if the batch is full.
+  void follow_pointer(FeedPosition end, Bytes value);
   // False if it is no first piece, and the reader has to go back to that.
   bool take_piece(FeedPosition end, Bytes value);
   void take_change(Bytes change);
@@ -61,8 +63,9 @@ class FeedReader {
   const ObjectId database_;
   const std::vector<std::string> publications_;
   Transaction transaction_;
-  std::optional<View> view_;  // These two, while a segment is read.
-  TreeId tree_{};
+  std::optional<View> view_;  // These three, while a segment is read.
+  TreeId tree_{};             // That of the piece in hand.
+  size_t read_bytes_ = 0;
   FeedPosition scanned_;
   FeedPosition reached_;
   std::map<DescriptionId, KnownTable> tables_;

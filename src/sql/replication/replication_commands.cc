@@ -109,7 +109,7 @@ bool ReplicationCommands::try_run(std::string_view text) {
        {"drop_replication_slot", "DROP_REPLICATION_SLOT", &ReplicationCommands::drop},
        {"start_replication", "START_REPLICATION", &ReplicationCommands::start}});
 
-  if (std::exchange(exports_snapshot_, false)) session_.block.rollback();
+  end_export();
   Words words(text);
   const auto command =
       std::ranges::find_if(commands, [&](const Known& known) { return words.take(known.word); });
@@ -126,6 +126,10 @@ bool ReplicationCommands::try_run(std::string_view text) {
   if (!exports_snapshot_) session_.block.commit_if_implicit();
   session_.client.complete({command->tag});
   return true;
+}
+
+void ReplicationCommands::end_export() {
+  if (std::exchange(exports_snapshot_, false)) session_.block.rollback();
 }
 
 void ReplicationCommands::answer(const std::vector<ResultColumn>& columns, const std::vector<Value>& row) {

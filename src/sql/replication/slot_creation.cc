@@ -7,6 +7,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
 #include "sql/executor/workspace.h"
+#include "txn/api/outbox.h"
 
 namespace spillway::sql {
 namespace {
@@ -18,10 +19,11 @@ void await_holders(SessionState& session, ObjectId object, LockMode mode) {
   or_fail(session.transaction.release(before));
 }
 
-// Nobody else sees such a table yet, but its maker holds its schema.
+// Nobody else sees such a table yet, but its maker holds its schema, or the database if it has made that too.
 void await_makers_of_tables(SessionState& session, ObjectId database) {
   const std::shared_ptr<const Schema> schema = session.catalog.schema();
   if (std::ranges::none_of(publications_of(*schema, database), &Publication::has_all_tables)) return;
+  await_holders(session, database, LockMode::exclusive);
   for (const Object* object : schema->objects_in(database)) {
     if (object->as<Namespace>() != nullptr && !is_temporary(object->id))
       await_holders(session, object->id, LockMode::exclusive);
@@ -37,7 +39,7 @@ void await_writers_of_published_tables(SessionState& session, ObjectId database)
   await_makers_of_tables(session, database);
   std::set<ObjectId> tables;
   for (const Publication* publication : publications_of(*session.catalog.schema(), database)) {
-    for (const Table* table : publication->shown_tables(*session.catalog.schema()))
+    for (const Table* table : tables_published_differently(*session.catalog.schema(), nullptr, publication))
       tables.insert(table->is_partition() ? table->partition_of.table : table->id);
   }
   for (const ObjectId table : tables) await_holders(session, table, LockMode::sole_writer);
@@ -61,6 +63,10 @@ SlotStart create_slot(SessionState& session, std::string_view name, std::string_
   const std::optional<ObjectId> database = session.search_path().database();
   if (!database)
     fail(sqlstate::invalid_catalog_name, R"(database "{}" has been dropped)", session.settings.database());
+  // It would not wait for itself, nor would others capture for a publication that it has yet to commit.
+  if (txn::Outbox::has_written(session.transaction))
+    fail(sqlstate::active_sql_transaction,
+         "cannot create a replication slot in a transaction that has written");
   await_writers_of_published_tables(session, *database);
 
   SlotStart start;

@@ -147,6 +147,7 @@ Failure Session::query(std::string_view text) {
 
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
+  if (replication_) replication_->end_export();
   const bool has_done_nothing_else = !is_in_transaction() || has_only_prepared_;
   return guarded([&] {
     has_only_prepared_ = has_done_nothing_else;
@@ -169,6 +170,7 @@ void Session::depend_on(const Statement& statement) {
 
 Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<const RawParameter> parameters,
                       Portal& portal) {
+  if (replication_) replication_->end_export();
   return guarded([&] {
     const MemoryWaiver waiver(*state_, statement->has_memory_waiver());
     portal.close();

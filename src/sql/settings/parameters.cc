@@ -81,6 +81,8 @@ std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Uni
   const auto [end, failure] = std::from_chars(text.begin(), text.end(), count);
   const auto unit = std::ranges::find(units, trimmed({end, text.end()}), &Unit::suffix);
   if (failure != std::errc() || unit == units.end()) return std::nullopt;
+  constexpr double page_kb = 8;
+  if (!unit->suffix.empty()) step = std::min(step, page_kb);  // No size is rounded by more than that.
   const double quantity = step * std::rint(unit->suffix.empty() ? count : count * unit->size / step);
   if (quantity >= 0 && quantity <= std::numeric_limits<int32_t>::max()) return quantity;
   return std::nullopt;
@@ -331,7 +333,8 @@ constexpr Parameter parameters[] = {
      .default_value = "128GB",
      .canonical = memory,
      .is_privileged = true,
-     .least = 64},
+     .least = 64,
+     .unit_kb = 1024},
     amount("min_parallel_index_scan_size", "512kB", 0, 8),
     amount("min_parallel_table_scan_size", "8MB", 0, 8),
     flag("parallel_leader_participation", "on"),

@@ -21,6 +21,8 @@ struct Layer {
   bool has_erasures = false;
 };
 
+class NumberedRow;
+
 struct Draft {
   enum class Kind : uint8_t {
     changes,      // To the committed rows.
@@ -51,6 +53,7 @@ struct Draft {
   KeyFilter spilled_keys;        // Of all layers, if it holds row locks.
   std::string last_spilled_key;  // Otherwise.
   RootId loaded = no_root;       // A private tree below the layers of a replacement. It will be the base.
+  NumberedRow* numbered_row = nullptr;  // It is not among the rows, and never spills.
   bool has_erased = false;
   bool superseded = false;  // By a later draft of the same tree.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/tasks/preemption.h"
+#include "txn/context/numbered_row.h"
 #include "txn/writes/commit_batch.h"
 
 namespace spillway::txn {
@@ -84,6 +85,8 @@ Status Committer::plan(Draft& draft, Mutations& mutations) {
   ASSIGN_OR_RETURN(const bool swaps, may_become_base(draft));
   if (swaps) {
     changes_.push_back({.draft = &draft, .new_base = draft.layers.front().root});
+    if (draft.numbered_row != nullptr)
+      mutations.push_back(draft.numbered_row->mutation_of(changes_.back().new_base));
     return {};
   }
 
@@ -126,6 +129,7 @@ Result<bool> Committer::is_empty(const Tree& tree) {
 void Committer::add_rows(const Draft& draft, RootId root, Mutations& mutations) {
   BackPressure::Commit commit{.is_staged = !draft.layers.empty()};
   const Draft* const reuses = context_.writes().notes_of(*draft.tree, Draft::Kind::reuses);
+  const size_t first = mutations.size();
   for (const DraftRow& row : draft.rows.all()) {
     const Bytes key = row.key();
     if (mutations.size() > mutations_of_a_small_commit) io::preemption_point().ignore();
@@ -139,6 +143,12 @@ void Committer::add_rows(const Draft& draft, RootId root, Mutations& mutations) 
                          .leaf_hint = row.leaf_hint,
                          .reuses_key = reuses != nullptr && reuses->has_in_memory(key),
                          .prior = row.prior});
+  }
+  if (draft.numbered_row != nullptr) {
+    const btree::Mutation numbered = draft.numbered_row->mutation_of(root);
+    mutations.insert(std::ranges::lower_bound(mutations.begin() + first, mutations.end(), numbered.key, {},
+                                              &btree::Mutation::key),
+                     numbered);
   }
   row_bytes_ += commit.bytes;
   if (draft.tree->back_pressure().concerns(commit)) [[unlikely]] {

@@ -306,15 +306,25 @@ Status Writer::put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layou
 Status Writer::append(TreeId tree, Bytes key, Bytes value) {
   RETURN_IF_ERROR(enter(key, value));
   RETURN_IF_ERROR(choose_tree_and_key(tree, key, LockWait::wait));
-  if (!may_presume()) return put(tree, key, value);
   RETURN_IF_ERROR(context_.check_unfollowed(tree));
+  // As put(). But nobody else writes the key, so it is no conflict if the tree was emptied after the
+  // snapshot.
+  const auto write_under_lock = [&] {
+    LockScope locks(context_, *this);
+    RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
+    RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, Wanted::key, LockWait::wait));
+    RETURN_IF_ERROR(context_.gate().pass_early());
+    locks.keep();
+    return write_value(value, nullptr, 0);
+  };
+  if (!may_presume()) return write_under_lock();
   std::atomic<PageId>& hint = row_.tree->appended_leaf(io::worker_index());
   const PageId last_leaf = hint.load(std::memory_order_relaxed);
   row_.found = {.leaf = last_leaf};
   RETURN_IF_ERROR(read_row(latest_stack(), scratch_));
   if (row_.found.leaf != last_leaf) hint.store(row_.found.leaf, std::memory_order_relaxed);
   RETURN_IF_ERROR(context_.gate().pass_early());
-  if (row_.found.exists || value.size() >= least_compressed_value_bytes) return put(tree, key, value);
+  if (row_.found.exists || value.size() >= least_compressed_value_bytes) return write_under_lock();
   write_whole_value(value);
   return {};
 }
