@@ -9,7 +9,7 @@ encryption and backups then need nothing new, and a table that is not published 
 | Question | Chosen | Rejected without building it |
 |---|---|---|
 | Where do changes come from? | The executor | Decoding the log, which would cost writers almost nothing. But redo holds parts of rows, large commits and TRUNCATE bypass it, and a decoder would need the schemas of the past. The keepers' log is also short, so it would need an archive |
-| What orders them? | A counter of bytes, drawn just before the commit while the locks are held | The log's position, which is known only after the key has been written |
+| What orders them? | A counter of bytes, [drawn as the commit gets its place in the log](bugs/feed-order-was-not-the-logs.md) | The log's position, which is known only after the key has been written |
 | Where do commits append? | Each worker to a range of its own | One range, whose last leaf all commits would need |
 | How do old changes leave? | The feed is a ring of trees, which are truncated | Deleting rows, which doubles the writes. New trees, which a transaction with an older snapshot cannot write to |
 | Where does a slot's snapshot end? | Commits to published tables stand still until none is under way, for 20 ms at most | Recording both positions for each commit |

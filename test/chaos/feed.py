@@ -1,6 +1,7 @@
 """Writers add numbered links to a few chains, and a consumer follows them through a replication slot.
 
 It must get just the links that are there in the end, each chain's in order, and no position may ever stand for two transactions.
+It must pass through every state of the chains that a reader has seen.
 The writers' steps are those of accounts.py, which judges their fates."""
 import select
 import struct
@@ -106,6 +107,10 @@ def add_link(dialogue):
         dialogue.commit()
 
 
+def look(dialogue):
+    dialogue.steps.append(["lengths", *(int(links) for links, in dialogue.ask("SELECT links FROM chain ORDER BY id"))])
+
+
 def _inserts(position, messages):
     return [["fed", position, *map(int, rows_in(message)["N"][:3])] for message in messages if message[:1] == b"I"]
 
@@ -128,7 +133,7 @@ def follow(dialogue):
     consume(dialogue, "follower", "links", _inserts)
 
 
-CLIENTS = 4 * [([add_link], 0.01)] + [([follow], 0.02)]
+CLIENTS = 4 * [([add_link], 0.01)] + [([follow], 0.02), ([look], 0.005)]
 
 
 def read_until(dsn, slot, publication, steps_of, last_token):
@@ -164,7 +169,15 @@ def check_reads_alone(history, final_steps=()):
     """What the consumer was told can be wrong by itself, whatever is stored in the end."""
     fed = fed_in(history, final_steps)
     chains = [[number for _, _, own, number in fed if own == chain] for chain in range(1, _CHAINS + 1)]
-    return violations_of({"position used twice": len(fed) - len({position for position, *_ in fed}),
+    positions = {(chain, number): position for position, _, chain, number in fed}
+
+    def is_skipped(lengths):
+        last = max(positions.get(link, 0) for link in enumerate(lengths, 1))
+        return any(positions.get((chain, length + 1), last) < last for chain, length in enumerate(lengths, 1))
+
+    states = [step[1:] for transaction in history for step in transaction.steps if step[0] == "lengths"]
+    return violations_of({"state that the feed skips": list(filter(is_skipped, states)),
+                          "position used twice": len(fed) - len({position for position, *_ in fed}),
                           "fed out of order": [numbers for numbers in chains if numbers != sorted(set(numbers))],
                           "gap in the feed": [gap for numbers in chains if (gap := set(range(1, max(numbers, default=0))) - set(numbers))]})
 

@@ -189,8 +189,10 @@ def test_generated_columns_are_left_out(cluster, feed):
 
 
 def test_a_change_that_goes_by_its_partitioned_table_has_that_tables_identity(cluster, feed):
-    cluster.sql("""CREATE TABLE whole (id int, amount int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF whole (PRIMARY KEY (id)) DEFAULT;
-                   INSERT INTO whole VALUES (1, 10); ALTER PUBLICATION p ADD TABLE whole; ALTER PUBLICATION p SET (publish_via_partition_root)""")
+    cluster.sql("""CREATE TABLE whole (id int, amount int) PARTITION BY RANGE (id);
+                   CREATE TABLE part PARTITION OF whole (PRIMARY KEY (id)) DEFAULT;
+                   INSERT INTO whole VALUES (1, 10); ALTER PUBLICATION p ADD TABLE whole;
+                   ALTER PUBLICATION p SET (publish_via_partition_root)""")
     feed.start("s", "p")
     cluster.sql("UPDATE whole SET amount = 11; DELETE FROM whole")
     assert next_changes(feed) == [("U", {"O": ["1", "10"], "N": ["1", "11"]}), ("D", {"O": ["1", "11"]})]

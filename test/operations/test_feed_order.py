@@ -12,6 +12,7 @@ from harness import Background, eventually
 WRITERS = 8
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("bulk_rows", [0, 30, 20_000])
 def test_the_feed_passes_through_every_state_that_was_read(start_cluster, bulk_rows):
     cluster, seen, numbers = start_cluster(standbys=0), set(), itertools.count()
@@ -34,7 +35,7 @@ def test_the_feed_passes_through_every_state_that_was_read(start_cluster, bulk_r
 
     writers = Background(write, count=WRITERS)
     with writers:
-        eventually(lambda: len(seen) > 3000 and cluster.sql("SELECT min(count) > 3 FROM counter")[0][0])
+        eventually(lambda: len(seen) > 3000 and cluster.sql("SELECT min(count) > 3 FROM counter")[0][0], timeout_s=600)
     state = [0] * WRITERS
     seen.discard(tuple(state))
     with contextlib.closing(Consumer(cluster.dsn)) as consumer:

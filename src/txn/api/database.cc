@@ -1,6 +1,7 @@
 #include "spillway/database.h"
 
 #include "io/tasks/run_task.h"
+#include "log/protocol/messages.h"
 #include "pool/local/pool_state.h"
 #include "pool/standby/internals.h"
 #include "txn/api/briefing.h"
@@ -70,7 +71,8 @@ log::Lineage txn::DatabaseParts::lineage_of(const Database& database) {
 bool txn::DatabaseParts::has_begun_history(const Database& database) {
   const log::Lineage lineage = lineage_of(database);
   return lineage.history != log::TimelineId{} && lineage.current() == lineage.history &&
-         lineage.timelines.back().start == database.parts_->backend->tail().start();
+         database.parts_->backend->tail().start() <=
+             lineage.timelines.back().start + log::room_kept_for_markers;
 }
 
 Lsn txn::DatabaseParts::durable_end_of(const Database& database) {

@@ -34,7 +34,7 @@ struct DatabaseParts {
   }
   static void set_other_pool(Database& database, const std::vector<memory::Member>& nodes);
   static log::Lineage lineage_of(const Database& database);
-  // Whether it is the first to write to a log that has been created or restored.
+  // Whether it is the first to write more than markers to a log that has been created or restored.
   static bool has_begun_history(const Database& database);
   static Lsn durable_end_of(const Database& database);
   static Engine& engine_of(Database& database) { return *database.parts_->engine; }

@@ -111,7 +111,7 @@ Status Writer::read_and_lock(const Stack& stack, std::string& stored_value, Want
       RETURN_IF_ERROR(read_row(stack, stored_value));
     }
   }
-  if (uses_one_snapshot()) {
+  if (uses_one_snapshot() && wanted != Wanted::own_key) {
     ASSIGN_OR_RETURN(row_.changed_since_snapshot, has_changed_since_snapshot());
   }
   return {};
@@ -312,7 +312,7 @@ Status Writer::append(TreeId tree, Bytes key, Bytes value) {
   const auto write_under_lock = [&] {
     LockScope locks(context_, *this);
     RETURN_IF_ERROR(choose_row(tree, key, LockWait::wait));
-    RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, Wanted::key, LockWait::wait));
+    RETURN_IF_ERROR(read_and_lock(latest_stack(), scratch_, Wanted::own_key, LockWait::wait));
     RETURN_IF_ERROR(context_.gate().pass_early());
     locks.keep();
     return write_value(value, nullptr, 0);

@@ -87,7 +87,7 @@ class Writer {
     bool is_locked = false;
     bool lacks_entry = false;  // In the write set, which RL1 asks for.
   };
-  enum class Wanted : uint8_t { key, present_row, same_row, absent_row };
+  enum class Wanted : uint8_t { key, own_key, present_row, same_row, absent_row };
   static constexpr size_t max_kept_leaves = 8;
   using KeptLeaves = absl::InlinedVector<pool::KeptPage, max_kept_leaves>;
 
