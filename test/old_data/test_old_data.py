@@ -53,6 +53,7 @@ def test_an_old_backup_says_why_no_keepers_can_confirm_the_end_of_its_archive(ol
 def test_an_archive_is_restored_to_a_time(old):
     with restored("--from", old / "backups" / "full", "--from-archive", old / "archive", "--until", time_after(old, "incremental")) as copy:
         check(old, copy, "incremental")
+        assert copy.sql("SELECT wal_status FROM pg_replication_slots") == has_objects(old) * [("lost",)]
 
 
 @needs_root

@@ -220,6 +220,39 @@ def test_a_limit_without_a_unit_is_in_megabytes(start_cluster):
     assert cluster.sql("SHOW max_slot_wal_keep_size") == [("10GB",)]
 
 
+def test_a_publication_of_all_tables_leaves_out_unlogged_ones(cluster, feed):
+    cluster.sql("""DROP PUBLICATION p; CREATE PUBLICATION p FOR ALL TABLES; CREATE UNLOGGED TABLE scratch (id int);
+                   CREATE UNLOGGED TABLE draft AS SELECT 1 AS id""")
+    cluster.kill(cluster.primary()["name"])
+    cluster.up()
+    assert cluster.sql("SELECT 1 FROM pg_publication_tables WHERE tablename IN ('scratch', 'draft')") == []
+    cluster.sql("INSERT INTO scratch VALUES (2); ALTER TABLE scratch SET LOGGED; INSERT INTO scratch VALUES (3)")
+    assert cluster.sql("SELECT relname FROM pg_class WHERE relpersistence = 'u'") == [("draft",)]
+    with contextlib.closing(Consumer(cluster.dsn)) as consumer:
+        consumer.start("s", "p")
+        assert next_changes(consumer) == [("I", {"N": ["3"]})]
+
+
+def test_a_confirmation_counts_while_the_consumer_reads_no_more(cluster, feed):
+    cluster.sql("INSERT INTO t VALUES (0)")
+    cluster.sql("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n")
+    feed.start("s", "p")
+    end, _ = next(feed.transactions(seconds=60))
+    eventually(lambda: all(cluster.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'") for _ in range(20)))
+    feed.confirm(end)
+    eventually(lambda: cluster.sql("SELECT pg_wal_lsn_diff(confirmed_flush_lsn, '0/0') FROM pg_replication_slots") == [(end,)], timeout_s=40)
+    assert len(next_changes(feed)) == 40000
+
+
+def test_a_consumer_with_a_readers_memory_gets_the_longest_rows(cluster, feed):
+    cluster.sql("""CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'; GRANT SELECT ON t TO scribe;
+                   ALTER TABLE t ADD scan bytea""")
+    cluster.sql("INSERT INTO t (id, scan) SELECT generate_series(1, 2), %b", [bytes(15_000_000)])
+    with contextlib.closing(Consumer(f"{feed.dsn} user=scribe password='a long enough secret'")) as consumer:
+        consumer.start("s", "p")
+        assert [len(rows["N"][3]) for _, rows in next_changes(consumer)] == 2 * [30_000_002]
+
+
 def test_a_consumer_needs_its_rights(cluster, feed):
     cluster.sql("CREATE ROLE clerk LOGIN PASSWORD 'a long enough secret'; INSERT INTO t VALUES (1)")
 

@@ -30,7 +30,7 @@ Dependency dependency_of(const sql::SqlError& error) {
 
 }  // namespace
 
-sql::Failure Responder::flush(Moment moment) {
+sql::Failure Responder::flush(Moment moment, Link::Listener listen) {
   const auto refusal_of_memory = MemoryRefusal::forbidden();  // Half a message may have gone out.
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
@@ -42,7 +42,7 @@ sql::Failure Responder::flush(Moment moment) {
     session_->activity().show_wait(sql::WaitEvent::client_write);
   }
   const Status sent =
-      moment == Moment::within_statement ? link_.send_replies_interruptibly() : link_.send_replies();
+      moment == Moment::within_statement ? link_.send_replies_interruptibly(listen) : link_.send_replies();
   if (moment != Moment::end_of_round_trip) session_->activity().show_wait(sql::WaitEvent::none);
   if (!sent.ok() && !link_.is_broken()) sql::throw_interrupted(sent);
   if (!sent.ok()) {
@@ -205,8 +205,8 @@ void Responder::send_farewell() {
   link_.send_replies().ignore();
 }
 
-void Responder::flush_or_throw() {
-  if (const sql::Failure failed = flush(Moment::within_statement)) throw sql::ClientFailure{*failed};
+void Responder::flush_or_throw(Link::Listener listen) {
+  if (const sql::Failure failed = flush(Moment::within_statement, listen)) throw sql::ClientFailure{*failed};
 }
 
 void Responder::end_and_throw(sql::Failure reason) {
@@ -331,20 +331,37 @@ void Responder::write_copy_data(Bytes line) {
 void Responder::end_copy_out() { reply(Dependency::log).empty_reply(EmptyReply::copy_done); }
 
 void Responder::begin_copy_both() {
+  has_client_ended_stream_ = false;
   reply(Dependency::log).begin_copy(CopyDirection::both, 0, /*binary=*/false);
 }
 
+void Responder::write_stream_data(Bytes message, absl::FunctionRef<void(Bytes)> take) {
+  reply(Dependency::log).copy_data(message);
+  if (is_full()) flush_stream(take);
+  if (message.size() >= long_string_bytes) replies_.shrink();
+}
+
 bool Responder::exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) {
-  flush_or_throw();
+  flush_stream(take);
+  take_stream_data(patience, take);
+  return !has_client_ended_stream_;
+}
+
+void Responder::flush_stream(absl::FunctionRef<void(Bytes)> take) {
+  flush_or_throw([&] { take_stream_data(std::chrono::milliseconds(1), take); });
+}
+
+void Responder::take_stream_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) {
+  if (has_client_ended_stream_) return;
   const auto refusal = MemoryRefusal::forbidden();
   await_copy_data(patience);
   while (const std::optional<Message> message = link_.inbox().take()) {
-    if (message->type == 'c') return false;
+    has_client_ended_stream_ = message->type == 'c';
+    if (has_client_ended_stream_) return;
     if (message->type != 'd')
       end_and_throw(failure(sqlstate::connection_failure, "the consumer has left the stream"));
     take(message->body);
   }
-  return true;
 }
 
 }  // namespace spillway::pgwire

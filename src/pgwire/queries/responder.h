@@ -52,7 +52,7 @@ class Responder final : public sql::Client {
   void suspend();
 
   // Sends the replies so far. The caller passes a failure on to send_error().
-  [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway);
+  [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway, Link::Listener listen = {});
   void send_error(sql::Failure error);
   // For a Sync whose commit has failed (O3).
   void send_commit_error(sql::Failure error);
@@ -86,6 +86,7 @@ class Responder final : public sql::Client {
   void write_copy_data(Bytes line) override;
   void end_copy_out() override;
   void begin_copy_both() override;
+  void write_stream_data(Bytes message, absl::FunctionRef<void(Bytes)> take) override;
   bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
@@ -103,7 +104,9 @@ class Responder final : public sql::Client {
   bool confirm_acknowledgement();
   sql::Failure try_to_send(sql::Failure error);
   void await_copy_data(io::Duration patience);
-  void flush_or_throw();
+  void flush_or_throw(Link::Listener listen = {});
+  void flush_stream(absl::FunctionRef<void(Bytes)> take);
+  void take_stream_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take);
   void report_settings();
   bool write_notifications();
   [[noreturn]] void end_and_throw(sql::Failure reason);
@@ -125,6 +128,7 @@ class Responder final : public sql::Client {
 
   uint64_t reported_version_ = 0;
   std::vector<std::optional<std::string>> reported_values_;
+  bool has_client_ended_stream_ = false;
 };
 
 }  // namespace spillway::pgwire

@@ -10,21 +10,26 @@ void Link::renew_buffers() {
   Replies(replies_).swap(replies_);
 }
 
-Status Link::send_replies_interruptibly() {
-  RETURN_IF_ERROR(await_write());
+Status Link::send_replies_interruptibly(Listener listen) {
+  RETURN_IF_ERROR(await_write(listen));
   if (is_broken()) return send_replies();
   write_ = std::make_unique<Write>(workers_);
   replies_.swap(write_->replies);
   write_->task.spawn([this, &write = *write_] {
     write.outcome = socket().write(write.replies.bytes(), io::after(options_.stall_timeout));
   });
-  RETURN_IF_ERROR(await_write());
+  RETURN_IF_ERROR(await_write(listen));
   return write_failure_;
 }
 
-Status Link::await_write() {
+Status Link::await_write(Listener listen) {
   if (!write_) return {};
   const auto join = [this](io::Deadline deadline) { return write_->task.join_until(deadline); };
+  while (listen) {
+    const Status waited = io::wait_interruptibly(io::after(std::chrono::milliseconds(100)), join);
+    if (!waited.is(Code::timed_out)) break;
+    (*listen)();
+  }
   RETURN_IF_ERROR(io::wait_interruptibly(io::no_deadline, join));  // Unbounded: the write has a deadline.
   finish_write();
   return {};

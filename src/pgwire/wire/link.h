@@ -1,7 +1,10 @@
 // Link is one client's socket with its two buffers, in plain text or over TLS. One task uses it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <optional>
 
 #include "base/check.h"
 #include "base/memory_account.h"
@@ -68,7 +71,9 @@ class Link {
   }
   // As send_replies(), from within a statement, which must heed its timeout even if the client has stopped
   // reading. After an interrupt the link is not broken: the write goes on, and later ones wait for it.
-  Status send_replies_interruptibly();
+  // While it waits, it calls `listen` every so often.
+  using Listener = std::optional<absl::FunctionRef<void()>>;
+  Status send_replies_interruptibly(Listener listen = {});
   bool is_broken() const { return !write_failure_.ok(); }
 
  private:
@@ -83,7 +88,7 @@ class Link {
     io::TaskGroup task;
   };
 
-  Status await_write();
+  Status await_write(Listener listen);
   void finish_write();
 
   io::WorkerSet& workers_;

@@ -9,7 +9,7 @@ bool Publication::lists(ObjectId table) const {
 }
 
 bool Publication::shows(const Table& table) const {
-  if (table.definition) return false;
+  if (leaves_out(table)) return false;
   if (table.is_partitioned()) return via_root && lists(table.id);
   return !shows_as_whole(table) &&
          (lists(table.id) || (table.is_partition() && lists(table.partition_of.table)));

@@ -21,9 +21,12 @@ struct Publication final : ObjectOfKind<Publication, ObjectKind::publication> {
   }
 
   bool lists(ObjectId table) const;
+  bool leaves_out(const Table& table) const {
+    return table.definition || (has_all_tables && table.is_unlogged);
+  }
   // Whether the partition's changes go by the name of its partitioned table.
   bool shows_as_whole(const Table& table) const {
-    return via_root && table.is_partition() && lists(table.partition_of.table);
+    return via_root && table.is_partition() && lists(table.partition_of.table) && !leaves_out(table);
   }
   // Whether changes go by this table's name.
   bool shows(const Table& table) const;

@@ -243,7 +243,9 @@ struct Reader {
       if (!in.at_end()) later_fields(*this, *made);
     }
     if constexpr (std::same_as<Kind, Table>) {
-      if (!in.at_end()) {
+      if (in.rest().size() == sizeof(uint8_t)) {  // A view's definition is longer.
+        get(made->is_unlogged);
+      } else if (!in.at_end()) {
         made->definition = std::static_pointer_cast<const StoredView>(object<StoredView>());
         get(made->is_populated);
       }
@@ -378,8 +380,11 @@ std::string encode_object(const Object& object) {
   if (const auto* publication = object.as<Publication>()) write(*publication);
   if (const auto* table = object.as<Table>()) {
     later_fields(write, *table);
-    if (table->definition)
+    if (table->definition) {
       write(static_cast<const Object&>(*table->definition), *table->definition, table->is_populated);
+    } else if (table->is_unlogged) {
+      write(table->is_unlogged);
+    }
   }
   if (const auto* function = object.as<StoredFunction>()) later_fields(write, *function);
   return record;

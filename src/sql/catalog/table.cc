@@ -69,7 +69,7 @@ bool differ_only_in_names(const Table& one, const Table& other) {
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
          one.rules == other.rules && one.is_populated == other.is_populated &&
-         one.has_full_identity == other.has_full_identity &&
+         one.is_unlogged == other.is_unlogged && one.has_full_identity == other.has_full_identity &&
          one.partition_of.table == other.partition_of.table &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&

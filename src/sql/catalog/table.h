@@ -218,6 +218,7 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   PartitionKey partition_key;
   PartitionBound partition_of;
   bool has_full_identity = false;                // REPLICA IDENTITY FULL.
+  bool is_unlogged = false;                      // It only keeps FOR ALL TABLES from publishing it.
   OnCommit on_commit = OnCommit::preserve_rows;  // Only of a temporary one, so it is not stored.
   std::shared_ptr<Counter> row_ids;              // Gives the keys of a table without a primary key.
   // Whether this process has changed the primary key of any row (operators/row_lock.h).

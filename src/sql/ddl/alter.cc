@@ -55,7 +55,10 @@ class Alterer {
   void operator()(const ast::AddIdentity& action) { draft_.add_identity(action); }
   void operator()(const ast::SetIdentity& action) { draft_.set_identity(action); }
   void operator()(const ast::DropIdentity& action) { draft_.drop_identity(action); }
-  void operator()(const ast::SetStorageOptions& action) { check_storage_options(action.options); }
+  void operator()(const ast::SetStorageOptions& action) {
+    check_storage_options(action.options);
+    if (action.is_unlogged) draft_.set_unlogged(*action.is_unlogged);
+  }
   void operator()(const ast::SetColumnType& action) { draft_.set_type(action); }
   void operator()(const ast::SetColumnDefault& action) { draft_.set_default(action); }
   void operator()(const ast::SetColumnNotNull& action) { draft_.set_not_null(action); }

@@ -17,6 +17,7 @@ void create_table(const ast::CreateTableStmt& statement, Execution& execution) {
 
   if (statement.partition_of != nullptr) return create_partition(statement, name_space, execution);
   TableDraft draft(execution, name_space, statement.table.name);
+  draft.set_unlogged(statement.table.is_unlogged);
   draft.set_on_commit(statement.on_commit);
   for (const ast::TableElement& element : statement.elements) {
     if (const auto* constraint = element.as<ast::ConstraintDef>()) {

@@ -58,6 +58,7 @@ class CreateTableAs final : public Command {
     if (statement_.columns.size() > outputs.size())
       fail(sqlstate::syntax_error, "too many column names were specified");
     TableDraft draft(execution, name_space, statement_.table.name);
+    draft.set_unlogged(statement_.table.is_unlogged);
     draft.set_on_commit(statement_.on_commit);
     for (size_t i = 0; i < outputs.size(); ++i) {
       draft.add_plain_column(i < statement_.columns.size() ? statement_.columns[i] : outputs[i].name,

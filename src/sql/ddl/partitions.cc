@@ -135,6 +135,7 @@ void create_partition(const ast::CreateTableStmt& statement, ObjectId name_space
   require_free_bound(bound, statement.table.name, *table, execution.schema());
 
   TableDraft draft(execution, name_space, statement.table.name);
+  draft.set_unlogged(statement.table.is_unlogged);
   for (const Column& column : table->columns) draft.inherit_column(column);
   draft.attach_to(*table, bound);
   for (const ast::TableElement& element : statement.elements) {

@@ -43,7 +43,7 @@ void set_owning_column(Sequence& sequence, const std::string& owner, const Seque
 
 void create_sequence(const ast::CreateSequenceStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  const auto& [schema, name, position, is_only, signature] = statement.sequence;
+  const auto& [schema, name, position, is_only, signature, is_unlogged] = statement.sequence;
   if (statement.if_not_exists &&
       !claim_name(session, lock_target_namespace(session, schema), name, /*if_not_exists=*/true))
     return;

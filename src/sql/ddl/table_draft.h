@@ -24,6 +24,7 @@ class TableDraft {
   TableDraft(Execution& execution, std::shared_ptr<const Table> old);
 
   const Table& table() const { return table_; }
+  void set_unlogged(bool is_unlogged) { table_.is_unlogged = is_unlogged; }
   void set_on_commit(std::optional<ast::OnCommit> action);
 
   void add_column(const ast::ColumnDef& definition);

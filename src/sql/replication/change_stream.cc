@@ -71,7 +71,7 @@ class ChangeStream {
     for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
     for (Decoder in(batch.messages); !in.at_end();) {
       check_for_interrupts();
-      session_.client.write_copy_data(in.get_sized());
+      session_.client.write_stream_data(in.get_sized(), [this](Bytes reply) { take(reply); });
     }
   }
 
@@ -85,23 +85,23 @@ class ChangeStream {
     told_at_ = io::now();
   }
 
+  void take(Bytes reply) {
+    constexpr size_t flushed_at = 1 + sizeof(uint64_t);
+    constexpr size_t request_at = 1 + 4 * sizeof(uint64_t);
+    heard_at_ = io::now();
+    if (!reply.starts_with('r') || reply.size() < flushed_at + sizeof(uint64_t)) return;
+    is_asked_ |= reply.size() > request_at && reply[request_at] != 0;
+    slots_.confirm(
+        slot_, std::min(FeedPosition{be64toh(load<uint64_t>(reply.data() + flushed_at))}, reader_.reached()));
+  }
+
   // False if the client has ended the stream.
   bool listen(io::Duration patience) {
     if (io::now() >= told_at_ + (told_ == reader_.reached() ? time_between_keepalives : time_between_listens))
       send_keepalive();
     listened_at_ = io::now();
-    bool is_asked = false;
-    const auto take = [&](Bytes reply) {
-      constexpr size_t request_at = 1 + 4 * sizeof(uint64_t);
-      constexpr size_t flushed_at = 1 + sizeof(uint64_t);
-      heard_at_ = io::now();
-      if (!reply.starts_with('r') || reply.size() < flushed_at + sizeof(uint64_t)) return;
-      is_asked |= reply.size() > request_at && reply[request_at] != 0;
-      slots_.confirm(slot_, std::min(FeedPosition{be64toh(load<uint64_t>(reply.data() + flushed_at))},
-                                     reader_.reached()));
-    };
-    if (!session_.client.exchange_copy_data(patience, take)) return false;
-    if (is_asked) send_keepalive();
+    if (!session_.client.exchange_copy_data(patience, [this](Bytes reply) { take(reply); })) return false;
+    if (std::exchange(is_asked_, false)) send_keepalive();
     // Otherwise a consumer whose machine has vanished would keep its successor from the slot.
     if (listened_at_ > heard_at_ + patience_with_consumer)
       fail(sqlstate::admin_shutdown, "terminating connection due to replication timeout");
@@ -114,6 +114,7 @@ class ChangeStream {
   FeedReader reader_;
   std::string message_;
   FeedPosition told_ = FeedPosition::endless;
+  bool is_asked_ = false;  // For a keepalive.
   io::Instant told_at_;
   io::Instant listened_at_;
   io::Instant heard_at_ = io::now();

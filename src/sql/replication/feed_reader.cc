@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t feed_batch_bytes = 512 * KiB;
 constexpr size_t feed_read_ahead_bytes = 3 * feed_batch_bytes;
+constexpr size_t most_idle_feed_bytes = 8 * feed_batch_bytes;
 constexpr size_t most_known_tables = 4096;
 
 [[noreturn]] void fail_at_gap(std::string_view publication, FeedPosition end) {
@@ -66,6 +67,7 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   slots_.require_changes_after(slot_, reached_);
   const bool has_news = scanned_ < settled;
   batch_.messages.clear();
+  if (batch_.messages.capacity() > most_idle_feed_bytes) batch_.messages.shrink_to_fit();
   batch_.tables.clear();
   if (has_news) {
     sent_at_ = now;
@@ -174,6 +176,7 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   for (Decoder changes(pending); !changes.at_end();) {
     const Bytes change = changes.get_sized();
     if (!changes.ok()) break;
+    read_bytes_ = std::max(read_bytes_, change.size());  // A long one fills the batch.
     take_change(change);
     taken += sizeof(uint32_t) + change.size();
     position_ = FeedPosition{raw(position_) + sizeof(uint32_t) + change.size()};
@@ -183,11 +186,21 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   } else if (taken < pending.size()) {
     unread_ = pending.substr(taken);
   }
+  if (unread_.size() < 2 * feed_piece_bytes) make_room_for_next_change();
   if (end < end_) return true;
   if (!unread_.empty()) fail_damaged_feed();
   if (std::exchange(has_begun_, false)) add_commit();
   reached_ = end;
   return true;
+}
+
+// A row may take a third of a session's memory, so no buffer may grow by doubling for it, or stay that large.
+void FeedReader::make_room_for_next_change() {
+  if (unread_.capacity() > most_idle_feed_bytes) unread_.shrink_to_fit();
+  if (unread_.size() < sizeof(uint32_t)) return;
+  const uint64_t bytes = load<uint32_t>(unread_.data());
+  if (bytes > header_.bytes) fail_damaged_feed();
+  unread_.reserve(sizeof(uint32_t) + bytes + feed_piece_bytes);
 }
 
 void FeedReader::take_change(Bytes change) {
@@ -211,6 +224,8 @@ void FeedReader::take_change(Bytes change) {
     if (std::ranges::count(truncated_, id) == 0) truncated_.push_back(id);
     return;
   }
+  if (message.size() > feed_batch_bytes)
+    out_.flushed().reserve(out_.size() + message.size() + feed_batch_bytes);
   write_message(position_, [&](Appender& out) {
     if (!append_unpacked_change(message, id, out)) fail_damaged_feed();
   });

@@ -48,6 +48,7 @@ class FeedReader {
   void follow_pointer(FeedPosition end, Bytes value);
   // False if it is no first piece, and the reader has to go back to that.
   bool take_piece(FeedPosition end, Bytes value);
+  void make_room_for_next_change();
   void take_change(Bytes change);
   void announce(KnownTable& table);
   KnownTable& table_described_by(DescriptionId id);

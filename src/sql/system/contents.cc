@@ -261,6 +261,10 @@ void fill_classes(RowWriter& writer) {
     add_class(writer, {"oid", id}, name, kind, columns);
     writer.amend({{"relnamespace", holder.parent}});
     writer.amend_rights(holder, "relowner", "relacl");
+    const auto* sequence = holder.as<Sequence>();
+    const auto* table =
+        writer.schema().find<Table>(sequence != nullptr ? sequence->owning_column().id : holder.id);
+    if (table != nullptr && table->is_unlogged) writer.amend({{"relpersistence", "u"}});
     if (is_temporary(id)) writer.amend({{"relpersistence", "t"}});
     if (id != holder.id) writer.amend({{"relacl", Value::null()}});
   };

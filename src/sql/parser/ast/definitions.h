@@ -199,6 +199,7 @@ struct DropIdentity {
 // SET (...) or RESET (...).
 struct SetStorageOptions {
   List<Option> options;
+  std::optional<bool> is_unlogged = {};
 };
 
 struct AlterAction : OneOf<AddColumn, AddConstraint, DropColumn, DropConstraint, ValidateConstraint,

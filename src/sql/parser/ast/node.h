@@ -74,6 +74,7 @@ struct ObjectName {
   int position = 0;      // As in SqlError. Only the names of tables, types and called functions have one.
   bool is_only = false;  // ONLY was written before it.
   const struct Signature* signature = nullptr;  // If DDL names a function with its parameters.
+  bool is_unlogged = false;                     // Of a new table.
 };
 
 // An entry of the lists that COPY, EXPLAIN, WITH (...), BEGIN and CREATE USER take.

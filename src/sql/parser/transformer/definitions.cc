@@ -286,10 +286,10 @@ ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command
     }
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
       return make<AlterAction>(ast::DropExpression{name, missing_ok});
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:  // Every table is logged, which is more than UNLOGGED asks
-                                                    // for.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+      return make<AlterAction>(ast::SetStorageOptions{{}, /*is_unlogged=*/false});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
-      return make<AlterAction>(ast::SetStorageOptions{});
+      return make<AlterAction>(ast::SetStorageOptions{{}, /*is_unlogged=*/true});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return make<AlterAction>(ast::SetStorageOptions{options(items_of(*command.def))});

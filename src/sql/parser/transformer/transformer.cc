@@ -22,6 +22,7 @@ ast::ObjectName Transformer::table_name(const PgQuery__RangeVar& table) {
 
 ast::ObjectName Transformer::new_relation_name(const PgQuery__RangeVar& relation) {
   ast::ObjectName name = table_name(relation);
+  name.is_unlogged = *relation.relpersistence == 'u';
   if (*relation.relpersistence != 't') return name;
   if (!name.schema.empty() && name.schema != "pg_temp")
     fail(sqlstate::invalid_table_definition, "cannot create temporary relation in non-temporary schema");
