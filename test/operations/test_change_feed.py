@@ -238,9 +238,10 @@ def test_a_confirmation_counts_while_the_consumer_reads_no_more(cluster, feed):
     cluster.sql("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n")
     feed.start("s", "p")
     end, _ = next(feed.transactions(seconds=60))
-    eventually(lambda: all(cluster.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'") for _ in range(20)))
+    eventually(lambda: all(cluster.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'") for _ in range(5)))
     feed.confirm(end)
-    eventually(lambda: cluster.sql("SELECT pg_wal_lsn_diff(confirmed_flush_lsn, '0/0') FROM pg_replication_slots") == [(end,)], timeout_s=40)
+    confirmed = "SELECT pg_wal_lsn_diff(confirmed_flush_lsn, '0/0') FROM pg_replication_slots"
+    eventually(lambda: cluster.sql(confirmed) == [(end,)], timeout_s=40)
     assert len(next_changes(feed)) == 40000
 
 

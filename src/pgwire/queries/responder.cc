@@ -348,7 +348,10 @@ bool Responder::exchange_copy_data(io::Duration patience, absl::FunctionRef<void
 }
 
 void Responder::flush_stream(absl::FunctionRef<void(Bytes)> take) {
-  flush_or_throw([&] { take_stream_data(std::chrono::milliseconds(1), take); });
+  flush_or_throw([&] {
+    take_stream_data(std::chrono::milliseconds(1), take);
+    session_->activity().show_wait(sql::WaitEvent::client_write);
+  });
 }
 
 void Responder::take_stream_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) {

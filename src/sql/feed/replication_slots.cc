@@ -129,10 +129,13 @@ std::unique_lock<io::Mutex> ReplicationSlots::take_turn() {
     if (locked.ok()) return {changing_, std::adopt_lock};
     if (!locked.is(Code::timed_out)) fail(locked);
     check_for_interrupts();
-    if (txn::DatabaseParts::engine_of(*database_).tail().is_cut_off())
-      fail(Status(Code::unavailable,
-                  "the replication slots cannot be changed while the log's keepers are away"));
+    require_reachable_log();
   }
+}
+
+void ReplicationSlots::require_reachable_log() const {
+  if (txn::DatabaseParts::engine_of(*database_).tail().is_cut_off())
+    fail(Status(Code::unavailable, "replication slots cannot be changed while the log's keepers are away"));
 }
 
 FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<void()> at_start) {

@@ -38,6 +38,8 @@ class ReplicationSlots {
   DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
 
+  // It fails at once in an outage, where waiting for a refusal would take seconds.
+  void require_reachable_log() const;
   // `at_start` runs at the standstill where the slot begins (FeedLog::try_at_standstill()).
   FeedPosition create(ReplicationSlot slot, absl::FunctionRef<void()> at_start);
   // These fail with 42704 if there is none, and with 55006 if it has another claim.

@@ -67,6 +67,7 @@ SlotStart create_slot(SessionState& session, std::string_view name, std::string_
   if (txn::Outbox::has_written(session.transaction))
     fail(sqlstate::active_sql_transaction,
          "cannot create a replication slot in a transaction that has written");
+  session.workspace.replication_slots().require_reachable_log();
   await_writers_of_published_tables(session, *database);
 
   SlotStart start;
