@@ -245,13 +245,17 @@ def test_a_confirmation_counts_while_the_consumer_reads_no_more(cluster, feed):
     assert len(next_changes(feed)) == 40000
 
 
-def test_a_consumer_with_a_readers_memory_gets_the_longest_rows(cluster, feed):
-    cluster.sql("""CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'; GRANT SELECT ON t TO scribe;
-                   ALTER TABLE t ADD scan bytea""")
-    cluster.sql("INSERT INTO t (id, scan) SELECT generate_series(1, 2), %b", [bytes(15_000_000)])
-    with contextlib.closing(Consumer(f"{feed.dsn} user=scribe password='a long enough secret'")) as consumer:
+def test_a_consumer_with_a_readers_memory_gets_the_longest_rows(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, scan bytea); CREATE PUBLICATION p FOR TABLE t;
+                   CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'; GRANT SELECT ON t TO scribe""")
+    cluster.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    for number in range(2):
+        cluster.sql("INSERT INTO t VALUES (%s, %b)", [number, bytes(15_000_000)])
+    with contextlib.closing(Consumer(f"{cluster.dsn} user=scribe password='a long enough secret'")) as consumer:
         consumer.start("s", "p")
-        assert [len(rows["N"][3]) for _, rows in next_changes(consumer)] == 2 * [30_000_002]
+        for _ in range(2):
+            assert [len(rows["N"][1]) for _, rows in next_changes(consumer)] == [30_000_002]
 
 
 def test_a_consumer_needs_its_rights(cluster, feed):
