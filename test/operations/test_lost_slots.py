@@ -1,5 +1,6 @@
 """A consumer of the change feed gets every change, or an error. Nothing brings a lost slot back."""
 import contextlib
+import shutil
 import signal
 import time
 
@@ -10,7 +11,7 @@ from chaos.connection import Refused
 from chaos.disks import Volume
 from chaos.feed import Consumer, rows_in
 from harness import eventually
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import Rig
 from operations.test_backup import restored
 from operations.test_bad_redo import spoil
@@ -174,3 +175,21 @@ def test_a_drop_that_is_refused_leaves_the_slot(start_cluster):
         with pytest.raises(psycopg.OperationalError) as refusal:
             operator.execute("SELECT pg_drop_replication_slot('s')")
     assert refusal.value.sqlstate in (None, "08007") or read_to_the_end(cluster)[1] == []
+
+
+@known_bug("a copy that is put back looks like a power cut, so its replication slots are not lost")
+@pytest.mark.slow
+def test_a_copy_that_is_put_back_refuses_a_consumer_of_the_abandoned_history(start_cluster, tmp_path):
+    cluster = publish(start_cluster(standbys=0))
+    cluster.run("down")
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    cluster.up()
+    cluster.sql("INSERT INTO t VALUES (1)")
+    position, _ = read_to_the_end(cluster)
+    cluster.run("down")
+    shutil.rmtree(cluster.directory)
+    shutil.move(tmp_path / "copy", cluster.directory)
+    cluster.up()
+    cluster.sql("INSERT INTO t SELECT generate_series(2, 99)")
+    with contextlib.suppress(Refused):
+        assert not read_to_the_end(cluster, position), "the consumer keeps row 1, which is gone"
