@@ -38,6 +38,8 @@ class ReplicationSlots {
   DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
 
+  // It fails at once in an outage, where waiting for a refusal would take seconds.
+  void require_reachable_log() const;
   // `at_start` runs at the standstill where the slot begins (FeedLog::try_at_standstill()).
   FeedPosition create(ReplicationSlot slot, absl::FunctionRef<void()> at_start);
   // These fail with 42704 if there is none, and with 55006 if it has another claim.
@@ -62,6 +64,7 @@ class ReplicationSlots {
   uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
+  std::unique_lock<io::Mutex> take_turn();
   // RP6. Memory follows the record once that is durable.
   void record(absl::FunctionRef<void(FeedRecord&)> change);
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
