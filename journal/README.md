@@ -56,6 +56,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |
 | [What if a backup server is lost?](losing-a-backup-server.md) | Each shard can be on two, and the next backup is whole again |
 - [Proof before destroying a backup](proof-before-destroying.md)
+- [Records only forbid](records-only-forbid.md)
 
 ## The pool and the memory nodes
 
@@ -153,6 +154,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
 - [Who is acting when stored code runs](owner-scope.md)
+- [PostgreSQL's isolation specs, run to their ends](isolation-specs.md)
 
 ## Checking, and what it found
 

@@ -36,6 +36,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A keeper took a commit that only just fitted for too large](log-groups-judged-together.md) |
 |  | [`replace-storage` of the only keeper never ended if there was one more store](log-only-keeper-beside-one-store.md) |
 |  | [With a round trip of 0.2 s to the keepers, a primary served but no standby ever took over](log-no-takeover-on-a-long-link.md) |
+|  | [`--trust-disk` did not count while etcd's first member was down](log-first-member-of-etcd-down.md) |
+|  | [Former keepers elected a primary although etcd knew better](log-former-keepers-beside-a-sound-etcd.md) |
+|  | [Old copies of most keepers elected a primary without a word](log-old-copies-elected.md) |
+|  | [An old record in etcd confirmed former keepers](log-old-record-confirmed-former-keepers.md) |
+|  | [`--trust-disk` counted a second time](log-trust-disk-counted-twice.md) |
 
 ## Damaged and old disks
 
@@ -195,6 +200,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Whoever had waited for a table's lock read from before the holder's commit](txn-lock-without-its-commit.md) |
 |  | [SERIALIZABLE forgot what a constraint had read](txn-reads-of-constraints.md) |
 |  | [ROLLBACK TO did not free those who waited for a shared row lock](txn-shares-outlived-their-savepoint.md) |
+|  | [A cursor on a standby read its old snapshot through a newer schema](standby-cursor-through-a-newer-schema.md) |
+|  | [A VOLATILE function on a standby missed acknowledged commits](standby-volatile-function-saw-one-state.md) |
+|  | [An exported snapshot kept its history after it had ended](txn-ended-snapshot-kept-history.md) |
+|  | [A cursor that was too old took the history of its session's younger snapshots with it](txn-old-cursor-took-younger-history.md) |
 
 ## SQL
 
@@ -266,6 +275,19 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A join with LIMIT dropped errors that had left something undone](gate-lookahead-dropped-errors.md) |
 |  | [Captured changes could lose their place in a temporary file](gate-torn-temporary-append.md) |
 |  | [Under load a cancelled write committed](waits-cancel-at-the-turnstile.md) |
+|  | [A sender whose socket was full did not hear its consumer](feed-deaf-while-sending.md) |
+|  | [After an exported snapshot, half of an acknowledged transaction was lost](feed-export-rolled-back-a-transaction.md) |
+|  | [A long transaction could not commit beside a busy feed](feed-failed-an-old-snapshot.md) |
+|  | [A publication that was dropped and made again left a silent hole](feed-hole-while-publication-was-gone.md) |
+|  | [`max_slot_wal_keep_size` without a unit was 1,024 times too small](feed-limit-in-kilobytes.md) |
+|  | [One long row stopped a consumer that had only the documented rights](feed-long-row-stopped-a-consumer.md) |
+|  | [The feed was not in the order of the commits](feed-order-was-not-the-logs.md) |
+|  | [A change that went by its partitioned table's name had the partition's identity](feed-partition-had-another-identity.md) |
+|  | [`FOR ALL TABLES` published UNLOGGED tables](feed-published-unlogged-tables.md) |
+|  | [A refused `pg_drop_replication_slot` dropped the slot](feed-refused-drop-dropped.md) |
+|  | [A generated column stopped a PostgreSQL subscriber](feed-sent-generated-columns.md) |
+|  | [The feed sent half a transaction when publications or slots changed beside it](feed-sent-half-a-transaction.md) |
+|  | [Two truncations around a rename became one](feed-truncations-around-a-rename.md) |
 
 ## Security
 
@@ -319,6 +341,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [REFRESH called a function that was made later, and its owner became a superuser](rights-refresh-called-a-later-function.md) |
 |  | [REFRESH stored other rows, or failed, after an overload or a column was added](rights-refresh-changed-its-meaning.md) |
 |  | [A basic user's materialized view ran as the administrator](rights-view-of-a-basic-user.md) |
+|  | [The audit log left out the grantee of a long GRANT](rights-audit-cut-a-long-grant.md) |
+|  | [A refused SET ROLE was logged as if the session had that role](rights-audit-named-a-refused-role.md) |
+|  | [A new user read every table, and a writer could drop any](rights-new-user-read-everything.md) |
+|  | [CREATE AGGREGATE reached a function in a schema without USAGE](rights-schema-without-usage.md) |
 
 ## Found by checking the promises
 
@@ -400,3 +426,4 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`status` stayed Healthy when a keeper's log was gone](verify-log-gone-and-healthy.md) |
 |  | [`verify` passed although every stored copy of a page was quarantined](verify-quarantined-copies.md) |
 |  | [Each `verify` mended only some of a damaged log](verify-wide-damage.md) |
+|  | [The simulation's operator vouched too readily](simulation-operator-vouched-too-readily.md) |
