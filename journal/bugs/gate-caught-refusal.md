@@ -24,6 +24,7 @@ By reading, a failed spill of a write set needs nothing, since its rows stay in 
 ## Tests
 
 `Confirmation.NoHandlerOrLimitSwallowsARefusal` and the two after it. The simulation's transfers run such a handler behind a third of their reads, and before a tenth of their commits.
+With the old `Responder`, three seeds among the first 630 fail.
 
 ## Cost
 
