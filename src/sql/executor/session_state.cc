@@ -279,7 +279,9 @@ Status SessionState::lock_tables(const Plan& plan) {
 
 int64_t SessionState::clock_timestamp() { return timestamp_of(io::wall_time()); }
 
-// Clients use gen_random_uuid() for tokens, so these must be unpredictable.
+// Clients use gen_random_uuid() for tokens, so these must be unpredictable. And keys that are made
+// of them are not looked up (W7 in table_writer.h), although a machine that is resumed from a snapshot draws
+// the same bits again. It can commit only in a later epoch, so that is mixed in.
 uint64_t SessionState::random_bits() {
   constexpr size_t batch = 64;
   if (random_words_.empty()) {
@@ -289,7 +291,7 @@ uint64_t SessionState::random_bits() {
   }
   const uint64_t bits = random_words_.back();
   random_words_.pop_back();
-  return bits;
+  return bits ^ raw(catalog.catalog().database().epoch());
 }
 
 std::optional<std::string_view> SessionState::current_schema() {
