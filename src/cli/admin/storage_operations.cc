@@ -169,7 +169,9 @@ Status drain_storage_node(Target& target, const std::string& name) {
   if (survey.primary() != nullptr && is_unused_keeper(survey, node)) {
     // Its name is not barred then, which may be that of a keeper, or one that an old order has brought in.
     if (is_down && target.local() == nullptr) return target.strike_off(node);
-    RETURN_IF_ERROR(target.dismiss_node(node.name));
+    ASSIGN_OR_RETURN(const Order dismissal,
+                     give_order(target, {.kind = OrderKind::dismiss_newcomer, .node = as_ordered(node)}));
+    RETURN_IF_ERROR(await_order(target, dismissal).status());
     fmt::print("{} had no part in the log or the pages, and has left the cluster.\n", name);
     return {};
   }

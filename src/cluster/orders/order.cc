@@ -32,6 +32,8 @@ std::optional<OrderedNode> Order::removed_node() const {
     case OrderKind::drain_storage:
     case OrderKind::drain_memory:
       return is_done && !node.keeps_log ? std::optional(node) : std::nullopt;
+    case OrderKind::dismiss_newcomer:
+      return node;
     case OrderKind::unknown:
       break;
   }
@@ -39,7 +41,8 @@ std::optional<OrderedNode> Order::removed_node() const {
 }
 
 std::string Order::command() const {
-  const std::string text = fmt::format("{} {}", Json(kind).get<std::string>(), node.name);
+  const OrderKind written = kind == OrderKind::dismiss_newcomer ? OrderKind::drain_storage : kind;
+  const std::string text = fmt::format("{} {}", Json(written).get<std::string>(), node.name);
   return successor.name.empty() ? text : fmt::format("{} --with {}", text, successor.name);
 }
 

@@ -15,7 +15,8 @@ enum class OrderKind : uint8_t {
   add_storage,
   drain_storage,
   add_memory,
-  drain_memory
+  drain_memory,
+  dismiss_newcomer,  // `drain-storage` of a node that was started to replace a keeper. It is done at once.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
@@ -23,7 +24,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(OrderKind, {{OrderKind::unknown, "unknown"},
                                          {OrderKind::add_storage, "add-storage"},
                                          {OrderKind::drain_storage, "drain-storage"},
                                          {OrderKind::add_memory, "add-memory"},
-                                         {OrderKind::drain_memory, "drain-memory"}})
+                                         {OrderKind::drain_memory, "drain-memory"},
+                                         {OrderKind::dismiss_newcomer, "dismiss-newcomer"}})
 
 enum class OrderState : uint8_t { running, aborting, done, aborted };
 

@@ -45,6 +45,11 @@ bool has_removed_page_store(const Order& order) {
   return order.is_about_page_store() && order.removed_node();
 }
 
+std::vector<Order> outstanding_among(std::vector<Order> orders) {
+  std::erase_if(orders, [](const Order& order) { return !order.is_outstanding(); });
+  return orders;
+}
+
 template <typename T>
 void add_once(std::vector<T>& list, const T& value) {
   if (std::ranges::count(list, value) == 0) list.push_back(value);
@@ -81,12 +86,13 @@ Result<Order> OrderBook::give(Order order) {
   }
   for (const Order& earlier : orders_) {
     if (!earlier.asks_the_same_as(order) || !answers_a_repetition(earlier)) continue;
+    if (order.kind == OrderKind::dismiss_newcomer && earlier.node.id != order.node.id) continue;
     return earlier.is_about_storage() && !earlier.is_outstanding() ? confirm_removal(earlier) : earlier;
   }
   RETURN_IF_ERROR(check(order));
   order.id = orders_.empty() ? 1 : orders_.back().id + 1;
-  order.state = OrderState::running;
-  order.progress = "about to begin";
+  order.state = order.kind == OrderKind::dismiss_newcomer ? OrderState::done : OrderState::running;
+  order.progress = order.is_outstanding() ? "about to begin" : "";
   order.overtaken_by = 0;
   order.listed_ids.clear();
   order.listed_names.clear();
@@ -109,6 +115,7 @@ Result<Order> OrderBook::begin_abort(uint64_t id) {
     return error(Code::not_permitted, "order {} ({}) has been carried out already", id, order.command());
   }
   if (order.state != OrderState::running) return order;
+  RETURN_IF_ERROR(check_storage_abort(database_, order, outstanding_among(orders_)));
   order.state = OrderState::aborting;
   RETURN_IF_ERROR(save(order));
   return order;
@@ -207,8 +214,7 @@ Status OrderBook::check(const Order& order) {
   if (order.node.name.empty() || order.successor.name.empty() == (order.kind == OrderKind::replace_storage)) {
     return error(Code::invalid_argument, "the order names the wrong number of nodes");
   }
-  std::vector<Order> outstanding;
-  std::ranges::copy_if(orders_, std::back_inserter(outstanding), &Order::is_outstanding);
+  const std::vector<Order> outstanding = outstanding_among(orders_);
   for (const Order& other : outstanding) {
     const bool are_about_storage = order.is_about_storage() && other.is_about_storage();
     if (!other.shares_a_node_with(order) && !(are_about_storage && other.shares_an_address_with(order)))
@@ -217,7 +223,16 @@ Status OrderBook::check(const Order& order) {
                  "order {0} ({1}) has not ended; wait for it, or run `spillway abort {0}`", other.id,
                  other.command());
   }
-  if (!order.node.is_nameless() && intents()[order.node.name] == Intent::remove) {
+  const auto has_dismissed_successor = [&](const Order& earlier) {
+    return earlier.kind == OrderKind::dismiss_newcomer && earlier.node.id == order.successor.id &&
+           (earlier.node.id != no_node || earlier.node.is_same_as(order.successor));
+  };
+  if (std::ranges::any_of(orders_, has_dismissed_successor)) {
+    return error(Code::not_permitted, "{} has left the cluster; start it on an empty directory",
+                 order.successor.name);
+  }
+  if (order.kind != OrderKind::dismiss_newcomer && !order.node.is_nameless() &&
+      intents()[order.node.name] == Intent::remove) {
     return error(Code::not_found, "{} has been removed from the cluster", order.node.name);
   }
   if (order.is_about_storage() && !database_.knows_page_stores())
@@ -234,6 +249,8 @@ Status OrderBook::check(const Order& order) {
       return {};
     case OrderKind::drain_memory:
       return check_memory_drain(pools(), order);
+    case OrderKind::dismiss_newcomer:
+      return check_dismissal(database_, order);
     case OrderKind::unknown:
       break;
   }
@@ -291,6 +308,7 @@ StepOutcome OrderBook::step(const Order& order) {
       return step_memory_addition(pools(), order);
     case OrderKind::drain_memory:
       return step_memory_drain(pools(), order);
+    case OrderKind::dismiss_newcomer:
     case OrderKind::unknown:
       break;
   }
@@ -315,6 +333,12 @@ std::map<std::string, Intent> OrderBook::intents() const {
     // The newcomer of a replacement that was aborted may be given another try.
     if (order.kind == OrderKind::replace_storage) intents[order.successor.name] = Intent::serve;
     if (const std::optional<OrderedNode> node = order.removed_node()) intents[node->name] = Intent::remove;
+    // A newcomer may have borne the name of a keeper, or leave its own to the next one.
+    const auto is_namesake = [&](const NodeRecord& node) {
+      return node.name == order.node.name && node.id != order.node.id;
+    };
+    if (order.kind == OrderKind::dismiss_newcomer && std::ranges::any_of(known_storage_nodes_, is_namesake))
+      intents[order.node.name] = Intent::serve;
   }
   for (const NodeRecord& node : known_storage_nodes_) {
     if (node.keeps_log) continue;

@@ -26,6 +26,8 @@ Status check_replacement(io::Environment& environment, ClusterId cluster, const 
                          const Order& order, std::span<const Order> outstanding);
 Status check_storage_addition(const Database& database, const Order& order);
 Status check_storage_drain(const Database& database, const Order& order, std::span<const Order> outstanding);
+Status check_dismissal(const Database& database, const Order& order);
+Status check_storage_abort(const Database& database, const Order& order, std::span<const Order> outstanding);
 Status check_memory_drain(std::span<const PoolReport> pools, const Order& order);
 
 StepOutcome step_replacement(Database& database, const Order& order);

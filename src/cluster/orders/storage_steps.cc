@@ -171,6 +171,38 @@ Status check_storage_drain(const Database& database, const Order& order, std::sp
   return {};
 }
 
+Status check_dismissal(const Database& database, const Order& order) {
+  const std::optional<StoreStatus> store = find_store(database, order.node);
+  const bool holds_pages = store && store->identity.role == storage::StoreRole::beside_keeper;
+  if (order.node.keeps_log && !is_keeper(database, order.node) && !holds_pages) return {};
+  return error(Code::not_permitted, "{} has a part in the log or the pages by now; see `spillway status`",
+               order.node.name);
+}
+
+// An abort cannot be taken back, and the planner never goes below three copies. So it would last for ever.
+Status check_storage_abort(const Database& database, const Order& order, std::span<const Order> outstanding) {
+  const bool is_replacement = order.kind == OrderKind::replace_storage;
+  if (!is_replacement && order.kind != OrderKind::add_storage) return {};
+  const OrderedNode& newcomer = is_replacement ? order.successor : order.node;
+  if (!find_store(database, newcomer) || is_keeper(database, newcomer)) return {};
+  const auto remains = [&](const StoreStatus& store) {
+    const io::Address& address = store.identity.address;
+    const auto drains_it = [&](const Order& other) {
+      return other.node.address == address &&
+             other.kind ==
+                 (other.state == OrderState::running ? OrderKind::drain_storage : OrderKind::add_storage);
+    };
+    return address != newcomer.address && !store.is_drained_by_order &&
+           std::ranges::none_of(outstanding, drains_it);
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(database.page_stores(), remains),
+                             storage::copies_per_shard))
+    return {};
+  return error(Code::not_permitted,
+               "each page needs {} storage nodes besides {}; add one before aborting order {}",
+               storage::copies_per_shard, newcomer.name, order.id);
+}
+
 StepOutcome step_replacement(Database& database, const Order& order) {
   if (order.state == OrderState::aborting) return call_off_replacement(database, order);
   const Status replaced =

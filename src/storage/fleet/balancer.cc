@@ -322,6 +322,7 @@ void Balancer::publish_status() {
     }
     status.is_reached = pages_.reaches(store.identity.address);
     status.id = store.id;
+    status.is_drained_by_order = store.is_draining;
     stores.push_back(std::move(status));
   }
   const std::lock_guard lock(latch_);

@@ -19,11 +19,12 @@ struct StoreStatus {
   size_t shards = 0;  // Of 256.
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
-  uint64_t lag_bytes = 0;     // Behind the foremost store. Zero unless it is up.
-  Lsn applied{};              // Likewise.
-  size_t unsound_shards = 0;  // Of those that it holds, by its last report.
-  bool is_reached = true;     // By the primary itself. Its health is what the keepers hear.
-  NodeId id{};                // Unless it keeps the log.
+  uint64_t lag_bytes = 0;            // Behind the foremost store. Zero unless it is up.
+  Lsn applied{};                     // Likewise.
+  size_t unsound_shards = 0;         // Of those that it holds, by its last report.
+  bool is_reached = true;            // By the primary itself. Its health is what the keepers hear.
+  NodeId id{};                       // Unless it keeps the log.
+  bool is_drained_by_order = false;  // A keeper that is being replaced is draining without that.
 };
 
 // A store without a log that an order has removed, or is removing.
