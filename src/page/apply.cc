@@ -1,6 +1,7 @@
 #include "page/apply.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "page/page_editor.h"
 
@@ -95,6 +96,26 @@ Status apply_record(const Record& record, Page& page, const auto& search) {
   return {};
 }
 
+int count_differing_bits(Bytes one, Bytes other) {
+  int count = 0;
+  for (size_t at = 0; at < one.size(); ++at)
+    count += std::popcount(static_cast<uint8_t>(one[at] ^ other[at]));
+  return count;
+}
+
+// After a bit has flipped in the primary's memory, the next edit of that byte names a wrong old value. Its
+// new value is still what was committed. So the page takes over the flip, and the edit then applies.
+void follow_flipped_bits(const Record& record, Page& page) {
+  Decoder in(record.payload);
+  while (const std::optional<Edit> edit = read_edit(in)) {
+    if (!page.fences().contains(edit->key)) continue;
+    const auto [index, found] = search_for(*edit, page).value();
+    if (!found || edit->offset + edit->before.size() > page.value(index).size()) continue;
+    if (count_differing_bits(edit->before, page.value(index).substr(edit->offset)) != 1) continue;
+    if (!PageEditor(page).splice(index, edit->offset, edit->before.size(), edit->before)) return;
+  }
+}
+
 }  // namespace
 
 Status apply(const Record& record, Page& page) { return apply_record(record, page, search_for); }
@@ -119,6 +140,8 @@ Status apply_or_quarantine(const Record& record, Page& page) {
   } else {
     // After a gap the record itself may be good. Its edits name what they overwrite, so that is safe to try.
     page = before;
+    if (holds_edits(record.kind) && page.lsn() == record.previous && !page.is_quarantined())
+      follow_flipped_bits(record, page);
     if (!apply_payload(record, page, search_for)) page = before;
   }
   editor.set_lsn(record.lsn);

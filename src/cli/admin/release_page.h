@@ -1,4 +1,4 @@
-// `spillway release-page` and `spillway repair-table`. docs/guide/damaged-pages.md is the guide.
+// `spillway release-page`, `repair-table` and `trust-indexes`. docs/guide/damaged-pages.md is the guide.
 #pragma once
 
 #include "cli/admin/target.h"
@@ -17,5 +17,6 @@ struct RepairRequest {
 
 Status release_page(Target& target, const RepairRequest& request);
 Status repair_table(Target& target, const RepairRequest& request);
+Status trust_indexes(Target& target);
 
 }  // namespace spillway::cli

@@ -16,21 +16,22 @@ namespace spillway::cluster {
 
 enum class ControlKind : uint8_t {
   unknown,
-  hand_over,     // To the primary: let `successor` lead.
-  probe,         // To a standby, from a primary that is about to hand over: could you lead?
-  trial,         // To a standby, from a primary that crawls: what share of the processor do you get?
-  take_over,     // To a standby, from a primary that has just stopped leading, or that crawls.
-  verify,        // To the primary: check every page and tree.
-  give_order,    // To the primary, as are the next two. All three are answered with the order, in JSON.
-  show_order,    // Only the id of `order` counts,
-  abort_order,   // and here too.
-  forget,        // To any database node: note on its disk that `removed` has left the cluster.
-  let_lapse,     // To any database node, too: do not put the record of `removed` back into etcd.
-  verify_rows,   // To the primary: compare the tables with their indexes.
-  release_page,  // To the primary. The answer is empty if the page can only be mended without one.
-  repair_table,  // To the primary.
-  brief,         // To the primary, from a standby. The answer is a txn::Briefing.
-  configure,     // To the primary: change the cluster's settings, if any are given, and show them.
+  hand_over,      // To the primary: let `successor` lead.
+  probe,          // To a standby, from a primary that is about to hand over: could you lead?
+  trial,          // To a standby, from a primary that crawls: what share of the processor do you get?
+  take_over,      // To a standby, from a primary that has just stopped leading, or that crawls.
+  verify,         // To the primary: check every page and tree.
+  give_order,     // To the primary, as are the next two. All three are answered with the order, in JSON.
+  show_order,     // Only the id of `order` counts,
+  abort_order,    // and here too.
+  forget,         // To any database node: note on its disk that `removed` has left the cluster.
+  let_lapse,      // To any database node, too: do not put the record of `removed` back into etcd.
+  verify_rows,    // To the primary: compare the tables with their indexes.
+  release_page,   // To the primary. The answer is empty if the page can only be mended without one.
+  repair_table,   // To the primary.
+  brief,          // To the primary, from a standby. The answer is a txn::Briefing.
+  configure,      // To the primary: change the cluster's settings, if any are given, and show them.
+  trust_indexes,  // To the primary.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
@@ -48,7 +49,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
                                            {ControlKind::release_page, "release-page"},
                                            {ControlKind::repair_table, "repair-table"},
                                            {ControlKind::brief, "brief"},
-                                           {ControlKind::configure, "configure"}})
+                                           {ControlKind::configure, "configure"},
+                                           {ControlKind::trust_indexes, "trust-indexes"}})
 
 // What a standby says when it asks for a briefing.
 struct StandbyReport {

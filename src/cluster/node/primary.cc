@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr io::Duration memory_of_trouble = 6s;
 // Damage stays when statements stop meeting it, but nothing tells us when its table has been dropped.
 constexpr io::Duration memory_of_damage = 60s;
+// The clients of a small database then never meet an index that waits for its check.
+constexpr io::Duration patience_with_upgrade = 8s;
 // Of the last five seconds. A busy machine loses the lease for a moment, and a link that flaps again and
 // again.
 constexpr uint64_t worrying_rounds_without_lease = 1s / log::Timing().heartbeat;
@@ -61,8 +63,11 @@ Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, con
                    HeadExchange::start(environment, *database, engine->seal(), std::move(witnesses)));
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
                                                                       engine->seal(), options.memory_nodes));
-  return std::make_unique<Primary>(environment, options.cluster, std::move(database), std::move(engine),
-                                   std::move(heads), std::move(orders));
+  RETURN_IF_ERROR(engine->repairs().upgrade().withdraw_indexes());
+  auto primary = std::make_unique<Primary>(environment, options.cluster, std::move(database),
+                                           std::move(engine), std::move(heads), std::move(orders));
+  primary->engine().repairs().upgrade().await_first_pass(io::after(patience_with_upgrade));
+  return primary;
 }
 
 Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_ptr<Database> database,
@@ -76,7 +81,7 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
       settings_(environment, cluster, database_->epoch(), [this] { return database_->storage_membership(); }),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
-  tasks_.spawn([this] { engine_->repairs().finish_upgrade(); }, io::StackSize::large);
+  tasks_.spawn([this] { engine_->repairs().upgrade().run(); }, io::StackSize::large);
   tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);
 }
 
@@ -107,6 +112,7 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::show_order) return to_answer(orders_->find(request.order.id));
   if (request.kind == ControlKind::configure) return configure(request);
   if (request.kind == ControlKind::verify_rows) return engine_->repairs().check_rows();
+  if (request.kind == ControlKind::trust_indexes) return engine_->repairs().upgrade().trust_indexes();
   if (request.kind == ControlKind::release_page)
     return engine_->repairs().release_page(PageId{request.page}, request.consent);
   if (request.kind == ControlKind::repair_table)
@@ -178,7 +184,7 @@ std::string Primary::trouble(Readings& readings) const {
   if (io::now() < damaged_until_)
     return "fails statements: a page does not fit its parent; run `spillway verify`";
   if (!heads_->trouble().empty()) return heads_->trouble();
-  if (!engine_->repairs().trouble().empty()) return engine_->repairs().trouble();
+  if (const std::string& upgrade = engine_->repairs().upgrade().trouble(); !upgrade.empty()) return upgrade;
   if (!database_->knows_page_stores()) return "is finding out which storage nodes hold the pages";
   if (readings.level("rounds_without_lease_total") >=
       recent_rounds_without_lease_.front() + worrying_rounds_without_lease)

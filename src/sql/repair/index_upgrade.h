@@ -1,20 +1,47 @@
 // Before 0.3.0, `release-page` put a leaf back in use without the changes that it had missed, and DROP TABLE
 // could leave pages of a damaged tree behind. Nothing recorded either. So a database from then is checked
 // once: its strays are freed, each table is compared with its indexes, and those that disagree are built
-// anew.
-//   IU1. It gives way to clients. It notes how far it has come, and the next primary goes on from there.
-//   IU2. That note never passes an index that disagrees and has not been mended.
-//   IU3. An index goes out of use with the batch that finds it to disagree.
+// anew. Tasks of one worker may call IndexUpgrade.
+//   IU1. All secondary indexes go out of use before the first client is served. The catalog says so, which
+//        tells the standbys, and tells the next primary what is left to do.
+//   IU2. One comes back when it has been found to agree, or has been built anew.
+//   IU3. The operator's word that the command never ran brings all back, unless one was found to disagree.
 #pragma once
 
 #include <string>
 
+#include "io/tasks/signal.h"
+#include "io/tasks/sync.h"
 #include "sql/repair/rebuild.h"
-#include "txn/engine/engine.h"
 
 namespace spillway::sql {
 
-// Returns when that is done, or the task is cancelled. `trouble` is for `spillway status`.
-void undo_harm_of_old_releases(const RebuildTools& tools, txn::Engine& engine, std::string& trouble);
+class IndexUpgrade {
+ public:
+  explicit IndexUpgrade(const RebuildTools& tools) : tools_(tools) {}
+
+  Status withdraw_indexes();  // IU1.
+  // Returns when all is done, or the task is cancelled.
+  void run();
+  // Until run() has tried each table once, or the deadline has come.
+  void await_first_pass(io::Deadline deadline);
+  Result<std::string> trust_indexes();  // IU3.
+
+  // For `spillway status`.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  Status attempt();
+  Status check_tables();
+  Status check_and_mend(ObjectId id);
+  Result<std::string> read_stage() const;
+  Status write_stage(Bytes stage) const;
+
+  const RebuildTools& tools_;
+  io::Mutex judging_;  // So that the operator's word cannot overtake a finding.
+  std::string trouble_;
+  bool has_made_a_pass_ = false;
+  io::Signal passed_;
+};
 
 }  // namespace spillway::sql

@@ -6,7 +6,9 @@
 #include "sql/repair/orphans.h"
 #include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
+#include "sql/repair/violations.h"
 #include "sql/types/interrupts.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
@@ -14,25 +16,49 @@ namespace {
 constexpr size_t most_named_losses = 1000;
 
 // A fence is cut as short as it can be. With zeros after it, it is the first key that it lets in.
-std::string describe_fence(const Table& table, std::string fence) {
+std::string decode_fence(const Table& table, std::string fence) {
   constexpr size_t most_missing_bytes = 64;
-  const std::string as_bytes = fmt::format("the stored key {}", to_hex(fence));
   for (size_t added = 0; added <= most_missing_bytes; ++added, fence.push_back('\0')) {
     if (std::string key = describe_key(table, fence); !key.empty()) return key;
   }
-  return as_bytes;
+  return {};
 }
 
-// A line for each. Empty if there are none.
-std::string describe_losses(const Table& table, const Salvage& salvage) {
+std::string describe_fence(const Table& table, const std::string& fence) {
+  const std::string key = decode_fence(table, fence);
+  return key.empty() ? fmt::format("the stored key {}", to_hex(fence)) : key;
+}
+
+// A bound that cannot be decoded is named by the nearest sound row outside it.
+std::string describe_bound(Database& database, const Table& table, const std::string& fence,
+                           Direction outward) {
+  if (std::string key = decode_fence(table, fence); !key.empty()) return key;
+  const bool is_lower = outward == Direction::backward;
+  Transaction transaction(database);
+  or_fail(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  Result<Cursor> cursor =
+      transaction.scan(table.tree, is_lower ? KeyRange{.end = fence} : KeyRange{.begin = fence}, outward);
+  const Result<bool> found = cursor.ok() ? cursor->next() : cursor.status();
+  const std::string key = found.ok() && *found ? describe_key(table, cursor->key(), cursor->value()) : "";
+  if (key.empty()) return describe_fence(table, fence);
+  return is_lower ? "after " + key : key;
+}
+
+// This and the next give a line for each, and nothing if there are none. This one reads the damaged tree.
+std::string describe_ranges(Database& database, const Table& table, std::span<const Salvage::Range> ranges) {
   std::string lines;
-  size_t count = 0;
-  for (const auto& [begin, end] : salvage.doubtful_ranges) {
-    if (++count > most_named_losses) continue;
-    lines +=
-        fmt::format("\n  the rows from {} {}", begin.empty() ? "the first" : describe_fence(table, begin),
-                    end ? "to before " + describe_fence(table, *end) : "to the last");
+  for (const auto& [begin, end] : ranges.first(std::min(ranges.size(), most_named_losses))) {
+    lines += fmt::format(
+        "\n  the rows from {} {}",
+        begin.empty() ? "the first" : describe_bound(database, table, begin, Direction::backward),
+        end ? "to before " + describe_bound(database, table, *end, Direction::forward) : "to the last");
   }
+  return lines;
+}
+
+std::string describe_other_losses(const Table& table, const Salvage& salvage) {
+  std::string lines;
+  size_t count = salvage.doubtful_ranges.size();
   for (const std::string& key : salvage.unreadable_rows) {
     if (++count <= most_named_losses)
       lines += fmt::format("\n  the row with {}, which cannot be read", describe_fence(table, key));
@@ -42,19 +68,42 @@ std::string describe_losses(const Table& table, const Salvage& salvage) {
 }
 
 // RB3.
-void require_consent(const Catalog& catalog, const Table& table, const Salvage& salvage, Consent consent) {
-  if (consent != Consent::none) return;
-  const std::string losses = describe_losses(table, salvage);
+void require_consent(const RebuildTools& tools, const Table& table, const Salvage& salvage,
+                     const std::string& losses, const RepairCommand& command, txn::Refusals& refusals) {
   if (losses.empty()) return;
+  const bool has_consent = command.consent != Consent::none;
+  if (has_consent &&
+      or_fail(txn::Refusals::is_covered_by_consent(tools.engine(), table.tree, salvage, command.page)))
+    return;
+  or_fail(refusals.record(tools.engine(), table.tree, salvage));
   fail(sqlstate::object_not_in_prerequisite_state,
-       "table \"{}\" may have lost committed changes in:{}\nNothing was changed. Restore a backup, or repeat "
-       "the "
-       "command with --accept-loss to keep what was saved of these rows, or with --discard-rows to delete "
-       "them",
-       full_name(catalog, table), losses);
+       "table \"{}\" may have lost committed changes in:{}\n{}Nothing was changed. Restore a backup, or "
+       "repeat the command with --accept-loss to keep what was saved of these rows, or with --discard-rows "
+       "to delete them",
+       full_name(tools.catalog, table), losses,
+       has_consent ? "Your consent was not for these rows, so look at them first. " : "");
+}
+
+void read_to_end(ChangeFeed::Scan scan) {
+  while (!or_fail(scan.next_batch()).empty()) check_for_interrupts();
+}
+
+// RB3. Example: the leaf misses the UPDATE that fills a column, and SET NOT NULL then reads the cache.
+void check_doubtful_rows(RepairSession& session, ChangeFeed& rows, const Salvage& salvage) {
+  for (const auto& [begin, end] : salvage.doubtful_ranges) {
+    const std::optional<Violation> found = find_violation(session, rows.scan({begin, end}));
+    if (!found) continue;
+    fail(sqlstate::object_not_in_prerequisite_state,
+         "what was saved of the row with {} breaks {}. Nothing was changed. Drop that constraint first, or "
+         "use "
+         "--discard-rows",
+         describe_fence(session.table(), found->key), found->constraint);
+  }
 }
 
 }  // namespace
+
+txn::Engine& RebuildTools::engine() const { return txn::DatabaseParts::engine_of(catalog.database()); }
 
 Status run_guarded(absl::FunctionRef<void()> work) {
   try {
@@ -77,13 +126,15 @@ Status run_guarded(absl::FunctionRef<void()> work) {
   }
 }
 
-Status invalidate_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes) {
+Status mark_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes,
+                    bool are_sound) {
+  if (indexes.empty()) return {};
   return run_guarded([&] {
     RepairSession session(tools, table);
     Table changed = session.table();
     bool has_changed = false;
     for (Index& index : changed.indexes) {
-      if (indexes.contains(index.id)) has_changed |= std::exchange(index.is_sound, false);
+      if (indexes.contains(index.id)) has_changed |= std::exchange(index.is_sound, are_sound) != are_sound;
     }
     if (!has_changed) return;
     session.exclude_others();
@@ -111,24 +162,30 @@ Result<std::string> rebuild_indexes(const RebuildTools& tools, ObjectId table,
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
-Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, Consent consent) {
+Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, const RepairCommand& command,
+                                  txn::Refusals& refusals) {
   std::string report;
   std::vector<DoubtedKey> doubted_keys;
   RETURN_IF_ERROR(run_guarded([&] {
     RepairSession session(tools, table);
     const Table& old = session.table();
-    Salvage salvage{.keeps_doubtful_rows = consent != Consent::discard_rows};
+    Salvage salvage{.keeps_doubtful_rows = command.consent != Consent::discard_rows};
     ChangeFeed rows = or_fail(session.transaction().salvage_tree(old.tree, salvage));
-    // Only the scan finds the long rows, and a refusal has to name those too.
-    if (!salvage.may_have_unreadable_rows) require_consent(tools.catalog, old, salvage, consent);
-    try {
-      session.build(old, &rows);
-    } catch (const SqlError& failure) {
-      if (failure.state == sqlstate::unique_violation) require_consent(tools.catalog, old, salvage, consent);
-      throw;
+    const std::string ranges = describe_ranges(tools.catalog.database(), old, salvage.doubtful_ranges);
+    const auto ask_for_consent = [&] {
+      std::string named = ranges + describe_other_losses(old, salvage);
+      require_consent(tools, old, salvage, named, command, refusals);
+      return named;
+    };
+    if (command.consent == Consent::none && !salvage.doubtful_ranges.empty()) {
+      // Only a scan finds the long rows, and a refusal has to name those too.
+      if (salvage.may_have_unreadable_rows) read_to_end(rows.scan({}));
+      for (const auto& [begin, end] : salvage.doubtful_ranges) read_to_end(rows.scan({begin, end}));
+      ask_for_consent();
     }
-    require_consent(tools.catalog, old, salvage, consent);
-    const std::string losses = describe_losses(old, salvage);
+    check_doubtful_rows(session, rows, salvage);
+    session.build(old, &rows);
+    const std::string losses = ask_for_consent();
     report = fmt::format(
         R"(Table "{}" has been rewritten, with all its indexes. {}{})", full_name(tools.catalog, old),
         losses.empty() ? "No row was lost." : "Audit it, since committed changes may be lost in:", losses);

@@ -2,7 +2,9 @@
 //   RB1. The old trees are not touched until the commit drops them. So a statement gets the right answer or
 //        XX001 at every moment, and a repair that is killed has changed nothing.
 //   RB2. A table gets all its indexes anew with its rows, so they agree whatever rows are lost.
-//   RB3. Without consent, it commits only if no row is in doubt.
+//   RB3. It commits only if the consent covers all rows in doubt (txn/repair/refusals.h), and if those that
+//   it
+//        keeps obey the constraints of the table.
 //   RB4. Once rows have been given up, nothing that rested on them counts as sound: no foreign key from or to
 //        the table (orphans.h), and no slot that may have sent them (RP5).
 #pragma once
@@ -14,24 +16,35 @@
 #include "sql/catalog/catalog.h"
 #include "sql/executor/workspace.h"
 #include "sql/repair/consent.h"
+#include "txn/repair/refusals.h"
 
 namespace spillway::sql {
 
 struct RebuildTools {
+  txn::Engine& engine() const;
+
   Catalog& catalog;
   Workspace& workspace;
   ActivityRegistry& sessions;
   mutable int32_t next_backend_id = INT32_MAX;  // Those of clients count upward.
 };
 
-// Takes indexes out of use that disagree with their table, since building them anew may take long, or fail.
-Status invalidate_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes);
+// What the operator has asked for.
+struct RepairCommand {
+  Consent consent;
+  std::optional<PageId> page = std::nullopt;
+};
+
+// Takes indexes out of use, or puts them back. Writers keep them up to date either way.
+Status mark_indexes(const RebuildTools& tools, ObjectId table, const std::set<ObjectId>& indexes,
+                    bool are_sound);
 
 // Both return a report for the operator. They fail as invalid_argument if they refuse, and the first as
 // corrupt if the table is damaged too.
 Result<std::string> rebuild_indexes(const RebuildTools& tools, ObjectId table,
                                     const std::set<ObjectId>& indexes);
-Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, Consent consent);
+Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, const RepairCommand& command,
+                                  txn::Refusals& refusals);
 
 // Runs work of the SQL layer, which throws, for a caller that does not.
 Status run_guarded(absl::FunctionRef<void()> work);

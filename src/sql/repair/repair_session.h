@@ -20,6 +20,7 @@ class RepairSession {
   const Table& table() const { return *old_; }
   Transaction& transaction() { return state_.transaction; }
   CatalogView& catalog() { return state_.catalog; }
+  Plan& plan() { return plan_; }
   Execution& execution() { return execution_; }
 
   void build(Table table, ChangeFeed* salvaged_rows);

@@ -6,28 +6,20 @@
 
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
-#include "sql/repair/index_upgrade.h"
 #include "sql/repair/row_check.h"
-#include "txn/api/database_parts.h"
+#include "txn/repair/release.h"
 
 namespace spillway::sql {
-namespace {
-
-txn::Engine& engine_of(const RebuildTools& tools) {
-  return txn::DatabaseParts::engine_of(tools.catalog.database());
-}
-
-}  // namespace
 
 Repairs::Repairs(const RebuildTools& tools) : tools_(tools) {
   for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
-    for (const TreeId tree : table->trees()) engine_of(tools).catalog().expect(tree);
+    for (const TreeId tree : table->trees()) tools.engine().catalog().expect(tree);
   }
 }
 
 Result<std::string> Repairs::release_page(PageId id, Consent consent) {
   const io::UnitOfWork gives_way;
-  ASSIGN_OR_RETURN(const txn::Release release, txn::release_with_engine(engine_of(tools_), id));
+  ASSIGN_OR_RETURN(const txn::Release release, txn::release_with_engine(tools_.engine(), id));
   switch (release.outcome) {
     using enum txn::Release::Outcome;
     case rebuilt:
@@ -38,7 +30,7 @@ Result<std::string> Repairs::release_page(PageId id, Consent consent) {
       return fmt::format("Page {} belongs to no table. It is freed when the transactions that use it end.",
                          id);
     case needs_new_tree: {
-      ASSIGN_OR_RETURN(std::string report, replace_tree(release.tree, consent));
+      ASSIGN_OR_RETURN(std::string report, replace_tree(release.tree, {consent, id}));
       return finish(std::move(report));
     }
     case needs_no_engine:
@@ -48,7 +40,7 @@ Result<std::string> Repairs::release_page(PageId id, Consent consent) {
   UNREACHABLE();
 }
 
-Result<std::string> Repairs::replace_tree(TreeId tree, Consent consent) {
+Result<std::string> Repairs::replace_tree(TreeId tree, const RepairCommand& command) {
   const std::shared_ptr<const Schema> schema = tools_.catalog.current();
   const Table* const table = schema->owner_of(tree);
   if (table == nullptr) return give_up_tree_of_feed(tree);
@@ -57,7 +49,7 @@ Result<std::string> Repairs::replace_tree(TreeId tree, Consent consent) {
     Result<std::string> report = rebuild_indexes(tools_, table->id, {index});
     if (!report.status().is(Code::corrupt)) return report;
   }
-  return rebuild_table(tools_, table->id, consent);
+  return rebuild_table(tools_, table->id, command, refusals_);
 }
 
 Result<std::string> Repairs::give_up_tree_of_feed(TreeId tree) {
@@ -93,7 +85,7 @@ Result<std::string> Repairs::repair_table(std::string_view name, Consent consent
   if (findings.problems.empty())
     return fmt::format(R"(Table "{}" is whole, and agrees with its indexes. Nothing was changed.)", name);
   ASSIGN_OR_RETURN(std::string report, findings.has_bad_rows
-                                           ? rebuild_table(tools_, (*table)->id, consent)
+                                           ? rebuild_table(tools_, (*table)->id, {consent}, refusals_)
                                            : rebuild_indexes(tools_, (*table)->id, findings.bad_indexes));
   return finish(std::move(report));
 }
@@ -101,8 +93,8 @@ Result<std::string> Repairs::repair_table(std::string_view name, Consent consent
 // The repair has committed, so the operator must get its report whatever fails here.
 std::string Repairs::finish(std::string report) {
   spdlog::warn("a repair has replaced trees: {}", report.substr(0, report.find('\n')));  // Keys are data.
-  const Status freed = txn::free_all_strays(engine_of(tools_));
-  if (!freed.ok() || engine_of(tools_).store().discarded_count() > 0)
+  const Status freed = txn::free_all_strays(tools_.engine());
+  if (!freed.ok() || tools_.engine().store().discarded_count() > 0)
     report += "\nThe old pages are freed, and their quarantine ends, once no snapshot can read them.";
   return report;
 }
@@ -115,7 +107,7 @@ Status Repairs::check_trees_exist() const {
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
     for (const TreeId id : table->trees()) {
       RETURN_IF_ERROR(io::preemption_point());
-      const txn::TreeHandle tree = engine_of(tools_).catalog().find(id);
+      const txn::TreeHandle tree = tools_.engine().catalog().find(id);
       if (tree == nullptr || tree->base() != btree::lost_root) continue;
       return error(Code::corrupt,
                    "the list of trees lacks tree {} of table {}; see `spillway repair-table --help`", raw(id),
@@ -124,7 +116,5 @@ Status Repairs::check_trees_exist() const {
   }
   return {};
 }
-
-void Repairs::finish_upgrade() { undo_harm_of_old_releases(tools_, engine_of(tools_), trouble_); }
 
 }  // namespace spillway::sql

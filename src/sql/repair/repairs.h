@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "sql/repair/index_upgrade.h"
 #include "sql/repair/rebuild.h"
 
 namespace spillway::sql {
@@ -23,17 +24,16 @@ class Repairs {
   // Fails as corrupt if a table or an index lacks its tree.
   Status check_trees_exist() const;
 
-  // See index_upgrade.h. Meanwhile trouble() names an index that cannot be mended, if there is one.
-  void finish_upgrade();
-  const std::string& trouble() const { return trouble_; }
+  IndexUpgrade& upgrade() { return upgrade_; }
 
  private:
-  Result<std::string> replace_tree(TreeId tree, Consent consent);
+  Result<std::string> replace_tree(TreeId tree, const RepairCommand& command);
   Result<std::string> give_up_tree_of_feed(TreeId tree);
   std::string finish(std::string report);
 
   const RebuildTools tools_;
-  std::string trouble_;
+  txn::Refusals refusals_;
+  IndexUpgrade upgrade_{tools_};
 };
 
 }  // namespace spillway::sql

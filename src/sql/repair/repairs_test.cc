@@ -2,6 +2,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "sql/testing/test_engine.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
@@ -131,6 +132,118 @@ TEST(Repairs, ARowThatHasMissedItsDeletionBreaksNoUniqueKey) {
     EXPECT_OK((*engine).repairs().release_page(page, Consent::discard_rows));
     EXPECT_EQ(TestSession(engine)("SELECT id FROM accounts WHERE code || '' = 'new code'"), "1");
     expect_all_sound(engine);
+  });
+}
+
+std::string refusal_of(const Result<std::string>& outcome) { return std::string(outcome.status().message()); }
+
+TEST(Repairs, ConsentCoversOnlyWhatTheLastRefusalNamedAlsoAfterAFailover) {
+  for (const Consent consent : {Consent::accept_loss, Consent::discard_rows}) {
+    for (const bool names_page : {false, true}) {
+      with_engine([&](TestEngine& engine) {
+        make_accounts(engine);
+        const PageId page = commit_with_bad_redo(engine, insert_new_code, "new memo");
+        const auto repair = [&](Consent given) {
+          Repairs& repairs = (*engine).repairs();
+          return names_page ? repairs.release_page(page, given) : repairs.repair_table("accounts", given);
+        };
+        EXPECT_THAT(refusal_of(repair(Consent::none)), HasSubstr("may have lost"));
+        commit_with_bad_redo(engine, "UPDATE accounts SET memo = 'far away' WHERE id = 3500", "far away");
+
+        EXPECT_THAT(refusal_of(repair(consent)), testing::ContainsRegex("from id = '3[0-9]{3}'"));
+        EXPECT_OK(repair(consent));
+        expect_all_sound(engine);
+      });
+    }
+  }
+}
+
+TEST(Repairs, WithoutARefusalConsentCoversOnlyThePageThatIsNamed) {
+  for (const std::string_view text : {std::string_view("new memo"), new_code_in_index}) {
+    with_engine([&](TestEngine& engine) {
+      make_accounts(engine);
+      const PageId page = commit_with_bad_redo(engine, insert_new_code, text);
+      commit_with_bad_redo(engine, "UPDATE accounts SET memo = 'far away' WHERE id = 3500", "far away");
+      EXPECT_THAT(refusal_of((*engine).repairs().release_page(page, Consent::discard_rows)),
+                  HasSubstr("Your consent was not for these rows"));
+    });
+  }
+}
+
+TEST(Repairs, NoStaleRowIsKeptThatBreaksALaterConstraint) {
+  for (const std::string_view rule : {"ADD CHECK (memo IS NOT NULL)", "ALTER memo SET NOT NULL"}) {
+    with_engine([&](TestEngine& engine) {
+      make_accounts(engine);
+      TestSession(engine).must("UPDATE accounts SET memo = NULL WHERE id = 1000");
+      const PageId page = commit_with_bad_redo(
+          engine,
+          fmt::format(
+              "BEGIN; UPDATE accounts SET memo = 'filled' WHERE id = 1000; COMMIT; ALTER TABLE accounts {}",
+              rule),
+          "filled");
+      EXPECT_THAT(refusal_of((*engine).repairs().release_page(page, Consent::accept_loss)),
+                  HasSubstr("the row with id = '1000' breaks"));
+      EXPECT_OK((*engine).repairs().release_page(page, Consent::discard_rows));
+      expect_all_sound(engine);
+    });
+  }
+}
+
+TEST(Repairs, RowsInDoubtAreNamedAlsoIfTheirKeyCannotBeDecoded) {
+  for (const std::string_view type : {"numeric(18)", "char(8)", "float8", "interval", "jsonb"}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession(engine).must(fmt::format(
+          "CREATE TABLE t (id {0} PRIMARY KEY, n int, memo text); INSERT INTO t SELECT n::text::{0}, n, "
+          "repeat('m', 100) FROM generate_series(1001, 2000) n",
+          type));
+      const PageId page = commit_with_bad_redo(engine, "UPDATE t SET memo = 'new' WHERE n = 1500", "new");
+      EXPECT_THAT(refusal_of((*engine).repairs().release_page(page, Consent::none)),
+                  testing::ContainsRegex("from after id = '[0-9: ]+' to before id = '[0-9: ]+'"));
+    });
+  }
+}
+
+void reopen_as_after_an_upgrade(TestEngine& engine) {
+  txn::Catalog& notes = txn::DatabaseParts::engine_of(*engine.database()).catalog();
+  ASSERT_OK(notes.write_note(txn::Note::rows_compared, "", io::no_deadline));
+  ASSERT_OK((*engine).repairs().upgrade().withdraw_indexes());
+  engine.restart();
+  ASSERT_OK((*engine).repairs().upgrade().withdraw_indexes());
+}
+
+// As `release-page` of 0.2.0 could.
+void empty_the_index(TestEngine& engine) {
+  btree::Forest& forest = txn::DatabaseParts::engine_of(*engine.database()).forest();
+  const TreeId newest = must(txn::read_entries(forest, {}, max_lsn, io::no_deadline)).back().tree;
+  Transaction transaction(*engine.database());
+  ASSERT_OK(transaction.begin());
+  ASSERT_OK(transaction.truncate_tree(newest));
+  ASSERT_OK(transaction.commit());
+}
+
+TEST(IndexUpgrade, AnIndexServesNothingBeforeItsCheck) {
+  with_engine([](TestEngine& engine) {
+    make_accounts(engine);
+    empty_the_index(engine);
+    reopen_as_after_an_upgrade(engine);
+    TestSession sql(engine);
+    EXPECT_EQ(sql("SELECT id FROM accounts WHERE code = 'code 7'"), "14");
+    EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "XX001");
+
+    (*engine).repairs().upgrade().run();
+    EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "23505");
+    expect_all_sound(engine);
+  });
+}
+
+TEST(IndexUpgrade, TheOperatorsWordPutsTheIndexesBackInUse) {
+  with_engine([](TestEngine& engine) {
+    make_accounts(engine);
+    reopen_as_after_an_upgrade(engine);
+    EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
+    engine.restart();
+    EXPECT_OK((*engine).repairs().upgrade().withdraw_indexes());
+    EXPECT_EQ(TestSession(engine)(insert_new_code), "INSERT 0 1");
   });
 }
 

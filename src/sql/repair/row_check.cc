@@ -200,14 +200,14 @@ std::string full_name(const Catalog& catalog, const Table& table) {
          qualified_name(*schema, table.parent, table.name);
 }
 
-std::string describe_key(const Table& table, Bytes key) {
+std::string describe_key(const Table& table, Bytes key, Bytes value) {
   if (table.primary_key() == nullptr) return {};
   std::vector<bool> wanted(table.columns.size());
   for (const IndexColumn& part : table.primary_key()->columns) wanted[part.column] = true;
   std::vector<Value> row(table.columns.size());
   std::vector<std::string> parts;
   try {
-    RowReader(table, wanted).read(key, {}, row.data());
+    RowReader(table, wanted).read(key, value, row.data());
     for (const IndexColumn& part : table.primary_key()->columns) {
       const Column& column = table.columns[part.column];
       std::string text;

@@ -34,8 +34,9 @@ void check_table(Catalog& catalog, io::WorkerSet& workers, const Table& table, F
 // How reports and commands name a table: `database.schema.table`, unless it is in `public` of the main
 // database.
 std::string full_name(const Catalog& catalog, const Table& table);
-// Such as `id = '7'`. Empty if the table has no primary key, or the bytes are not a whole key of it.
-std::string describe_key(const Table& table, Bytes key);
+// Such as `id = '7'`. Empty if the table has no primary key, or the bytes are not a whole key of it. A key
+// of some types, such as numeric, can only be read from its row's value.
+std::string describe_key(const Table& table, Bytes key, Bytes value = {});
 
 // Gives a sentence about what it has read. Fails as corrupt with a line for each table or index to mend.
 Result<std::string> check_rows(Catalog& catalog, io::WorkerSet& workers);

@@ -78,10 +78,12 @@ void check_key_size(const Index& index, Bytes key) {
 }
 
 void fail_invalid_index(const Table& table, const Index& index) {
-  SqlError error(sqlstate::data_corrupted,
-                 fmt::format(R"(index "{}" disagrees with its table, and cannot tell whether a key exists)",
-                             index.name));
-  error.hint = "It is being built anew. `spillway status` says if a duplicate must be deleted first.";
+  SqlError error(
+      sqlstate::data_corrupted,
+      fmt::format(R"(index "{}" may disagree with its table, and cannot tell whether a key exists)",
+                  index.name));
+  error.hint =
+      "It is being checked or built anew. `spillway status` says if a duplicate must be deleted first.";
   error.table = table.name;
   throw error;
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/units.h"
 
@@ -18,9 +19,11 @@ constexpr size_t most_compressed_part_bytes = 128 * KiB;
 constexpr size_t chunk_indexes_of_a_piece = 1 << 16;
 static_assert(max_value_bytes / (page::max_entry_bytes - page::max_key_bytes - 1) < chunk_indexes_of_a_piece);
 
+constexpr uint32_t checksum_in_revision = 0xffff0000;
+
 struct PartedHeader {
   uint32_t body_bytes;
-  uint32_t revision;  // LV2.
+  uint32_t revision;  // LV2 and LV4: the lower half counts, and the upper half is a checksum.
   uint16_t part_count;
   uint16_t is_body_in_row;
 };
@@ -162,6 +165,15 @@ Outline cut_into_parts(Bytes value, const ValueLayout* layout, const Outline& ol
   return outline;
 }
 
+// A writer that leaves some chunks unchanged has not read them, so its checksum will not match.
+uint32_t next_revision(const Outline& outline, const PackedValue& packed) {
+  const bool keeps_chunks =
+      std::ranges::any_of(outline.parts, [](const StoredPart& part) { return part.stored.empty(); });
+  uint32_t checksum = keeps_chunks ? outline.header.revision : 0;
+  for (const PackedValue::Piece& piece : packed.new_pieces) checksum = crc32c(piece.bytes, checksum);
+  return (checksum & checksum_in_revision) | ((outline.header.revision + 1) & ~checksum_in_revision);
+}
+
 void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
   const size_t room_bytes = page::max_entry_bytes - row_prefix.size() - key.size() - sizeof(PartedHeader) -
                             outline.parts.size() * sizeof(PartHeader) - sizeof(Tag);
@@ -178,7 +190,7 @@ void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
   for (StoredPart& part : outline.parts) {
     if (!part.stored.empty()) part.header.is_in_row = place(part.stored, part.chunks());
   }
-  if (!packed.new_pieces.empty()) ++outline.header.revision;
+  if (!packed.new_pieces.empty()) outline.header.revision = next_revision(outline, packed);
   packed.stored_value.reserve(page::max_entry_bytes - room_bytes + in_row.size());
   Encoder out(packed.stored_value);
   out.put(outline.header);
@@ -233,6 +245,24 @@ Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, 
   }
   value.append(outline->body.substr(copied));
   return true;
+}
+
+Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk read_chunk) {
+  const std::optional<Outline> outline = outline_of(stored_value);
+  if (!outline) return false;
+  std::string bytes;
+  if (tag_of(stored_value) ==
+      Tag::chunked) {  // The row adds only the size, which must not cut the value short.
+    ChunkKeys chunks(key);
+    ASSIGN_OR_RETURN(const bool goes_on,
+                     read_chunk(chunks.key(chunks.count_for(outline->header.body_bytes)), bytes));
+    return !goes_on;
+  }
+  for (const ChunkRun run : chunk_runs_of(stored_value)) {
+    ASSIGN_OR_RETURN(const bool is_whole, append_chunks(key, run, read_chunk, bytes));
+    if (!is_whole) return false;
+  }
+  return bytes.empty() || ((crc32c(bytes) ^ outline->header.revision) & checksum_in_revision) == 0;
 }
 
 Result<std::optional<PackedValue>> pack_value(Bytes key, Bytes value, const ValueLayout* layout,

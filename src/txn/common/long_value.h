@@ -6,6 +6,8 @@
 //   part's chunks are named by its number, so no change to one piece moves the chunks of another. LV2. The
 //   row changes whenever one of its chunks does. LV3. A stored value may have been forged. None leads outside
 //   its bytes, or to a value beyond the limit.
+//   LV4. The row of a parted value has a checksum of its chunks, if they were last written all together. Only
+//   a repair reads it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -35,6 +37,9 @@ size_t size_of_long_value(Bytes stored_value);
 // Turns a long stored value into the value. False if a chunk is missing, or the pieces do not fit together.
 using ReadChunk = absl::FunctionRef<Result<bool>(Bytes chunk_key, std::string& stored_chunk)>;
 Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, ReadChunk read_chunk);
+
+// For a row that may have missed a change which its chunks have had. False unless that is ruled out (LV4).
+Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk read_chunk);
 
 // Shorter values gain too little for the time that every reader would pay (journal/long-columns.md).
 inline constexpr size_t least_compressed_value_bytes = 2000;

@@ -111,7 +111,13 @@ Result<bool> GapPatches::gather_chunks(Bytes key, std::string& value, FindChunk 
     ASSIGN_OR_RETURN(const Found found, find(chunk_key, chunk));
     return found.exists;
   };
-  ASSIGN_OR_RETURN(const bool is_whole, unpack_long_value(key, value, /*unwanted=*/0, read_chunk));
+  bool is_whole = true;
+  if (std::string buffer; is_among(make_row_key(key, buffer), losses_)) {
+    ASSIGN_OR_RETURN(is_whole, are_chunks_of_one_version(key, value, read_chunk));
+  }
+  if (is_whole) {
+    ASSIGN_OR_RETURN(is_whole, unpack_long_value(key, value, /*unwanted=*/0, read_chunk));
+  }
   if (is_whole) return true;
   const std::lock_guard guard(latch_);
   report_.unreadable_rows.emplace(key);

@@ -4,8 +4,8 @@
 //   GP2. If a key in a gap changes after all, the feed fails. That takes a sound copy of the quarantined
 //   page, as
 //        on a memory node that was away when the gap was found.
-//   GP3. A long row is left out if one of its chunks is missing or doubtful. It might be a mix of two
-//   versions.
+//   GP3. A long row is left out if one of its chunks is missing or doubtful, or if the row is doubtful and
+//        cannot vouch for its chunks. It might be a mix of two versions.
 #pragma once
 
 #include <string>

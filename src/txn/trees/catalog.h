@@ -44,10 +44,11 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
 Status verify_entries(btree::Forest& forest, io::Deadline deadline);
 
 enum class Note : char {
-  format = 'f',
+  format = 'f',  // The others must sort after it.
   // How far the upgrade of a database from before 0.3.0 has come. Each ends as `upgrade_done`.
   rows_compared = 'r',
   strays_freed = 's',
+  refusals = 'n',  // See txn/repair/refusals.h.
 };
 inline constexpr Bytes upgrade_done = "done";
 

@@ -52,6 +52,14 @@ def test_an_index_that_has_let_a_duplicate_in_gives_no_wrong_answer():
             cluster.sql("INSERT INTO doubled VALUES (3, 'a code that it may lack')")
 
 
+def test_the_first_answers_are_right_and_no_word_of_the_operator_brings_a_spoiled_index_back():
+    with upgraded("released") as cluster:
+        assert cluster.sql("SELECT id FROM lacking WHERE code = 'code of lacking'") == [(1,)]
+        eventually(lambda: 'table "doubled"' in cluster.run("status", check=False).stdout)
+        assert "has been found to disagree" in cluster.run("trust-indexes", check=False).stderr
+        assert len(cluster.sql("SELECT id FROM doubled WHERE code = 'code of doubled'")) == 2
+
+
 def test_a_leaked_leaf_is_not_adopted_by_a_table_that_was_damaged_before_the_upgrade():
     with upgraded("quarantined") as cluster:
         with pytest.raises(psycopg.errors.DataCorrupted) as failure:

@@ -1,0 +1,116 @@
+"""Bits flip in the primary's memory, and a statement then overwrites them. Its page ends up right, but its record names a wrong
+old value. So the stores quarantine the page, and only the primary has a sound copy."""
+import contextlib
+import json
+import random
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import SPILLWAY, eventually
+from harness.machines import DATABASE, ETCD, Machines, create_cluster
+from harness.marks import known_bug, needs_root
+
+pytestmark = needs_root
+
+ONE_BIT, TWO_BITS = 0b01, 0b11
+OLD, NEW = (random.Random(seed).randbytes(20000).hex() for seed in (1, 2))
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        machines = Machines(tmp_path, cleanup)
+        create_cluster(machines)
+        yield machines
+
+
+def flip(machines, text, offset, bits):
+    """In that byte of each copy of the text."""
+    process, text, step = Path(f"/proc/{machines.processes[DATABASE].pid}"), text.encode(), 16 << 20
+    regions = re.findall(r"^(\w+)-(\w+) rw-p.*?^Rss: +(\d+)", (process / "smaps").read_text(), re.M | re.S)
+    with open(process / "mem", "r+b", buffering=0) as memory:
+        for begin, end in ((int(begin, 16), int(end, 16)) for begin, end, resident_kib in regions if int(resident_kib) > 100):
+            for address in range(begin, end, step) if end - begin < 2 << 30 else ():
+                with contextlib.suppress(OSError):  # It has been unmapped meanwhile.
+                    memory.seek(address)
+                    for match in re.finditer(text, memory.read(min(step, end - address))):
+                        memory.seek(address + match.start() + offset)
+                        memory.write(bytes([text[offset] ^ bits]))
+
+
+def update_after_a_flip(machines, bits, more=""):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, tag text, body text)")
+    machines.sql("INSERT INTO doc SELECT id, repeat('x', 100), '' FROM generate_series(3, 1000) id")
+    machines.sql(f"INSERT INTO doc VALUES (1, 'the revision 0 of it', '{OLD}'), (2, 'a bystander', '{OLD}')")
+    machines.sql("UPDATE doc SET tag = replace(tag, '0', '2') WHERE id = 1")
+    flip(machines, "the revision 2 of it", 13, bits)
+    machines.sql(f"UPDATE doc SET tag = 'the revision 4 of it' {more} WHERE id = 1")
+
+
+def page_in_status(machines):
+    return re.search(r"quarantined page (\d+)", machines.operate("status", check=False).stdout)
+
+
+def quarantined_page(machines):
+    machines.operate("verify", check=False)
+    return eventually(lambda: page_in_status(machines))[1]
+
+
+def lose_the_cache(machines):
+    machines.kill(DATABASE)
+    machines.start_database_node(DATABASE)
+
+
+@pytest.mark.parametrize("absent", [ETCD, DATABASE], ids=["etcd", "primary"])
+def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absent):
+    update_after_a_flip(machines, TWO_BITS)
+    page, epoch = quarantined_page(machines), machines.status()["epoch"]
+    machines.processes[absent].send_signal(signal.SIGSTOP)
+    with subprocess.Popen([SPILLWAY, "release-page", "--config", machines.config, "--page", page]) as release:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            release.wait(7)  # Longer than a failover.
+        machines.processes[absent].send_signal(signal.SIGCONT)
+    assert machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 4 of it",)]
+    assert release.returncode == 0
+    eventually(lambda: machines.status().get("epoch") == epoch, tolerate=json.JSONDecodeError)
+
+
+def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neighbour_is_kept(machines):
+    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'")
+    page = quarantined_page(machines)
+    lose_the_cache(machines)
+    machines.sql("SELECT 1")
+    assert "the row with id = '1', which cannot be read" in machines.operate("release-page", "--page", page, check=False).stderr
+    machines.operate("release-page", "--page", page, "--accept-loss")
+    assert machines.sql(f"SELECT id, body = '{OLD}' FROM doc WHERE id < 3") == [(2, True)]
+
+
+ONE_OR_TWO = pytest.mark.parametrize("bits", [ONE_BIT, TWO_BITS], ids=["one", "two"])
+
+
+@known_bug("bad redo that outlasts the caches", case="two")
+@ONE_OR_TWO
+def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
+    update_after_a_flip(machines, bits, f", body = '{NEW}'")
+    lose_the_cache(machines)
+    machines.sql("SELECT 1")
+    machines.operate("release-page", "--page", quarantined_page(machines), "--accept-loss")
+    assert machines.sql(f"SELECT tag, body = '{NEW}' FROM doc WHERE id = 1") == [("the revision 4 of it", True)]
+
+
+@known_bug("an old definition without proof", case="two")
+@ONE_OR_TWO
+def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits):
+    name = "SELECT column_name FROM information_schema.columns WHERE table_name = 'doc' AND ordinal_position = 2"
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
+    machines.operate("verify")  # The stores have applied that.
+    flip(machines, "a_column_to_look_for", 5, bits)
+    machines.sql(f"ALTER TABLE doc RENAME {machines.sql(name)[0][0]} TO renamed")
+    page = quarantined_page(machines)
+    lose_the_cache(machines)
+    machines.operate("release-page", "--page", page, "--without-proof")
+    assert machines.sql(name) == [("renamed",)]
