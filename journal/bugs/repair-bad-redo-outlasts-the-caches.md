@@ -16,7 +16,7 @@ With that, both reported faults lose nothing.
 
 ## What is left
 
-Any other record that does not fit is still skipped. These ways were weighed, and not built:
+Bad redo is noticed no sooner than before, so the reported case that waits 30 s for that still fails. Any other record that does not fit is still skipped. These ways were weighed, and not built:
 
 | Option | Why not |
 |---|---|
