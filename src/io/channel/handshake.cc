@@ -2,7 +2,7 @@
 //
 //   Bytes  Field
 //   8      SPILLWAY
-//   2      Format version, 5. The two must be equal
+//   2      Format version, 6. The two must be equal
 //   2      The service that the caller wants (log, pages, memory, control, ...); 0 from the server
 //   1      1 if this end uses TLS. The two must be equal
 //   1      1 if this end has a secret. The two must be equal
@@ -31,7 +31,7 @@ namespace {
 using Side = noise::HandshakeState::Side;
 
 constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
-constexpr uint16_t format_version = 5;
+constexpr uint16_t format_version = 6;
 constexpr size_t max_step_bytes = 512;
 constexpr int most_attempts = 8;
 
