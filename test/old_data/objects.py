@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from chaos.feed import Consumer, rows_in
-from harness import Cluster
+from harness import Cluster, eventually
 
 from .history import BULK_ROWS
 
@@ -35,6 +35,10 @@ STATEMENTS = f"""
     INSERT INTO posting VALUES (1, 1, 'debit', 3), (11, 1, 'credit', 4)
     CREATE VIEW sides AS SELECT side, twice(sum(amount)) AS doubled FROM posting GROUP BY side
     CREATE MATERIALIZED VIEW closing AS SELECT sum(doubled) AS doubled FROM sides
+    CREATE DOMAIN price AS numeric(12, 2)
+    CREATE FUNCTION cents(v price) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT v * 100'
+    CREATE TABLE fee AS SELECT id, id + 0.239 AS rate FROM generate_series(1, 2000) id
+    CREATE UNIQUE INDEX by_cents ON fee (cents(rate))
     CREATE TABLE outbox (id int PRIMARY KEY, body text)
     CREATE TABLE ballast AS SELECT id, {FILLER} AS filler FROM generate_series(1, {BULK_ROWS}) id
     GRANT USAGE ON SCHEMA books TO auditor
@@ -62,7 +66,11 @@ def check_objects(cluster: Cluster) -> None:
 
     with cluster.connect(user="treasurer", password="strongbox", options="-c search_path=books") as treasurer:
         assert treasurer.execute(f"SELECT count(DISTINCT id) FROM ballast WHERE filler = {FILLER}").fetchall() == [(BULK_ROWS,)]
-        for statement, refusal in (("INSERT INTO purse VALUES (2, 'ANN')", psycopg.errors.UniqueViolation),
+        # 0.3.0 did not round the argument, so the keys that it stored are not those of today.
+        assert treasurer.execute("SELECT id FROM fee WHERE cents(rate) = 724").fetchall() == [(7,)]
+        eventually(lambda: cluster.status()["health"] == "healthy")
+        for statement, refusal in (("INSERT INTO fee VALUES (0, 7.239)", psycopg.errors.UniqueViolation),
+                                   ("INSERT INTO purse VALUES (2, 'ANN')", psycopg.errors.UniqueViolation),
                                    ("INSERT INTO posting VALUES (2, 2, 'debit', 1)", psycopg.errors.ForeignKeyViolation),
                                    ("INSERT INTO posting VALUES (2, 1, 'debit', 0)", psycopg.errors.CheckViolation)):
             with pytest.raises(refusal):

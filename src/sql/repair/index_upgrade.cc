@@ -1,5 +1,6 @@
 #include "sql/repair/index_upgrade.h"
 
+#include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
 #include <mutex>
@@ -17,9 +18,10 @@ constexpr io::Duration patience_with_notes = 5s;
 constexpr io::Duration least_pause = 1s;
 constexpr int pause_for_each_attempt = 10;  // In multiples of the time that it took.
 
-// The stages before txn::upgrade_done. Any other note means that the check is yet to begin.
+// The stages before txn::indexes_current. Any other note means that the check is yet to begin.
 constexpr Bytes stage_withdrawn = "held";
 constexpr Bytes stage_harm_found = "harm";
+constexpr Bytes stage_expressions_withdrawn = "expr";
 
 // An attempt may read a whole table, and may fail until an operator acts.
 void repeat_until_done(absl::FunctionRef<Status()> attempt) {
@@ -48,13 +50,38 @@ Status mark_all_indexes(const RebuildTools& tools, bool are_sound) {
   return {};
 }
 
+// 0.3.0 matched some patterns otherwise, rounded some square roots up, and did not round an argument to the
+// scale of its domain. A stored function may do any of these. Stored text names one by its id.
+bool may_have_other_values(const Index& index) {
+  static const LazyRE2 changed = {R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt)\b|"\d+"\s*\()"};
+  const auto has_changed = [](const std::string& text) { return RE2::PartialMatch(text, *changed); };
+  return index.is_built() && (has_changed(index.predicate) ||
+                              std::ranges::any_of(index.columns, has_changed, &IndexColumn::expression));
+}
+
+Status withdraw_changed_expressions(const RebuildTools& tools) {
+  for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
+    std::set<ObjectId> changed = secondary_indexes_of(*table, /*are_sound=*/true);
+    for (const Index& index : table->indexes) {
+      if (!may_have_other_values(index)) changed.erase(index.id);
+    }
+    RETURN_IF_ERROR(mark_indexes(tools, table->id, changed, /*are_sound=*/false));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status IndexUpgrade::withdraw_indexes() {
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == txn::upgrade_done) {
+  if (stage == txn::indexes_current) {
     has_made_a_pass_ = true;
     return {};
+  }
+  if (stage == txn::upgrade_done || stage == stage_expressions_withdrawn) {
+    trouble_ = "checks the indexes on expressions that an earlier version has computed, and uses none before";
+    if (stage == txn::upgrade_done) RETURN_IF_ERROR(withdraw_changed_expressions(tools_));
+    return write_stage(stage_expressions_withdrawn);
   }
   trouble_ =
       "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
@@ -75,7 +102,12 @@ void IndexUpgrade::await_first_pass(io::Deadline deadline) {
 Result<std::string> IndexUpgrade::trust_indexes() {
   const std::lock_guard guard(judging_);
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == txn::upgrade_done) return std::string("No index waits for its check. Nothing was changed.");
+  if (stage == stage_expressions_withdrawn) {
+    return error(Code::invalid_argument,
+                 "this version may compute other keys for the indexes that wait, so they must be checked. "
+                 "Nothing was changed");
+  }
+  if (stage == txn::indexes_current) return std::string("No index waits for its check. Nothing was changed.");
   if (stage == stage_harm_found) {
     return error(
         Code::invalid_argument,
@@ -97,7 +129,7 @@ Status IndexUpgrade::attempt() {
 
 Status IndexUpgrade::check_tables() {
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == txn::upgrade_done) return {};
+  if (stage == txn::indexes_current) return {};
   Status outcome;
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
     Status mended = check_and_mend(table->id);
@@ -110,7 +142,7 @@ Status IndexUpgrade::check_tables() {
     return outcome;
   }
   const std::lock_guard guard(judging_);
-  RETURN_IF_ERROR(write_stage(txn::upgrade_done));
+  RETURN_IF_ERROR(write_stage(txn::indexes_current));
   trouble_.clear();
   spdlog::info("the check after the upgrade has ended");
   return {};

@@ -2,7 +2,9 @@
 // could leave pages of a damaged tree behind. Nothing recorded either. So a database from then is checked
 // once: its strays are freed, each table is compared with its indexes, and those that disagree are built
 // anew. Tasks of one worker may call IndexUpgrade.
-//   IU1. All secondary indexes go out of use before the first client is served. The catalog says so, which
+// In a database of 0.3.0 the same befalls only the indexes whose expressions may have other values in this
+// version.
+//   IU1. All those indexes go out of use before the first client is served. The catalog says so, which
 //        tells the standbys, and tells the next primary what is left to do.
 //   IU2. One comes back when it has been found to agree, or has been built anew.
 //   IU3. The operator's word that the command never ran brings all back, unless one was found to disagree.

@@ -114,7 +114,7 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
                           base_key(first_tree)};
     const std::string value = base_value(root);
     const std::array<btree::Mutation, 4> mutations{{{catalog_root, keys[0], present_format},
-                                                    {catalog_root, keys[1], upgrade_done},
+                                                    {catalog_root, keys[1], indexes_current},
                                                     {catalog_root, keys[2], upgrade_done},
                                                     {catalog_root, keys[3], value}}};
     RETURN_IF_ERROR(forest_.apply(mutations, deadline).status());

@@ -45,12 +45,13 @@ Status verify_entries(btree::Forest& forest, io::Deadline deadline);
 
 enum class Note : char {
   format = 'f',  // The others must sort after it.
-  // How far the upgrade of a database from before 0.3.0 has come. Each ends as `upgrade_done`.
-  rows_compared = 'r',
-  strays_freed = 's',
-  refusals = 'n',  // See txn/repair/refusals.h.
+  // How far the upgrade of an earlier version's database has come.
+  rows_compared = 'r',  // It ends as `indexes_current`. 0.3.0 left it at `upgrade_done`.
+  strays_freed = 's',   // It ends as `upgrade_done`.
+  refusals = 'n',       // See txn/repair/refusals.h.
 };
 inline constexpr Bytes upgrade_done = "done";
+inline constexpr Bytes indexes_current = "0.4.0";
 
 // Rows of a committed transaction that are not all in the base yet. They hide the base's.
 struct Overlay {
