@@ -41,6 +41,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Old copies of most keepers elected a primary without a word](log-old-copies-elected.md) |
 |  | [An old record in etcd confirmed former keepers](log-old-record-confirmed-former-keepers.md) |
 |  | [`--trust-disk` counted a second time](log-trust-disk-counted-twice.md) |
+|  | [An abort that could never end was accepted](orders-abort-without-end.md) |
+|  | [A newcomer was said to have left while it got its vote, and came back under a new primary](orders-dismissal-was-no-order.md) |
 
 ## Damaged and old disks
 
@@ -51,6 +53,7 @@ among the [known issues](../../docs/known-issues.md).
 | disks 3 | [With five keepers, damage in log that never committed kept everybody from leading](disks-03-damaged-tail-of-five.md) |
 | disks 4 | [A cold copy that was put back beside a running primary was ruined](disks-04-cold-copy-ruined.md) |
 |  | [A killed keeper's late write overwrote what its successor had confirmed](io-write-outlived-its-process.md) |
+|  | [Nodes of 0.3.0 and 0.4.0 neither refused each other nor worked together](io-versions-did-not-refuse-each-other.md) |
 
 ## The page store
 
@@ -85,6 +88,13 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After `release-page` of a leaf, an index led to the wrong row, and nothing said so](store-release-left-indexes-wrong.md) |
 |  | [A replacement retired the keeper that had a shard's last good copy](store-last-copy-retired.md) |
 |  | [A repair left orphans under a foreign key that counted as valid](repair-left-orphans-under-a-valid-key.md) |
+|  | [A change whose redo does not apply is lost with the last cache that has its page](repair-bad-redo-outlasts-the-caches.md) |
+|  | [`--discard-rows` deleted rows that no refusal had named](repair-consent-for-other-rows.md) |
+|  | [After the upgrade, an index on a mended expression missed rows](repair-expression-changed-its-value.md) |
+|  | [After an upgrade, a spoiled index answered until the check reached it](repair-index-before-its-check.md) |
+|  | [Rows in doubt were named in hexadecimal for many types of primary key](repair-keys-in-hexadecimal.md) |
+|  | [`release-page` deposed a sound primary, and so lost the only sound copy of the page](repair-release-deposes-a-primary.md) |
+|  | [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](repair-row-that-never-existed.md) |
 
 ## Backups and the commands
 
@@ -235,6 +245,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After a wait, a join went on with a mix of the old and the new row](sql-join-mixed-two-versions.md) |
 |  | [A parameter lost its domain's check, scale and length](sql-parameter-lost-its-domain.md) |
 |  | [A function's row of one field was taken for a plain value](sql-row-of-one-field.md) |
+|  | [A primary that was resumed from a snapshot could draw a random key again](sql-random-key-drawn-again.md) |
 
 ## Clients and the library
 

@@ -22,6 +22,8 @@ DOMAINS = {
 USES = ["SELECT {p}", "SELECT 1 WHERE false AND {p} IS NULL", "SELECT * FROM t WHERE v = {p}",
         "SELECT (SELECT {p}), $1::text", "INSERT INTO said VALUES ({p}::text) RETURNING *", "DELETE FROM t WHERE v = {p} AND false",
         "SELECT same({p})"]
+INFERRED = ["SELECT same($1), $1::text", "WITH gone AS (UPDATE t SET v = $1) SELECT $1::text",
+            "WITH made AS (INSERT INTO t VALUES ($1) ON CONFLICT DO NOTHING) SELECT $1::text"]
 
 
 def define(twins, domain):
@@ -42,7 +44,7 @@ def seen(result):
 @pytest.mark.parametrize("domain", DOMAINS)
 def test_inferred_from_a_cast_or_a_call(twins, domain):
     values = define(twins, domain)
-    for text, value in itertools.product([use.format(p=f'$1::"{domain}"') for use in USES] + ["SELECT same($1)"], values):
+    for text, value in itertools.product([use.format(p=f'$1::"{domain}"') for use in USES] + INFERRED, values):
         twins.check(Statement(text, (value,)))
 
 
@@ -92,6 +94,25 @@ def test_declared_by_its_oid_also_once_the_plan_is_made_again(twins, domain):
 
     twins.spillway.autocommit = twins.postgres.autocommit = True
     assert list(outcomes(twins.spillway)) == list(outcomes(twins.postgres))
+
+
+@pytest.mark.parametrize("body", [
+    "OPEN c; LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; END LOOP", "SELECT * INTO r FROM wallet WHERE false",
+    "SELECT 'EUR', 1 INTO r WHERE false", "SELECT 'EUR', -1 INTO r", "FOR r IN SELECT * FROM wallet WHERE false LOOP END LOOP",
+    "r.sum := -50", "r.sum := 1.239", "SELECT -50 INTO r.sum", "SELECT unit, 1 INTO r FROM outer_side()"])
+def test_the_fields_of_a_row_variable(twins, body):
+    define(twins, "amount")
+    twins.check("CREATE TABLE wallet (unit currency, sum amount); INSERT INTO wallet VALUES ('EUR', 1)")
+    twins.check("CREATE FUNCTION outer_side() RETURNS SETOF wallet LANGUAGE sql AS 'SELECT unit, sum FROM t LEFT JOIN wallet ON false'")
+    twins.check("CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS "
+                f"$$DECLARE r wallet; c CURSOR FOR TABLE wallet; BEGIN {body}; RETURN r; END$$")
+    twins.check("SELECT f()")
+
+
+def test_a_literal_is_checked_only_if_it_is_reached(twins):
+    define(twins, "amount")
+    twins.check("SELECT CASE WHEN '' = '' THEN NULL ELSE '-1'::amount END IS NULL")
+    twins.check("UPDATE t SET v = '-1'::amount WHERE v = 77")
 
 
 @known_bug("domains in the rows of a table")

@@ -254,9 +254,10 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     reject(targets[i].sets_part, "assigning to part of a column");
     const Column& column = target.table.columns[position];
     const Slot slot = change.new_row + static_cast<Slot>(position);
-    const Expression* value = values[i] == nullptr
-                                  ? plan_default(column, planner)
-                                  : planner.binder().assign(values[i], column.type, column.name);
+    const Expression* value =
+        values[i] == nullptr
+            ? plan_default(column, planner)
+            : planner.binder().assign(values[i], NamedType{column.type, raw(column.domain)}, column.name);
     if (std::ranges::count(change.assignments, slot, &Assignment::slot) > 0) {
       fail(sqlstate::syntax_error, R"(multiple assignments to same column "{}")", column.name);
     }

@@ -112,14 +112,16 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   const ArgumentMatch match = ArgumentMatch::of(function, call).value();
   std::vector<const Expression*> inputs;
   for (size_t place = 0; const FunctionParameter* parameter : function.arguments()) {
+    const auto [type, domain] = parameter->declared;
     std::vector<const Expression*> given;
     for (size_t i = 0; i < arguments.size(); ++i) {
-      if (match.places[i] == place)
-        given.push_back(planner.binder().coerce(arguments[i], match.types[i], Coercion::implicit));
+      if (match.places[i] != place) continue;
+      const Expression* argument =
+          planner.binder().infer_domain(arguments[i], {type, parameter->is_input() ? raw(domain) : 0});
+      given.push_back(planner.binder().coerce(argument, match.types[i], Coercion::implicit));
     }
     ++place;
     if (!parameter->is_input()) continue;
-    const auto [type, domain] = parameter->declared;
     const bool is_spread = match.is_spread && parameter->mode == ParameterMode::variadic;
     const Expression* value =
         is_spread ? make_array(type.element(), given, planner.arena())

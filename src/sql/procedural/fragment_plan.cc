@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expression/logic.h"
 #include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/ast/functions.h"
@@ -80,7 +81,8 @@ class FragmentPlanner final : public Variables {
     Planner planner(*made_.plan, no_parameters);
     planner_ = &planner;
     for (const ResultColumn& column : columns_.value_or(std::vector<ResultColumn>())) {
-      row_.push_back(make_column(row_.size(), column.type, column.name, planner.arena()));
+      const Expression* value = make_column(row_.size(), column.type, column.name, planner.arena());
+      row_.push_back(with_domain(value, column.domain, planner.arena()));
     }
     using enum Fragment::Use;
     if (const auto* call = dynamic_cast<const ProcedureCall*>(made_.plan->command.get());
@@ -214,14 +216,15 @@ class FragmentPlanner final : public Variables {
     if (!target.field.empty()) {
       const std::vector<CompositeField> fields = fields_of_variable(target.variable);
       bound.field = position_of_field(target.variable, fields, target.field);
-      declared = {fields[*bound.field].type};
+      declared = {fields[*bound.field].type,
+                  domain_of_field(planner_->schema(), declared.type, *bound.field)};
     }
     if (!target.subscript) return declared;
     reject(declared.type.is(TypeId::jsonb), "assigning to a subscript of jsonb");
     if (!declared.type.is_array)
       fail(sqlstate::datatype_mismatch, "cannot subscript type {} because it does not support subscripting",
            to_string(declared.type));
-    reject(declared.domain != ObjectId{}, "assigning to an element of a domain");
+    reject(declared.domain != ObjectId{} && !bound.field, "assigning to an element of a domain");
     return {declared.type.element()};
   }
 
@@ -272,9 +275,20 @@ class FragmentPlanner final : public Variables {
     for (const CompositeField& field : fields) {
       names.push_back(field.name);
       const ObjectId domain = domain_of_field(planner_->schema(), type, values.size());
-      values.push_back(convert(column_or_null(values.size(), field.type), {field.type, domain}));
+      values.push_back(convert_field(column_or_null(values.size(), field.type), {field.type, domain}));
     }
     return make_row(type, names, values, planner_->arena());
+  }
+
+  // A value that has the domain already is not checked, since an outer join may have made it NULL. Nor is a
+  // NULL for a variable, which may stand for no row.
+  const Expression* convert_field(const Expression* value, const DeclaredType& declared) {
+    const Expression* unchecked = convert(value, {declared.type});
+    if (declared.domain == ObjectId{} || value->domain == raw(declared.domain)) return unchecked;
+    const Expression* checked = convert(value, declared);
+    if (fragment_.use == Fragment::Use::result) return checked;
+    const Expression* is_null = make_null_test(ExpressionKind::is_null, unchecked, planner_->arena());
+    return make_case(declared.type, std::array{is_null, unchecked, checked}, planner_->arena());
   }
 
   const Expression* result_of_row() {

@@ -59,8 +59,10 @@ const Expression* Binder::parameter(int32_t number) {
 }
 
 const Expression* Binder::infer_domain(const Expression* operand, NamedType named) {
-  if (named.domain == 0 || operand->kind != ExpressionKind::parameter || !operand->type.is(TypeId::unknown))
-    return operand;
+  const bool is_open = operand->kind == ExpressionKind::parameter && operand->type.is(TypeId::unknown) &&
+                       parameters_.types[operand->index].is(TypeId::unknown);
+  // A literal is checked only where it is reached.
+  if (named.domain == 0 || !is_open || parameters_.stand_for_literals) return operand;
   parameters_.declare(operand->index, named);
   return parameter(static_cast<int32_t>(operand->index + 1));
 }

@@ -109,6 +109,9 @@ class Binder {
   const Expression* require(const Expression* expression, Type type, std::string_view clause);
   // For storing in a column, whose modifier is enforced.
   const Expression* assign(const Expression* expression, Type type, std::string_view column);
+  const Expression* assign(const Expression* expression, NamedType named, std::string_view column) {
+    return assign(infer_domain(expression, named), named.type, column);
+  }
   // Null if there is no such cast.
   const Expression* coerce(const Expression* expression, Type type, Coercion coercion);
   // Brings them to a common type, which it returns, as for a column of VALUES or for JOIN USING.
@@ -117,7 +120,7 @@ class Binder {
   const Expression* apply_operator(std::string_view symbol, const Expression* left, const Expression* right);
 
   const Expression* parameter(int32_t number);
-  // Before a cast. If the operand is a parameter without a type, and the cast is to a domain, it gets that.
+  // Before a conversion to `named`. If that is a domain, a parameter that has no type yet gets it.
   const Expression* infer_domain(const Expression* operand, NamedType named);
   // As far as they are known before it is evaluated. Fails with 42809 if it is no row.
   std::vector<CompositeField> fields_in(const Expression& row) const;
