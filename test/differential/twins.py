@@ -48,7 +48,7 @@ def outcome_of(connection, statement):
     if result.status == pq.ExecStatus.FATAL_ERROR:
         sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
         assert sqlstate, f"lost the connection at {statement}"
-        return Outcome(sqlstate.decode(), transaction=transaction, message=result.error_message.decode())
+        return Outcome(sqlstate.decode(), transaction=transaction, message=result.error_message.decode(errors="replace"))
     fields = range(result.nfields)
     rows = [[result.get_value(row, column) for column in fields] for row in range(result.ntuples)]
     return Outcome(tag=result.command_status, transaction=transaction,

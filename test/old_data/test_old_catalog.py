@@ -21,3 +21,10 @@ def test_an_alias_brings_a_name_back_with_its_settings(old):
             assert till.execute("INSERT INTO remark DEFAULT VALUES RETURNING number > 5000000002").fetchone() == (True,)
             till.execute("DROP TABLE remark, account")
             assert till.execute("SELECT to_regclass('numbers'), to_regclass('draft_id_seq')").fetchone() == (None, None)
+
+
+@pytest.mark.parametrize("old", ["b691af1-killed"], indirect=True)
+def test_a_used_sequence_shows_the_number_before_its_next(old):
+    with old_cluster(old) as cluster, cluster:
+        [(last,)] = cluster.sql("SELECT last_value FROM pg_sequences WHERE sequencename = 'draft_id_seq'")
+        assert cluster.sql("SELECT nextval('draft_id_seq') - 1") == [(last,)]

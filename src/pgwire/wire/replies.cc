@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/utf8.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -52,7 +53,9 @@ class Replies::Frame {
     return (encoding_ == nullptr ? raw(text) : raw(encoding_->encode_leniently(text))).number<char>(0);
   }
   Frame& field(char code, std::string_view text) {
-    return text.empty() ? *this : number<char>(code).string(text.substr(0, max_error_field_bytes));
+    size_t bytes = max_error_field_bytes;
+    while (bytes > 0 && bytes < text.size() && sql::is_continuation_byte(text[bytes])) --bytes;
+    return text.empty() ? *this : number<char>(code).string(text.substr(0, bytes));
   }
 
   void end() {

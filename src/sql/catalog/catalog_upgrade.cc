@@ -177,7 +177,7 @@ std::optional<CounterPosition> decode_old_counter(Bytes record) {
   const auto low = in.get<uint64_t>();
   const Int128 next = Int128{in.get<int64_t>()} << 64 | low;
   const auto value = static_cast<int64_t>(std::clamp<Int128>(next, INT64_MIN, INT64_MAX));
-  return CounterPosition{value, value != next};
+  return CounterPosition{.value = value, .is_spent = value != next, .is_old = true};
 }
 
 }  // namespace spillway::sql

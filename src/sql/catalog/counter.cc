@@ -52,6 +52,15 @@ CounterPosition Counter::position() {
   return position_;
 }
 
+CounterPosition Counter::position_within(const CounterRange& range) {
+  const CounterPosition stored = position();
+  if (!stored.is_old) return stored;
+  const Int128 last = stored.next(range.step) - range.step;
+  if ((stored.value == first_ && !stored.is_spent) || range.precedes(last, range.first()))
+    return {stored.value};
+  return {static_cast<int64_t>(std::clamp<Int128>(last, range.minimum, range.maximum)), true};
+}
+
 void Counter::follow(CounterPosition stored) {
   const std::lock_guard held(latch_);
   position_ = stored;

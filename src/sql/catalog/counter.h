@@ -39,6 +39,8 @@ struct CounterPosition {
 
   int64_t value = 1;
   bool is_spent = false;
+  // It was stored by 0.1.0 or 0.2.0, which kept only the next number, and let that pass the end of the range.
+  bool is_old = false;
 };
 
 // A session, and a reading of Catalog::ddl_clock().
@@ -61,6 +63,8 @@ class Counter {
   // For ids.
   int64_t take();
   CounterPosition position();
+  // The same next number, as a sequence with this range shows it, also if the position is an old one.
+  CounterPosition position_within(const CounterRange& range);
   // On a standby, where it stands at the end of the block that the primary has reserved.
   void follow(CounterPosition stored);
   // Fails with 40001 if that goes back, and another session than the guard's has drawn since its time.

@@ -64,6 +64,24 @@ std::vector<uint16_t> partition_columns(const Table& table) {
   return positions;
 }
 
+char state_in_partition(const Trigger& trigger, const Table& partition) {
+  const InheritedTrigger* own = inherited_copy(partition.inherited_triggers, trigger.id);
+  return own == nullptr ? trigger.enabled : own->enabled;
+}
+
+std::vector<Trigger> listed_triggers(const Schema& schema, const Table& table) {
+  std::vector<Trigger> listed = table.triggers;
+  if (!table.is_partition()) return listed;
+  for (const Trigger& trigger : partitioned_table_of(schema, table).triggers) {
+    const InheritedTrigger* own = inherited_copy(table.inherited_triggers, trigger.id);
+    if (own == nullptr) continue;
+    Trigger& copy = listed.emplace_back(trigger);
+    copy.id = own->id;
+    copy.enabled = own->enabled;
+  }
+  return listed;
+}
+
 void require_distinct_triggers(const Table& partition, const Table& table) {
   for (const Trigger& trigger : table.triggers) {
     if (!trigger.is_for_rows() || std::ranges::count(partition.triggers, trigger.name, &Trigger::name) == 0)

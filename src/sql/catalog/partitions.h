@@ -39,6 +39,13 @@ auto* inherited_copy(Parts& parts, ObjectId original) {
   return found == parts.end() ? nullptr : &*found;
 }
 
+// As pg_trigger.tgenabled, for a row trigger of the partition's table.
+char state_in_partition(const Trigger& trigger, const Table& partition);
+
+// Those that the catalog shows: the table's own, and copies of those that it inherits but has in another
+// state, so that a dump keeps that.
+std::vector<Trigger> listed_triggers(const Schema& schema, const Table& table);
+
 // A partition has its table's triggers for rows without any copy. Fails with 42710 if one of its own has the
 // name of such a one, since both would fire.
 void require_distinct_triggers(const Table& partition, const Table& table);

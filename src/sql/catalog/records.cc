@@ -107,6 +107,10 @@ void fields(auto& io, MaybeConst<Trigger> auto& trigger) {
      trigger.is_deferrable, trigger.is_initially_deferred);
 }
 
+void fields(auto& io, MaybeConst<InheritedTrigger> auto& trigger) {
+  io(trigger.id, trigger.inherited_from, trigger.enabled);
+}
+
 void fields(auto& io, MaybeConst<Table> auto& table) {
   io(table.tree, table.columns, table.dropped_numbers, table.fields, table.indexes, table.checks,
      table.foreign_keys);
@@ -173,6 +177,7 @@ void later_fields(auto& io, MaybeConst<Table> auto& table) {
   for (auto& key : table.foreign_keys) io(key.set_on_delete);
   for (auto& trigger : table.triggers) io(trigger.old_table, trigger.new_table);
   io(table.rules);
+  if (table.is_partition()) io.unless_empty(table.inherited_triggers);
 }
 
 void later_fields(auto& io, MaybeConst<StoredFunction> auto& function) {
@@ -182,6 +187,9 @@ void later_fields(auto& io, MaybeConst<StoredFunction> auto& function) {
 
 struct Writer {
   void operator()(const auto&... values) { (put(values), ...); }
+  void unless_empty(const auto& list) {
+    if (!list.empty()) put(list);
+  }
 
   void put(bool flag) { out.put<uint8_t>(flag); }
   void put(const std::string& text) { out.put_sized(text); }
@@ -207,6 +215,10 @@ struct Writer {
 
 struct Reader {
   void operator()(auto&... values) { (get(values), ...); }
+  // For a list after which the record has fewer bytes than a list's count takes.
+  void unless_empty(auto& list) {
+    if (in.rest().size() >= sizeof(uint32_t)) get(list);
+  }
 
   void get(bool& flag) { flag = get_flag(in); }
   void get(std::string& text) { text = get_string(in); }

@@ -111,8 +111,8 @@ TEST(CatalogRecords, AForgedRecordIsRefusedOrGivesATableWhosePartsFit) {
   }
 }
 
-// `sale` has a serial column whose next number is 100, and `refund` draws from that sequence too.
-void write_old_catalog(Database& database) {
+// `sale` has a serial column with this next number, and `refund` draws from that sequence too.
+void write_old_catalog(Database& database, int64_t next_of_sale = 100) {
   Transaction transaction(database);
   or_fail(transaction.begin());
   for (OldTable table :
@@ -125,7 +125,7 @@ void write_old_catalog(Database& database) {
     or_fail(
         transaction.put(first_tree, record_key(RecordKind::old_table, ObjectId{table.id}), table.record()));
   }
-  for (const auto& [id, next] : {std::pair<uint32_t, int64_t>(0, 16416), {16385, 100}}) {
+  for (const auto& [id, next] : {std::pair<uint32_t, int64_t>(0, 16416), {16385, next_of_sale}}) {
     std::string record;
     Encoder(record).put(next).put<int64_t>(0);
     or_fail(transaction.put(first_tree, record_key(RecordKind::counter, ObjectId{id}), record));
@@ -152,6 +152,19 @@ TEST(CatalogUpgrade, OnAFullLogOldTablesAreReadAndTheFirstChangeFinishesTheUpgra
     engine.restart();
     EXPECT_EQ(TestSession(engine)("INSERT INTO sale DEFAULT VALUES RETURNING k, to_regclass('refund')"),
               "100|NULL");
+  });
+}
+
+TEST(CatalogUpgrade, ASequenceWhoseBlockReachedBeyondItsLimitStandsAtThatLimit) {
+  with_engine([](TestEngine& engine) {
+    write_old_catalog(*engine.database(), int64_t{INT32_MAX} + 5000);
+    engine.restart();
+    TestSession sql(engine);
+    const std::string limit = sql("SELECT max_value FROM pg_sequences");
+    EXPECT_EQ(sql("SELECT last_value, is_called FROM sale_k_seq"), limit + "|t");
+    EXPECT_EQ(sql("SELECT nextval('sale_k_seq')"), "2200H");
+    sql.must("ALTER SEQUENCE sale_k_seq AS bigint NO MAXVALUE");
+    EXPECT_EQ(sql("SELECT nextval('sale_k_seq') - 1"), limit);
   });
 }
 

@@ -50,6 +50,7 @@ std::vector<ObjectId> Table::ids() const {
   for (const Check& check : checks) ids.push_back(check.id);
   for (const ForeignKey& key : foreign_keys) ids.push_back(key.id);
   for (const Trigger& trigger : triggers) ids.push_back(trigger.id);
+  for (const InheritedTrigger& trigger : inherited_triggers) ids.push_back(trigger.id);
   for (const Rule& rule : rules) ids.push_back(rule.id);
   return ids;
 }
@@ -72,6 +73,7 @@ bool differ_only_in_names(const Table& one, const Table& other) {
          one.has_full_identity == other.has_full_identity &&
          one.partition_of.table == other.partition_of.table &&
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
+         one.inherited_triggers == other.inherited_triggers &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
          std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);

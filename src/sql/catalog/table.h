@@ -212,6 +212,8 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::vector<Check> checks;   // By name, the order in which they are tried.
   std::vector<ForeignKey> foreign_keys;
   std::vector<Trigger> triggers;  // By name, the order in which they fire.
+  // One whose trigger has been dropped means nothing.
+  std::vector<InheritedTrigger> inherited_triggers;
   std::vector<Rule> rules;
   std::shared_ptr<const StoredView> definition;  // Only of a materialized view. It has the table's id.
   bool is_populated = true;

@@ -24,8 +24,6 @@ struct Trigger {
   bool is_before() const { return (type & 2) != 0; }
   bool is_for(TriggerEvent event) const { return (type & static_cast<uint8_t>(event)) != 0; }
   bool has_transition_tables() const { return !old_table.empty() || !new_table.empty(); }
-  // No session is a replica.
-  bool fires() const { return enabled == 'O' || enabled == 'A'; }
 
   ObjectId id{};
   std::string name;
@@ -41,6 +39,18 @@ struct Trigger {
   bool is_initially_deferred = false;
   std::string old_table;  // The names of its transition tables, or empty.
   std::string new_table;
+};
+
+// No session is a replica.
+constexpr bool fires_in_state(char enabled) { return enabled == 'O' || enabled == 'A'; }
+
+// A row trigger of a partitioned table that is enabled otherwise in one of its partitions.
+struct InheritedTrigger {
+  bool operator==(const InheritedTrigger&) const = default;
+
+  ObjectId id{};
+  ObjectId inherited_from{};
+  char enabled = 'O';
 };
 
 }  // namespace spillway::sql

@@ -52,6 +52,13 @@ std::vector<ObjectId> UserType::ids() const {
   return all;
 }
 
+const EnumLabel* present_label(const Schema& schema, const EnumLiteral& literal) {
+  const auto* defined = schema.find<UserType>(ObjectId{static_cast<uint32_t>(literal.type.modifier)});
+  if (defined == nullptr) return nullptr;
+  const auto found = std::ranges::find(defined->labels, literal.label.rank, &EnumLabel::rank);
+  return found == defined->labels.end() ? nullptr : &*found;
+}
+
 EnumCatalog::Definition enum_in(const Schema& schema, Type type) {
   const auto* found = schema.find<UserType>(enum_id_of(type));
   if (found == nullptr) fail(sqlstate::undefined_object, "type with OID {} does not exist", type.modifier);

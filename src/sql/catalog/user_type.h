@@ -65,6 +65,9 @@ inline ObjectId enum_id_of(Type type) {
 // As EnumCatalog::enum_of().
 EnumCatalog::Definition enum_in(const Schema& schema, Type type);
 
+// The label that its value has in this schema. Null if the value or its type is gone.
+const EnumLabel* present_label(const Schema& schema, const EnumLiteral& literal);
+
 // As EnumCatalog::row_fields().
 std::vector<CompositeField> row_fields_in(const Schema& schema, Type type);
 // Zero unless that field of such a row is declared with a domain.

@@ -61,6 +61,7 @@ void SequenceOptions::apply_limits(Sequence& sequence) const {
 }
 
 CounterPosition SequenceOptions::apply(Sequence& sequence) const {
+  const CounterRange old = sequence.range;
   CounterRange& range = sequence.range;
   range.step = number("increment").value_or(range.step);
   require(range.step != 0, "INCREMENT must not be zero");
@@ -70,7 +71,7 @@ CounterPosition SequenceOptions::apply(Sequence& sequence) const {
   sequence.start = number("start").value_or(sequence.counter ? sequence.start : range.first());
   require(range.holds(sequence.start), "START must lie between MINVALUE and MAXVALUE");
   const CounterPosition position = sequence.counter && !has("restart")
-                                       ? sequence.counter->position()
+                                       ? sequence.counter->position_within(old)
                                        : CounterPosition{number("restart").value_or(sequence.start)};
   require(
       range.holds(position.value),
@@ -91,7 +92,10 @@ void SequenceOptions::alter(Sequence& sequence, Catalog& catalog) const {
   const CounterPosition position = apply(sequence);
   ++sequence.alterations;
   const bool may_go_back = sequence.range.rises() != old.rises() || (sequence.range.cycles && !old.cycles);
-  if (has("restart") || may_go_back) replace_counter(sequence, position, catalog);
+  // Left beyond the old limit, it would give none of the numbers that a wider range adds.
+  const CounterPosition stored = sequence.counter->position();
+  const bool is_beyond_limit = stored.is_old && !old.holds(stored.value);
+  if (has("restart") || may_go_back || is_beyond_limit) replace_counter(sequence, position, catalog);
 }
 
 }  // namespace spillway::sql

@@ -106,6 +106,7 @@ void TableDraft::attach_to(const Table& whole, const PartitionBound& bound) {
 
 void TableDraft::detach() {
   table_.partition_of = {};
+  table_.inherited_triggers.clear();
   for (Index& index : table_.indexes) index.inherited_from = {};
   for (Check& check : table_.checks) check.inherited_from = {};
   for (ForeignKey& key : table_.foreign_keys) key.inherited_from = {};

@@ -102,6 +102,65 @@ void store_with_triggers(Table table, SessionState& session) {
   session.catalog.store(std::move(table));
 }
 
+using TriggerStates = absl::FunctionRef<char(const Trigger&)>;
+
+// What a partition must hold for the row triggers of its table to be in these states.
+std::vector<InheritedTrigger> inherited_triggers(const Table& partition, const Table& whole,
+                                                 TriggerStates state_of, SessionState& session) {
+  std::vector<InheritedTrigger> differing;
+  for (const Trigger& trigger : whole.triggers) {
+    if (!trigger.is_for_rows() || state_of(trigger) == trigger.enabled) continue;
+    const InheritedTrigger* known = inherited_copy(partition.inherited_triggers, trigger.id);
+    differing.push_back(
+        {known != nullptr ? known->id : session.catalog.catalog().new_id(), trigger.id, state_of(trigger)});
+  }
+  return differing;
+}
+
+// Before `whole` is stored. The triggers that are passed on get its states, and the others keep their own.
+void settle_partition_triggers(const Table& whole, absl::FunctionRef<bool(const Trigger&)> is_passed_on,
+                               SessionState& session) {
+  const std::shared_ptr<const Schema> before = session.catalog.schema();
+  const std::vector<Trigger>& old_triggers = before->table(whole.id)->triggers;
+  for (const Table* old : partitions_of(*before, whole)) {
+    const auto state_of = [&](const Trigger& trigger) {
+      return is_passed_on(trigger)
+                 ? trigger.enabled
+                 : state_in_partition(*std::ranges::find(old_triggers, trigger.id, &Trigger::id), *old);
+    };
+    std::vector<InheritedTrigger> wanted = inherited_triggers(*old, whole, state_of, session);
+    if (wanted == old->inherited_triggers) continue;
+    require_no_pending_checks(session, *old);
+    Table partition = *old;  // The lock of its table covers it.
+    partition.inherited_triggers = std::move(wanted);
+    session.catalog.store(std::move(partition));
+  }
+}
+
+void enable_triggers(const ast::AlterTriggerStmt& statement, Table& table, SessionState& session) {
+  const auto is_named = [&](const Trigger& trigger) {
+    return statement.trigger.empty() || trigger.name == statement.trigger;
+  };
+  for (Trigger& trigger : table.triggers) {
+    if (is_named(trigger)) trigger.enabled = statement.value.front();
+  }
+  settle_partition_triggers(
+      table, [&](const Trigger& trigger) { return is_named(trigger) && !statement.table.is_only; }, session);
+  if (!table.is_partition()) return;
+  const auto state_of = [&](const Trigger& trigger) {
+    return is_named(trigger) ? statement.value.front() : state_in_partition(trigger, table);
+  };
+  table.inherited_triggers =
+      inherited_triggers(table, partitioned_table_of(*session.catalog.schema(), table), state_of, session);
+}
+
+bool inherits_trigger(const Schema& schema, const Table& table, std::string_view name) {
+  return table.is_partition() &&
+         std::ranges::any_of(partitioned_table_of(schema, table).triggers, [&](const Trigger& trigger) {
+           return trigger.is_for_rows() && trigger.name == name;
+         });
+}
+
 }  // namespace
 
 void create_trigger(const ast::CreateTriggerStmt& statement, Execution& execution) {
@@ -114,6 +173,7 @@ void create_trigger(const ast::CreateTriggerStmt& statement, Execution& executio
   if (statement.or_replace && old != table.triggers.end() && !old->is_constraint) {
     trigger.id = old->id;
     *old = std::move(trigger);
+    settle_partition_triggers(table, [&](const Trigger& each) { return each.id == old->id; }, session);
   } else {
     require_unused_trigger_name(table, statement.name);
     trigger.id = session.catalog.catalog().new_id();
@@ -131,7 +191,9 @@ void alter_trigger(const ast::AlterTriggerStmt& statement, Execution& execution)
   require_type(*holder, statement.table.name, ast::ObjectType::table);
   Table table = *holder->as<Table>();
   const auto named = std::ranges::find(table.triggers, statement.trigger, &Trigger::name);
-  if (named == table.triggers.end() && !statement.trigger.empty()) {
+  if (named == table.triggers.end() && !statement.trigger.empty() &&
+      (statement.action != enable ||
+       !inherits_trigger(*session.catalog.schema(), table, statement.trigger))) {
     const std::string message =
         fmt::format(R"(trigger "{}" for relation "{}" does not exist)", statement.trigger, table.name);
     if (statement.action != drop || !statement.if_exists) throw SqlError(sqlstate::undefined_object, message);
@@ -153,10 +215,7 @@ void alter_trigger(const ast::AlterTriggerStmt& statement, Execution& execution)
       break;
     case enable:
       require_no_pending_checks(session, table);
-      for (Trigger& trigger : table.triggers) {
-        if (statement.trigger.empty() || trigger.name == statement.trigger)
-          trigger.enabled = statement.value.front();
-      }
+      enable_triggers(statement, table, session);
   }
   store_with_triggers(std::move(table), session);
 }

@@ -1,5 +1,9 @@
 #include "sql/executor/plan.h"
 
+#include <algorithm>
+
+#include "sql/catalog/user_type.h"
+
 namespace spillway::sql {
 namespace {
 
@@ -26,6 +30,13 @@ std::vector<Type> Plan::declared_parameter_types() const {
   for (const DomainParameter& parameter : domain_parameters)
     types[parameter.index] = type_to_look_up(parameter.domain);
   return types;
+}
+
+bool Plan::has_renamed_labels(const Schema& later) const {
+  return std::ranges::any_of(enum_literals, [&](const EnumLiteral& literal) {
+    const EnumLabel* label = present_label(later, literal);
+    return label != nullptr && label->text != literal.label.text;
+  });
 }
 
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {

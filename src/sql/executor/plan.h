@@ -18,6 +18,7 @@
 #include "sql/parser/fingerprint.h"
 #include "sql/parser/parser.h"
 #include "sql/rows/index_format.h"
+#include "sql/types/enumeration.h"
 
 namespace spillway::sql {
 
@@ -40,6 +41,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
+  // Whether one of `enum_literals` has another label there.
+  bool has_renamed_labels(const Schema& later) const;
 
   // For a simple index, or one that the planner has been asked about.
   IndexFormat format_of(const Table& table, const Index& index) const {
@@ -52,6 +55,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   Arena arena;
   size_t bytes = 0;  // What making it took, by which the plan cache limits its size.
   std::vector<std::unique_ptr<Subquery>> subqueries;
+  std::vector<EnumLiteral> enum_literals;
   std::vector<std::unique_ptr<External>> externals;
   std::vector<std::shared_ptr<const SystemRelation>> computed_relations;  // Sequences and transition tables.
   std::vector<std::shared_ptr<const Object>> function_instances;

@@ -128,7 +128,9 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
   if (names == nullptr || names->shape_of(table) == Names::Shape::scalar) return std::nullopt;
   std::vector<RowMember> members;
   for (const NamedValue& each : names->columns(table)) {
-    if (!each.is_hidden) members.push_back({each.name, table_column(table, each.name)});
+    if (each.is_hidden) continue;
+    planner_.note_read(each);
+    members.push_back({each.name, pass_from(*names, each.value, each.name)});
   }
   return members;
 }
@@ -261,7 +263,7 @@ const Expression* Clause::qualified_column(const ast::ColumnRef& name) {
 }
 
 // In PostgreSQL such an aggregate belongs to the outer query.
-bool Clause::has_only_outer_columns(const AggregateCall& call) const {
+bool Clause::has_only_outer_columns(Expressions values) const {
   bool has_outer = false;
   bool has_own = false;
   const auto classify = [&](const Expression& node) {
@@ -273,13 +275,15 @@ bool Clause::has_only_outer_columns(const AggregateCall& call) const {
     }
     return true;
   };
-  sql::visit(*call.argument, classify);
-  if (call.filter != nullptr) sql::visit(*call.filter, classify);
+  for (const Expression* value : values) {
+    if (value != nullptr) sql::visit(*value, classify);
+  }
   return has_outer && !has_own;
 }
 
 const Expression* Clause::aggregate(const AggregateCall& call) {
-  reject(has_only_outer_columns(call), "an aggregate over the rows of an outer query");
+  reject(has_only_outer_columns(std::array{call.argument, call.filter}),
+         "an aggregate over the rows of an outer query");
   if (aggregates_ == nullptr) {
     fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
   }
@@ -355,6 +359,7 @@ std::span<const Routine> Clause::system_routines(const ast::ObjectName& name) {
 
 const Expression* Clause::function(std::string_view name, Expressions arguments) {
   if (name != "grouping") return bind_session_function(name, arguments, planner_);
+  reject(has_only_outer_columns(arguments), "GROUPING over the keys of an outer query");
   if (aggregates_ == nullptr)
     fail(sqlstate::grouping_error, "grouping operations are not allowed in {}", title_);
   return make_grouping_call(arguments, planner_.arena());

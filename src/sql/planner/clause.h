@@ -81,7 +81,7 @@ class Clause : public Scope {
   bool is_outer_table(std::string_view table) const;
   const Names* names_with_table(std::string_view table) const;
   const Expression* pass_from(const Names& names, const Expression* value, std::string_view name);
-  bool has_only_outer_columns(const AggregateCall& call) const;
+  bool has_only_outer_columns(Expressions values) const;
 
   const Names& names_;
   std::string_view title_;

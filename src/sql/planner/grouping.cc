@@ -18,11 +18,12 @@ Slot Grouping::add_key(const Expression* key) {
   return keys_.back().slot;
 }
 
-// Two outputs that each throw a die are two keys, although they are written alike.
-Slot Grouping::add_output_as_key(const Expression* output) {
-  const bool is_new_draw =
-      output->depends_on.is_volatile && std::ranges::count(keys_, output, &Assignment::value) == 0;
-  if (!is_new_draw) return add_key(output);
+// Two outputs that are written alike are two keys if each throws a die, or if a set may have just one of
+// them.
+Slot Grouping::add_output_as_key(const Expression* output, bool is_for_sets) {
+  const bool is_own_key = (is_for_sets || output->depends_on.is_volatile) &&
+                          std::ranges::count(keys_, output, &Assignment::value) == 0;
+  if (!is_own_key) return add_key(output);
   keys_.push_back({planner_.add_slots(1), output});
   return keys_.back().slot;
 }

@@ -20,7 +20,7 @@ class Grouping {
   std::vector<Aggregate>& aggregates() { return aggregates_; }
   // These give the slot of the key.
   Slot add_key(const Expression* key);
-  Slot add_output_as_key(const Expression* output);
+  Slot add_output_as_key(const Expression* output, bool is_for_sets);
   // The sets hold positions in `keys`. Without any, all keys make one set.
   void set_sets(ast::List<ast::List<size_t>> sets, std::span<const Slot> keys, bool are_distinct);
   bool has_sets() const { return !sets_.empty(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/planner/row_sources.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -41,6 +42,7 @@ std::vector<Assignment> NewRows::plan(ast::Exprs values, Clause& clause) {
       bound.push_back(item.is<ast::DefaultValue>() ? nullptr : clause.bind(item));
     }
   }
+  if (!last_constants_.empty() && bound.size() != given_columns_) fail_for_uneven_values();
   last_constants_.resize(table_.columns.size());
   return plan(bound);
 }

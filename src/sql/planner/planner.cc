@@ -60,6 +60,18 @@ const Object& Planner::find_relation(const ast::ObjectName& name) const {
 
 EnumCatalog::Definition Planner::enum_of(Type type) const { return enum_in(schema(), type); }
 
+const EnumLabel* Planner::find_literal(Type type, std::string_view text) const {
+  if (view_context_.outer != nullptr) return find_label(type, text);  // A view's text follows each renaming.
+  check_for_interrupts(static_cast<int32_t>(plan_.enum_literals.size()));
+  for (const EnumLiteral& literal : plan_.enum_literals) {
+    if (literal.type != type || literal.label.text != text) continue;
+    if (const EnumLabel* label = present_label(schema(), literal)) return label;
+  }
+  const EnumLabel* label = find_label(type, text);
+  if (label != nullptr) plan_.enum_literals.push_back({type, *label});
+  return label;
+}
+
 std::vector<CompositeField> Planner::row_fields(Type type) const {
   if (const StoredView* view = view_context_.view) {
     const auto bound =

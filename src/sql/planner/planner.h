@@ -79,6 +79,8 @@ class Planner final : public EnumCatalog {
   // A table, a view or a sequence. Fails with 42P01 if there is none.
   const Object& find_relation(const ast::ObjectName& name) const;
   Definition enum_of(Type type) const override;
+  // A text keeps the value that it has in the plan's `enum_literals`, and is otherwise added to them.
+  const EnumLabel* find_literal(Type type, std::string_view text) const override;
   std::vector<CompositeField> row_fields(Type type) const override;
   // Null unless the statement stands in a function.
   Variables* variables() const { return variables_; }

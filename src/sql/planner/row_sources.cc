@@ -230,12 +230,25 @@ class UnionAll final : public BoundQuery {
 
 }  // namespace
 
+void fail_for_uneven_values() { fail(sqlstate::syntax_error, "VALUES lists must all be the same length"); }
+
 PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   const Names none;
   Clause clause(planner, none, "VALUES");
-  std::vector<std::vector<const Expression*>> columns(rows.front().size());
-  for (const ast::Exprs row : rows) {
-    for (size_t i = 0; i < row.size(); ++i) columns[i].push_back(clause.bind(row[i]));
+  std::vector<std::vector<const Expression*>> columns;
+  for (const ast::Exprs& row : rows) {
+    std::vector<const Expression*> bound;
+    for (const ast::Expr& item : row) {
+      if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
+        for (const RowMember& member : *members) bound.push_back(member.value);
+        limit_list(bound.size(), "VALUES lists");
+      } else {
+        bound.push_back(clause.bind(item));
+      }
+    }
+    if (&row == &rows.front()) columns.resize(bound.size());
+    if (bound.size() != columns.size()) fail_for_uneven_values();
+    for (size_t i = 0; i < bound.size(); ++i) columns[i].push_back(bound[i]);
   }
 
   PlannedQuery query{.first = planner.add_slots(columns.size())};

@@ -5,6 +5,7 @@
 
 namespace spillway::sql {
 
+[[noreturn]] void fail_for_uneven_values();
 PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner);
 // The rows of both sides, duplicates included.
 BoundPointer bind_union(const ast::SetOperation& operation, Planner& planner);

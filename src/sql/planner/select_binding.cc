@@ -246,10 +246,17 @@ Slot SelectPlanner::bind_group_key(const ast::Expr& node) {
     fail(sqlstate::windowing_error, "window functions are not allowed in GROUP BY");
   reject(sets_.is_read_by(*key), "grouping by a function that returns a set");
   planner_.note_key(*key);
-  if (target) return grouping_.add_output_as_key(key);
+  const bool is_for_sets = !select_.grouping_sets.empty();
+  if (target) {
+    // Keys are told apart by their nodes, and all outputs of one column share a node.
+    if (is_for_sets && std::ranges::count(std::span(targets_).first(*target), key, &NamedValue::value) > 0)
+      targets_[*target].value = planner_.arena().make(Expression(*key));
+    return grouping_.add_output_as_key(targets_[*target].value, is_for_sets);
+  }
   const auto repeated = std::ranges::find_if(
       targets_, [&](const NamedValue& output) { return equivalent(*output.value, *key); });
-  return repeated == targets_.end() ? grouping_.add_key(key) : grouping_.add_output_as_key(repeated->value);
+  return repeated == targets_.end() ? grouping_.add_key(key)
+                                    : grouping_.add_output_as_key(repeated->value, is_for_sets);
 }
 
 const Expression* SelectPlanner::bind_row_count(const ast::Expr* node, std::string_view clause) {

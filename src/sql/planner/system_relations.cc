@@ -89,8 +89,9 @@ PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   const auto fill = [&sequence](Execution& execution, RowSink& sink) {
     const Sequence* latest = execution.session().catalog.use_sequence(sequence.id);
     if (latest == nullptr) fail_undefined_table({.name = sequence.name});
-    const auto [value, is_spent] = latest->counter->position();
-    sink.row(std::array{Value::of_integer(value), Value::of_integer(0), Value::of_bool(is_spent)});
+    const CounterPosition position = latest->counter->position_within(latest->range);
+    sink.row(std::array{Value::of_integer(position.value), Value::of_integer(0),
+                        Value::of_bool(position.is_spent)});
   };
   const auto relation = std::make_shared<SystemRelation>(SystemRelation{
       sequence.parent, sequence.name, static_cast<uint32_t>(sequence.id), {}, sequence_columns(), fill});

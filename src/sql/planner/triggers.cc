@@ -20,13 +20,14 @@ struct DefinedTrigger {
 std::vector<DefinedTrigger> triggers_of(const Schema& schema, const Table& table) {
   std::vector<DefinedTrigger> found;
   for (const Trigger& trigger : table.triggers) {
-    if (trigger.fires() && !(trigger.is_for_rows() && table.is_partitioned()))
+    if (fires_in_state(trigger.enabled) && !(trigger.is_for_rows() && table.is_partitioned()))
       found.push_back({&trigger, &table});
   }
   if (!table.is_partition()) return found;
   const Table& whole = partitioned_table_of(schema, table);
   for (const Trigger& trigger : whole.triggers) {
-    if (trigger.fires() && trigger.is_for_rows()) found.push_back({&trigger, &whole});
+    if (trigger.is_for_rows() && fires_in_state(state_in_partition(trigger, table)))
+      found.push_back({&trigger, &whole});
   }
   std::ranges::sort(
       found, {}, [](const DefinedTrigger& each) { return std::tie(each.trigger->name, each.trigger->id); });

@@ -133,6 +133,8 @@ void Parser::declaration(Block& block) {
   } else if (not_null) {
     fail(sqlstate::null_value_not_allowed,
          R"(variable "{}" must have a default value, since it's declared NOT NULL)", name);
+  } else if (declared.domain != ObjectId{}) {  // Its rules may forbid the NULL.
+    made.value = add({.text = "SELECT NULL", .use = Fragment::Use::assign, .targets = {{made.variable}}});
   }
   tokens_.expect(";");
   declare(std::move(name), declared);

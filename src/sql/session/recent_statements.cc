@@ -89,7 +89,14 @@ const Plan& RecentStatements::plan(std::string_view text) {
 }
 
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
-  return prepare(statement.text(), statement.plan().declared_parameter_types());
+  const Plan& old = statement.plan();
+  if (!old.has_renamed_labels(*session_.catalog.schema()))
+    return prepare(statement.text(), old.declared_parameter_types());
+  const auto own = plan_text(statement.text(), {.types = old.declared_parameter_types(),
+                                                .enum_literals = old.enum_literals});  // N6.
+  auto fresh = std::make_shared<Statement>(own, session_.catalog.position(), session_.activity);
+  if (fresh->plan().has_time_literals) fresh->literal_time_ = session_.time().for_literals();
+  return fresh;
 }
 
 const Plan& RecentStatements::current_plan(Statement& statement) {
@@ -126,14 +133,7 @@ const std::shared_ptr<Statement>* RecentStatements::find(std::string_view key) {
   return &remember(key, std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity));
 }
 
-const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
-                                                        ParameterTypes parameters) {
-  std::optional<PlanCache::Planning> planning;
-  if (key.size() <= PlanCache::max_text_bytes && !session_.catalog.is_private()) {
-    planning.emplace(shared_, session_.catalog.version(), session_.search_path(), key);
-    if (const std::shared_ptr<const Plan> plan = planning->await_other())
-      return newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
-  }
+std::shared_ptr<Plan> RecentStatements::plan_text(std::string_view text, ParameterTypes parameters) {
   const size_t bytes_before = bytes_of_connection();
   const auto tree = std::make_shared<const ParseTree>(text);
   const std::span<const ast::Stmt> parsed = tree->statements();
@@ -145,6 +145,18 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
   plan->text = text;
   plan->fingerprint = Fingerprint::of(text);
   plan->bytes = plan_bytes(bytes_before);
+  return plan;
+}
+
+const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, std::string_view text,
+                                                        ParameterTypes parameters) {
+  std::optional<PlanCache::Planning> planning;
+  if (key.size() <= PlanCache::max_text_bytes && !session_.catalog.is_private()) {
+    planning.emplace(shared_, session_.catalog.version(), session_.search_path(), key);
+    if (const std::shared_ptr<const Plan> plan = planning->await_other())
+      return newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
+  }
+  const std::shared_ptr<Plan> plan = plan_text(text, std::move(parameters));
   newest_ = std::make_shared<Statement>(plan, session_.catalog.position(), session_.activity);
   if (!plan->is_reusable || key.size() > PlanCache::max_text_bytes) return newest_;
   if (!planning) return remember(key, newest_);

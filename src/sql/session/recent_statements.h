@@ -6,6 +6,7 @@
 //       again only if the statement's own tables or the search path have changed. So such statements share
 //       only a plan.
 //   N5. A statement that was planned again has kept the old types of its parameters, so no Parse is given it.
+//   N6. A label of an enum keeps its value when that is renamed. No other statement is given such a plan.
 #pragma once
 
 #include <memory>
@@ -51,6 +52,7 @@ class RecentStatements {
   void make_key(std::string_view text, std::span<const Type> parameter_types);
   const std::shared_ptr<Statement>* find(std::string_view key);
   const std::shared_ptr<Statement>* find_own(std::string_view key) const;
+  std::shared_ptr<Plan> plan_text(std::string_view text, ParameterTypes parameters);
   const std::shared_ptr<Statement>& add(std::string_view key, std::string_view text,
                                         ParameterTypes parameters);
   const std::shared_ptr<Statement>& remember(std::string_view key, std::shared_ptr<Statement> statement);

@@ -12,7 +12,8 @@ struct PreparedQuery {
   const Plan& current_plan(SessionState& session) {
     if (session.is_current(*plan)) return *plan;
     std::shared_ptr<const Plan> fresh =
-        make_plan(session, tree, statement, {plan->declared_parameter_types()});
+        make_plan(session, tree, statement,
+                  {.types = plan->declared_parameter_types(), .enum_literals = plan->enum_literals});
     if (!same_columns(fresh->command->columns(), plan->command->columns()))
       fail(sqlstate::feature_not_supported, "cached plan must not change result type");
     plan = std::move(fresh);

@@ -268,6 +268,7 @@ struct PlanSource {
   // True if the planner had to guess what `run` would have told it.
   bool fill(Plan& plan, SessionState& session, RunContext* run) const {
     ParameterTypes inferred = parameters;
+    plan.enum_literals = parameters.enum_literals;
     Planner planner(plan, inferred, run);
     planner.set_variables(variables.get());
     planner.set_firing(session.firing());

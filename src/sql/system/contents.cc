@@ -277,7 +277,8 @@ void fill_classes(RowWriter& writer) {
                   {"relhasrules", !table->rules.empty()},
                   {"relchecks", table->checks.size()}});
     // In PostgreSQL triggers enforce foreign keys, so psql and pg_dump look for none without this.
-    writer.amend({{"relhastriggers", !table->triggers.empty() || !table->foreign_keys.empty() ||
+    writer.amend({{"relhastriggers", !table->triggers.empty() || !table->inherited_triggers.empty() ||
+                                         !table->foreign_keys.empty() ||
                                          !writer.schema().foreign_keys_to(table->id).empty()}});
     for (const Index& index : table->indexes) {
       add_stored(*table, index.id, index.name, table->is_partitioned() ? "I" : "i",

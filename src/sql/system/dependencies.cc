@@ -59,6 +59,11 @@ void add_parts_of(RowWriter& writer, const Table& table) {
   for (const Trigger& trigger : table.triggers)
     add_dependency(writer, address_of(writer.schema(), {trigger.id}), {oids::pg_class, id},
                    DependencyKind::automatic);
+  for (const InheritedTrigger& trigger : table.inherited_triggers) {
+    if (writer.schema().holder_of(trigger.inherited_from) == nullptr) continue;
+    add_dependency(writer, {oids::pg_trigger, static_cast<uint32_t>(trigger.id)},
+                   address_of(writer.schema(), {trigger.inherited_from}), of_partition);
+  }
   for (const Check& check : table.checks)
     add_dependency(writer, {oids::pg_constraint, static_cast<uint32_t>(check.id)}, {oids::pg_class, id},
                    DependencyKind::automatic);

@@ -76,7 +76,7 @@ Value laid_out_definition_by_name(Call call, Text name, Value /*layout*/) {
 }
 
 Value last_value_of(const Sequence& sequence) {
-  const CounterPosition position = sequence.counter->position();
+  const CounterPosition position = sequence.counter->position_within(sequence.range);
   return position.is_spent ? Value::of_integer(position.value) : Value::null();
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/references.h"
 #include "sql/executor/execution.h"
 #include "sql/expression/strict.h"
@@ -90,15 +91,17 @@ Value part_definition(Call call, int64_t oid, bool is_pretty) {
   const Table* table = holder == nullptr ? nullptr : holder->as<Table>();
   if (table == nullptr) return Value::null();
   const DefinitionWriter writer(execution, *table, is_pretty ? Brackets::fewer : Brackets::all);
-  for (const auto& part : table->*parts) {
+  for (const auto& part : parts(execution.schema(), *table)) {
     if (part.id == static_cast<ObjectId>(oid))
       return Value::of_bytes(call.arena().copy((writer.*write)(part)));
   }
   return Value::null();
 }
 
-constexpr auto trigger_definition = part_definition<&Table::triggers, &DefinitionWriter::create_trigger>;
-constexpr auto rule_definition = part_definition<&Table::rules, &DefinitionWriter::create_rule>;
+std::span<const Rule> listed_rules(const Schema& /*schema*/, const Table& table) { return table.rules; }
+
+constexpr auto trigger_definition = part_definition<listed_triggers, &DefinitionWriter::create_trigger>;
+constexpr auto rule_definition = part_definition<listed_rules, &DefinitionWriter::create_rule>;
 
 Value plain_trigger_definition(Call call, int64_t oid) { return trigger_definition(call, oid, false); }
 Value plain_rule_definition(Call call, int64_t oid) { return rule_definition(call, oid, false); }
@@ -232,7 +235,7 @@ void fill_aggregates(RowWriter& writer) {
 
 void fill_triggers(RowWriter& writer) {
   for (const Table* table : writer.tables()) {
-    for (const Trigger& trigger : table->triggers) {
+    for (const Trigger& trigger : listed_triggers(writer.schema(), *table)) {
       std::string arguments;
       for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back('\0');
       std::vector<Value> columns;
@@ -249,6 +252,9 @@ void fill_triggers(RowWriter& writer) {
                   {"tgnargs", trigger.arguments.size()},
                   {"tgattr", Array::pack(columns, writer.arena(), 0)},
                   {"tgargs", arguments}});
+      const auto inherited = std::ranges::find(table->inherited_triggers, trigger.id, &InheritedTrigger::id);
+      if (inherited != table->inherited_triggers.end())
+        writer.amend({{"tgparentid", inherited->inherited_from}});
       if (!trigger.old_table.empty()) writer.amend({{"tgoldtable", trigger.old_table}});
       if (!trigger.new_table.empty()) writer.amend({{"tgnewtable", trigger.new_table}});
       if (!trigger.condition.empty()) writer.amend({{"tgqual", trigger.condition}});

@@ -1,5 +1,7 @@
 #include "sql/types/enumeration.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace spillway::sql {
@@ -13,5 +15,11 @@ Value EnumValue::pack(const EnumLabel& label, Arena& arena) {
 
 // Only a forged value is shorter.
 int64_t EnumValue::rank() const { return bytes_.size() < sizeof(int64_t) ? 0 : load<int64_t>(bytes_.data()); }
+
+const EnumLabel* EnumCatalog::find_label(Type type, std::string_view text) const {
+  const std::span<const EnumLabel> labels = enum_of(type).labels;
+  const auto found = std::ranges::find(labels, text, &EnumLabel::text);
+  return found == labels.end() ? nullptr : &*found;
+}
 
 }  // namespace spillway::sql

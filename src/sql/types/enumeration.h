@@ -18,6 +18,12 @@ struct EnumLabel {
   std::string text;
 };
 
+// What a label in the text of a statement stood for.
+struct EnumLiteral {
+  Type type;
+  EnumLabel label;
+};
+
 class EnumValue {
  public:
   explicit EnumValue(Value value) : bytes_(value.bytes()) {}
@@ -41,6 +47,12 @@ class EnumCatalog {
   virtual ~EnumCatalog() = default;
   // Fails with 42704 if the type has been dropped.
   virtual Definition enum_of(Type type) const = 0;
+  // Null if the text stands for none.
+  const EnumLabel* find_label(Type type, std::string_view text) const;
+  // The same for a literal of a statement, which may have been prepared before a value was renamed.
+  virtual const EnumLabel* find_literal(Type type, std::string_view text) const {
+    return find_label(type, text);
+  }
   // Of a record. Empty if its type does not tell them.
   virtual std::vector<CompositeField> row_fields(Type type) const = 0;
 };

@@ -59,6 +59,10 @@ std::string_view to_title(std::string_view text, CaseRules rules, Arena& arena) 
   return recase<LetterCase::title>(text, rules, arena);
 }
 
+std::array<uint32_t, 2> cases_of(uint32_t point) {
+  return {towlower_l(point, unicode_locale()), towupper_l(point, unicode_locale())};
+}
+
 std::vector<std::pair<uint32_t, uint32_t>> foreign_members_of_class(const char* name) {
   const locale_t locale = unicode_locale();
   const wctype_t wanted = wctype_l(name, locale);

@@ -50,11 +50,12 @@ std::optional<int32_t> read_seconds(TextScanner& scanner) {
   return static_cast<int32_t>(sign * seconds);
 }
 
-bool skip_zone_name(TextScanner& scanner) {
-  if (!scanner.skip('<'))
-    return !scanner.take_while([](char next) { return is_letter(next) || next == '/'; }).empty();
-  scanner.take_while([](char next) { return next != '>'; });
-  return scanner.skip('>');
+std::optional<std::string> read_zone_name(TextScanner& scanner) {
+  const bool is_bracketed = scanner.skip('<');
+  const std::string name(scanner.take_while(
+      [&](char next) { return is_bracketed ? next != '>' : is_letter(next) || next == '/'; }));
+  if (is_bracketed ? !scanner.skip('>') : name.empty()) return std::nullopt;
+  return absl::AsciiStrToUpper(name);
 }
 
 // ,Mmonth.week.weekday[/time]
@@ -73,7 +74,6 @@ std::optional<SummerRule::Change> read_change(TextScanner& scanner) {
 
 // Without dates, those of the United States apply.
 std::optional<SummerRule> read_summer_rule(TextScanner& scanner, int32_t winter_seconds_east) {
-  if (!skip_zone_name(scanner)) return std::nullopt;
   const std::optional<int32_t> west =
       scanner.done() || scanner.peek() == ',' ? -winter_seconds_east - 3600 : read_seconds(scanner);
   if (!west) return std::nullopt;
@@ -107,10 +107,12 @@ constexpr std::pair<std::string_view, int> zone_abbreviations[] = {
 }  // namespace
 
 std::optional<TimeZone> TimeZone::find(std::string_view name) {
-  if (equals_ignoring_case(name, "utc") || equals_ignoring_case(name, "gmt")) return TimeZone();
+  if (equals_ignoring_case(name, "utc")) return TimeZone();
+  if (equals_ignoring_case(name, "gmt")) name = "GMT0";
   TimeZone zone;
   TextScanner scanner(name);
-  if (!skip_zone_name(scanner) && name.find(':') == std::string_view::npos) {
+  const std::optional<std::string> winter_name = read_zone_name(scanner);
+  if (!winter_name && name.find(':') == std::string_view::npos) {
     const int sign = scanner.sign();
     const std::string_view hours = scanner.digits();
     const double fraction = scanner.fraction();
@@ -119,14 +121,22 @@ std::optional<TimeZone> TimeZone::find(std::string_view name) {
         static_cast<int32_t>(sign * (saturated_value(hours) * 3600 + static_cast<int64_t>(fraction * 3600))));
   }
   const std::optional<int32_t> seconds_west = read_seconds(scanner);
-  if (seconds_west && scanner.done()) return fixed(-*seconds_west);
-  const auto found = zone_names_by_lower_case().find(absl::AsciiStrToLower(std::string(name)));
-  if (found != zone_names_by_lower_case().end())
-    return absl::LoadTimeZone(found->second, &zone.rules_.emplace()) ? std::optional(zone) : std::nullopt;
+  if (!seconds_west || !scanner.done()) {
+    const auto found = zone_names_by_lower_case().find(absl::AsciiStrToLower(std::string(name)));
+    if (found != zone_names_by_lower_case().end())
+      return absl::LoadTimeZone(found->second, &zone.rules_.emplace()) ? std::optional(zone) : std::nullopt;
+  }
   if (!seconds_west) return std::nullopt;
   zone.fixed_seconds_east_ = -*seconds_west;
-  zone.summer_ = read_summer_rule(scanner, zone.fixed_seconds_east_);
-  return zone.summer_ ? std::optional(zone) : std::nullopt;
+  std::optional<std::string> summer_name;
+  if (!scanner.done()) {
+    summer_name = read_zone_name(scanner);
+    zone.summer_ = read_summer_rule(scanner, zone.fixed_seconds_east_);
+    if (!summer_name || !zone.summer_) return std::nullopt;
+  }
+  zone.abbreviations_ = std::make_shared<const std::array<std::string, 2>>(
+      std::array{winter_name.value_or(""), summer_name.value_or("")});
+  return zone;
 }
 
 std::optional<TimeZone> TimeZone::find_abbreviation(std::string_view name) {
@@ -186,6 +196,7 @@ std::string TimeZone::abbreviation_at(int64_t instant) const {
   if (rules_)
     return rules_->At(absl::FromUnixSeconds(floor_divide(instant, micros_per_second) + unix_seconds_at2000))
         .zone_abbr;
+  if (abbreviations_) return abbreviations_->at(is_summer_at(instant) ? 1 : 0);
   std::string offset;
   append_zone_offset(seconds_east_at(instant), offset);
   return offset == "+00" ? "UTC" : offset;

@@ -2,7 +2,9 @@
 
 #include <absl/time/time.h>
 
+#include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -68,6 +70,8 @@ class TimeZone {
   std::optional<absl::TimeZone> rules_;
   int32_t fixed_seconds_east_ = 0;
   std::optional<SummerRule> summer_;  // Then the offset above is that of winter.
+  // Those of winter and of summer, for a zone in POSIX form. Otherwise null.
+  std::shared_ptr<const std::array<std::string, 2>> abbreviations_;
 };
 
 // When and where a statement was parsed. Its literals, such as 'today', keep the meaning that they had then.
@@ -87,6 +91,7 @@ struct TimeContext {
   std::optional<LiteralTime> of_literals = std::nullopt;
   // The text comes from the catalog, where an earlier version may have left what a client is now refused.
   bool is_stored_text = false;
+  bool is_statement_text = false;  // The text is a literal of the statement that is being planned.
   const EnumCatalog* enums = nullptr;
 
   LiteralTime for_literals() const { return of_literals.value_or(LiteralTime{zone, transaction_start}); }

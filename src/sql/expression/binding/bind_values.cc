@@ -90,9 +90,7 @@ const Expression* NodeBinder::bind(const ast::Literal& literal) {
     case Kind::number:
       return make_number(literal.text, arena_);
     case Kind::string:
-      return make_node(
-          {.kind = constant, .index = literal.offset, .constant = Value::of_bytes(arena_.copy(literal.text))},
-          {}, arena_);
+      return binder_.quoted(literal);
   }
   UNREACHABLE();
 }
@@ -174,6 +172,10 @@ const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
   const Expression* row = scope_.with_written_fields(*selection.row, bind(*selection.row));
   reject(selection.field.empty(), "expanding a row with .* in this place");
   const std::vector<CompositeField> fields = binder_.fields_in(*row);
+  reject(fields.empty() && row->kind == ExpressionKind::column && !row->type.has_named_rows(),
+         "a field of an anonymous row that comes from a subquery");
+  if (std::ranges::count(fields, selection.field, &CompositeField::name) > 1)
+    fail(sqlstate::ambiguous_column, R"(column reference "{}" is ambiguous)", selection.field);
   const auto field = std::ranges::find(fields, selection.field, &CompositeField::name);
   if (field == fields.end()) {
     fail(sqlstate::undefined_column, R"(could not identify column "{}" in record data type)",

@@ -65,6 +65,15 @@ const Expression* Binder::infer_domain(const Expression* operand, NamedType name
   return parameter(static_cast<int32_t>(operand->index + 1));
 }
 
+const Expression* Binder::quoted(const ast::Literal& literal) {
+  const Expression* made = make_node({.kind = ExpressionKind::constant,
+                                      .index = literal.offset,
+                                      .constant = Value::of_bytes(arena_.copy(literal.text))},
+                                     {}, arena_);
+  if (literal.is_stored) stored_strings_.insert(made->constant.bytes().data());
+  return made;
+}
+
 const Expression* Binder::coerce_unknown(const Expression& expression, Type type) {
   // Only the running statement can look a name up, so a name stays text until then.
   if (is_object_reference(type.element())) {
@@ -72,8 +81,10 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     return make_cast(name, type, Coercion::explicit_cast, arena_);
   }
   if (expression.kind == ExpressionKind::constant) {
-    const Expression* literal =
-        make_literal(expression, type, {.is_stored_text = reads_stored_text_, .enums = enums_}, arena_);
+    const bool is_own = !stored_strings_.contains(expression.constant.bytes().data());
+    const Expression* literal = make_literal(
+        expression, type,
+        {.is_stored_text = reads_stored_text_, .is_statement_text = is_own, .enums = enums_}, arena_);
     if (literal->kind != ExpressionKind::constant) time_literals_.push_back(literal);
     return literal;
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +19,7 @@
 #include "sql/expression/order_key.h"
 #include "sql/expression/subquery.h"
 #include "sql/parser/ast/queries.h"
+#include "sql/types/enumeration.h"
 #include "sql/types/letter_case.h"
 
 namespace spillway::sql {
@@ -85,9 +87,10 @@ class Scope {
 // The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
 struct ParameterTypes {
   std::vector<Type> types;
-  bool may_grow = true;                   // Otherwise a parameter beyond `types` fails with 42P02.
-  bool stand_for_literals = false;        // The Normalizer has made them.
-  std::map<uint32_t, NamedType> domains;  // By index, for those that have one.
+  bool may_grow = true;                    // Otherwise a parameter beyond `types` fails with 42P02.
+  bool stand_for_literals = false;         // The Normalizer has made them.
+  std::map<uint32_t, NamedType> domains;   // By index, for those that have one.
+  std::vector<EnumLiteral> enum_literals;  // For a prepared statement, those of its earlier plan.
 
   void declare(uint32_t index, NamedType named);
   // For when the whole statement is bound: fails with 42P18 if a type is still unknown.
@@ -131,6 +134,9 @@ class Binder {
   // See TimeContext::is_stored_text.
   void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
 
+  // A string, whose type is still unknown.
+  const Expression* quoted(const ast::Literal& literal);
+
   Arena& arena() { return arena_; }
   const EnumCatalog* enums() const { return enums_; }
   // Whether it has made a cast that reads the catalog, as one to regclass does.
@@ -148,6 +154,7 @@ class Binder {
   const EnumCatalog* enums_;
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
+  std::set<const char*> stored_strings_;  // Where the values of those begin that come from the catalog.
   bool reads_stored_text_ = false;
   bool has_c_collation_ = false;
   CaseRules case_rules_ = CaseRules::ascii;

@@ -126,6 +126,13 @@ Numeric timestamp_field(Call call, std::string_view name, Value value) {
   return {calendar_field(name, floor_divide(local, micros_per_day))};
 }
 
+Numeric time_of_day_field(Call /*call*/, std::string_view name, Value value) {
+  if (equals_ignoring_case(name, "epoch")) return {value.integer(), microsecond_decimals};
+  const TimeUnit unit = unit_named(name);
+  if (unit >= TimeUnit::day) unsupported(fmt::format("unit \"{}\" for type time", name));
+  return clock_field(unit, value.integer());
+}
+
 Numeric interval_field(Call /*call*/, std::string_view name, Value value) {
   const Interval interval = value.interval();
   const int32_t months = interval.months % months_per_year;
@@ -177,10 +184,12 @@ Routines calendar_routines() {
       {"extract", {text, TypeId::date}, numeric, strict<date_field>},
       {"extract", {text, timestamp}, numeric, strict<timestamp_field>},
       {"extract", {text, timestamp_tz}, numeric, strict<timestamp_field>, stable},
+      {"extract", {text, time_of_day}, numeric, strict<time_of_day_field>},
       {"extract", {text, TypeId::interval}, numeric, strict<interval_field>},
       {"date_part", {text, TypeId::date}, float8, strict<as_floating<timestamp_field>>},
       {"date_part", {text, timestamp}, float8, strict<as_floating<timestamp_field>>},
       {"date_part", {text, timestamp_tz}, float8, strict<as_floating<timestamp_field>>, stable},
+      {"date_part", {text, time_of_day}, float8, strict<as_floating<time_of_day_field>>},
       {"date_part", {text, TypeId::interval}, float8, strict<as_floating<interval_field>>},
   };
 }

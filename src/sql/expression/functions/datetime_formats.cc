@@ -2,11 +2,12 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/expression/binding/routine.h"
+#include "sql/expression/functions/template_literals.h"
 #include "sql/expression/strict.h"
 #include "sql/types/datetime.h"
 #include "sql/types/error.h"
+#include "sql/types/modifier.h"
 #include "sql/types/text_scanner.h"
-#include "sql/types/utf8.h"
 
 namespace spillway::sql {
 namespace {
@@ -31,6 +32,7 @@ enum class DatePattern : uint8_t {
   second,
   seconds_of_day,
   fraction,
+  millisecond,
   zone_hours,
   zone_minutes,
   // The rest are words.
@@ -77,7 +79,7 @@ std::span<const DateKeyword> date_keywords() {
       {"mon", month_name, 3},
       {"mm", month, 2},
       {"mi", minute, 2},
-      {"ms", fraction, 3},
+      {"ms", millisecond, 3},
       {"us", fraction, 6},
       {"ff1", fraction, 1},
       {"ff2", fraction, 2},
@@ -120,6 +122,7 @@ struct DatePart {
   size_t width = 0;
   bool is_trimmed = false;
   std::string_view ordinal = {};  // "TH" or "th".
+  bool is_quoted = false;         // Of a literal, which is one character.
 };
 
 std::vector<DatePart> read_date_template(std::string_view text) {
@@ -142,16 +145,16 @@ std::vector<DatePart> read_date_template(std::string_view text) {
       if (part.written.empty()) continue;
       reject(pattern == DatePattern::missing, fmt::format("{} in the template of a date", part.written));
       part = {pattern, part.written, width, part.is_trimmed, take("th")};
+      if (part.ordinal.empty() && scanner.rest().starts_with("SP")) scanner.take(2);  // It has no effect.
       break;
     }
-    if (part.written.empty() && scanner.skip('"')) {
-      part.written = scanner.take_while([](char next) { return next != '"'; });
-      scanner.skip('"');
-    } else if (part.written.empty()) {
-      if (scanner.rest().starts_with("\\\"")) scanner.take(1);
-      part.written = scanner.take(first_characters(scanner.rest(), 1).size());
+    if (part.pattern != DatePattern::literal) {
+      parts.push_back(part);
+      continue;
     }
-    parts.push_back(part);
+    const bool is_quoted = scanner.peek() == '"';
+    for (const std::string_view character : take_template_literal(scanner))
+      parts.push_back({.written = character, .is_quoted = is_quoted});
   }
   return parts;
 }
@@ -233,6 +236,7 @@ class MomentWriter {
       case seconds_of_day:
         return clock_ / micros_per_second;
       case fraction:
+      case millisecond:
         return clock_ % micros_per_second /
                static_cast<int64_t>(power_of_ten(6 - static_cast<int>(part.width)));
       case zone_hours:
@@ -256,8 +260,10 @@ class MomentWriter {
       word = day_.year() > 0 ? "AD" : "BC";
     } else if (part.pattern == zone_offset) {
       append_zone_offset(seconds_east_ / 60 * 60, word);
+      if (part.is_trimmed && word[1] == '0') word.erase(1, 1);
     } else if (zone_ != nullptr) {
       word = zone_->abbreviation_at(moment_);
+      if (part.written == "TZ") return word;  // Guam's is "ChST".
     }
     return in_case_of(part.written, word);
   }
@@ -278,102 +284,154 @@ Value moment_to_char(Call call, int64_t moment, std::string_view form) {
   return Value::of_bytes(call.arena().copy(out));
 }
 
-// As in PostgreSQL, any separator matches any other, and the text may end before the template does.
+// As in PostgreSQL, any separator matches any other, the text may end before the template does, and a field
+// that is zero counts as one that is not given.
 class MomentReader {
  public:
   MomentReader(std::string_view text, std::string_view form) : text_(text), scanner_(text) {
     const std::vector<DatePart> parts = read_date_template(form);
     for (size_t i = 0; i < parts.size() && !scanner_.done(); ++i) {
-      if (parts[i].pattern == DatePattern::literal) {
-        skip_literal(parts[i].written,
-                     i + 1 < parts.size() && parts[i + 1].pattern == DatePattern::zone_hours);
+      const DatePart& part = parts[i];
+      if (i == 0 || part.pattern != DatePattern::literal) skip_spaces();
+      if (part.pattern == DatePattern::literal) {
+        skip_literal(part);
         continue;
       }
-      scanner_.skip_spaces();
-      parts[i].is_number() ? read_number(parts[i], i + 1 < parts.size() && parts[i + 1].is_number())
-                           : read_word(parts[i]);
-      scanner_.skip_spaces();
+      part.is_number() ? read_number(part, i + 1 < parts.size() && begins_with_digit(parts[i + 1]))
+                       : read_word(part);
+      surplus_ = 0;
+      skip_spaces();
     }
+    if (has_12_hours_ && (written_hours() < 1 || written_hours() > 12))
+      fail(sqlstate::invalid_datetime_format, R"(hour "{}" is invalid for the 12-hour clock)",
+           written_hours());
   }
 
   int64_t date() const {
     using enum DatePattern;
-    int64_t number = field(year).value_or(0);
-    if (field(era) == 1 && number > 0) number = 1 - number;
-    const absl::CivilDay named(number, field(month).value_or(1), field(day).value_or(1));
-    if (named.month() != field(month).value_or(1) || named.day() != field(day).value_or(1))
+    int64_t years = field(era) == 1 ? -field(year) : field(year);
+    if (years < 0) ++years;
+    int64_t months = field_or(month, 1);
+    int64_t days = field_or(day, 1);
+    if (field(day_of_year) != 0 && (months <= 1 || days <= 1)) {
+      if (years == 0 && field(era) == 0)
+        fail(sqlstate::invalid_datetime_format, R"(the day of the year in "{}" needs a year)", text_);
+      const absl::CivilDay counted(years, 1, field(day_of_year));
+      if (counted.year() != years) fail_out_of_range();
+      if (months <= 1) months = counted.month();
+      if (days <= 1) days = counted.day();
+    }
+    const absl::CivilDay named(years, months, days);
+    if (months < 1 || months > 12 || days < 1 || days > 31 || (field(year) != 0 && named.day() != days))
       fail_out_of_range();
-    if (!field(day_of_year)) return checked_date(date_of(named));
-    if ((named + (*field(day_of_year) - 1)).year() != number) fail_out_of_range();
-    return checked_date(date_of(named) + *field(day_of_year) - 1);
+    return checked_date(date_of(named));
   }
 
   int64_t clock() const {
     using enum DatePattern;
-    int64_t hours = field(hour24).value_or(field(hour12).value_or(0));
-    if (field(hour12) || field(half_of_day)) {
-      if (hours < 1 || hours > 12)
-        fail(sqlstate::invalid_datetime_format, R"(hour "{}" is invalid for the 12-hour clock)", hours);
-      hours = hours % 12 + 12 * field(half_of_day).value_or(0);
-    }
-    if (hours > 23 || field(minute) > 59 || field(second) > 59 || field(seconds_of_day) >= 86'400)
+    int64_t hours = written_hours();
+    const int64_t minutes = field_or(minute, field(seconds_of_day) / 60 % 60);
+    const int64_t seconds = field_or(second, field(seconds_of_day) % 60);
+    const int64_t micros = field(millisecond) * 1000 + field(fraction);
+    if (has_12_hours_) hours = hours % 12 + 12 * field(half_of_day);
+    if (std::min({hours, minutes, seconds, micros}) < 0 || hours > 23 || minutes > 59 || seconds > 59 ||
+        micros >= micros_per_second)
       fail_out_of_range();
-    return hours * micros_per_hour + field(minute).value_or(0) * micros_per_minute +
-           (field(second).value_or(0) + field(seconds_of_day).value_or(0)) * micros_per_second +
-           field(fraction).value_or(0);
+    return hours * micros_per_hour + minutes * micros_per_minute + seconds * micros_per_second + micros;
   }
 
   std::optional<TimeZone> zone() const {
-    const std::optional<int64_t> hours = field(DatePattern::zone_hours);
-    const int64_t minutes = field(DatePattern::zone_minutes).value_or(0);
-    if (!hours) return std::nullopt;
-    if (*hours > 15 || minutes > 59)
+    const int64_t hours = field(DatePattern::zone_hours);
+    const int64_t minutes = field(DatePattern::zone_minutes);
+    if (zone_sign_ == 0) return std::nullopt;
+    if (hours < 0 || hours > 15 || minutes < 0 || minutes > 59)
       fail(sqlstate::invalid_time_zone_displacement, R"(time zone displacement out of range: "{}")", text_);
-    return TimeZone::fixed(static_cast<int32_t>(zone_sign_ * (*hours * 3600 + minutes * 60)));
+    return TimeZone::fixed(static_cast<int32_t>(zone_sign_ * (hours * 3600 + minutes * 60)));
   }
+
+  // The decimals of a second that the result keeps.
+  int32_t precision() const { return precision_; }
 
  private:
-  std::optional<int64_t> field(DatePattern pattern) const { return fields_.at(static_cast<size_t>(pattern)); }
+  static bool begins_with_digit(const DatePart& part) {
+    if (part.pattern == DatePattern::literal) return !part.written.empty() && is_digit(part.written[0]);
+    return part.is_number() && part.pattern != DatePattern::zone_hours;
+  }
 
-  void set(DatePattern pattern, int64_t value) {
-    std::optional<int64_t>& known = fields_.at(static_cast<size_t>(pattern));
-    if (known && known != value)
+  static bool is_separator(std::string_view text) {
+    return !text.empty() && (is_space(text[0]) || absl::ascii_ispunct(text[0]));
+  }
+
+  int64_t field(DatePattern pattern) const { return fields_.at(static_cast<size_t>(pattern)); }
+  int64_t field_or(DatePattern pattern, int64_t other) const {
+    return field(pattern) != 0 ? field(pattern) : other;
+  }
+
+  int64_t written_hours() const {
+    return field_or(DatePattern::hour24, field(DatePattern::seconds_of_day) / 3600);
+  }
+
+  int64_t& set(DatePattern pattern, int64_t value) {
+    int64_t& known =
+        fields_.at(static_cast<size_t>(pattern == DatePattern::hour12 ? DatePattern::hour24 : pattern));
+    if (known != 0 && known != value)
       fail(sqlstate::invalid_datetime_format, R"(conflicting values for a field of "{}")", text_);
-    known = value;
+    has_12_hours_ |= pattern == DatePattern::hour12 || pattern == DatePattern::half_of_day;
+    return known = value;
   }
 
-  void skip_literal(std::string_view literal, bool precedes_sign) {
-    const bool is_separator = literal.size() == 1 && !absl::ascii_isalnum(literal[0]);
-    if (is_separator && (absl::ascii_isalnum(scanner_.peek()) || (precedes_sign && scanner_.peek() == '-')))
-      return;
-    scanner_.take(first_characters(scanner_.rest(), character_count(literal)).size());
+  void skip_spaces() { surplus_ += std::ssize(scanner_.take_while(is_space)); }
+
+  void skip_literal(const DatePart& part) {
+    const bool has_match =
+        !part.is_quoted && is_separator(part.written) ? is_separator(scanner_.rest()) : surplus_ <= 0;
+    if (has_match) {
+      take_character(scanner_);
+    } else {
+      --surplus_;
+    }
   }
 
-  void read_number(const DatePart& part, bool is_packed) {
+  // In "10:00 -03", the space of "HH24:MI TZH" has taken the minus, since the text's own space was gone.
+  int read_zone_sign() {
+    if (scanner_.peek() == '+' || scanner_.peek() == '-') return scanner_.sign();
+    return surplus_ > 0 && text_[text_.size() - scanner_.rest().size() - 1] == '-' ? -1 : 1;
+  }
+
+  // With a width, the number must fill just so many bytes.
+  int64_t read_integer(const DatePart& part, std::optional<size_t> width) {
+    scanner_.skip_spaces();
+    const std::string_view available = scanner_.rest().substr(0, width.value_or(std::string_view::npos));
+    TextScanner own(available);
+    const int sign = own.sign();
+    const std::string_view digits = own.digits();
+    const size_t length = scanner_.take(available.size() - own.rest().size()).size();
+    if (digits.empty() || length < width.value_or(0)) fail_invalid(part);
+    if (saturated_value(digits) > INT32_MAX) fail_out_of_range();
+    return sign * saturated_value(digits);
+  }
+
+  void read_number(const DatePart& part, bool precedes_digit) {
     using enum DatePattern;
     const DatePattern pattern = part.pattern;
     reject(pattern == iso_year || (pattern > weekday && pattern <= julian_day),
            fmt::format("reading {} from a text", part.written));
-    if (pattern == zone_hours) zone_sign_ = scanner_.sign();
-    std::string digits(is_packed && !part.is_trimmed && part.ordinal.empty() ? scanner_.take(part.width)
-                                                                             : scanner_.digits());
-    if (digits == "-0") digits = "00";
-    if (pattern != year && (digits.empty() ? scanner_.peek() == '-' : digits[0] == '-')) fail_out_of_range();
-    if (digits.empty() || !std::ranges::all_of(digits, is_digit) ||
-        (is_packed && !part.is_trimmed && digits.size() < part.width))
-      fail_invalid(part);
-    int64_t number = saturated_value(digits);
-    if (number > INT32_MAX ||
-        (pattern == fraction && digits.size() > (part.written[0] == 'M' || part.written[0] == 'm' ? 3 : 6)))
-      fail_out_of_range();
-    if (pattern == fraction)
-      number *= static_cast<int64_t>(power_of_ten(6 - static_cast<int>(digits.size())));
+    if (pattern == zone_hours) zone_sign_ = read_zone_sign();
+    if (pattern == zone_minutes && zone_sign_ == 0) zone_sign_ = 1;
+    if (pattern == fraction && is_digit(part.written.back())) precision_ = static_cast<int32_t>(part.width);
+
+    const bool is_packed = precedes_digit && !part.is_trimmed && part.ordinal.empty();
+    const size_t width = pattern == seconds_of_day ? part.written.size() : part.width;
+    const size_t bytes_before = scanner_.rest().size();
+    int64_t& number = set(pattern, read_integer(part, is_packed ? std::optional(width) : std::nullopt));
+    const size_t length = bytes_before - scanner_.rest().size();
+    const size_t decimals = pattern == fraction ? 6 : pattern == millisecond ? 3 : 0;
+    for (size_t i = length; i < decimals; ++i) number *= 10;
     // A short year is the nearest to 2020.
-    if (pattern == year && part.width < 4 && digits.size() < 4)
+    if (pattern == year && part.width < 4 && length < 4)
       number += number < 70 ? 2000 : number < 100 ? 1900 : number < 520 ? 2000 : 1000;
-    scanner_.take(part.ordinal.size());
-    // Zero stands for a month or a day that is not known.
-    if (number != 0 || (pattern != month && pattern != day && pattern != day_of_year)) set(pattern, number);
+    if (pattern == zone_hours || pattern == zone_minutes) return;
+    for (size_t i = 0; i < part.ordinal.size(); ++i) take_character(scanner_);
   }
 
   void read_word(const DatePart& part) {
@@ -391,7 +449,10 @@ class MomentReader {
       const std::string word = absl::AsciiStrToLower(std::string(words[i].substr(0, part.width)));
       if (!equals_ignoring_case(scanner_.rest().substr(0, word.size()), word)) continue;
       scanner_.take(word.size());
-      return part.pattern == month_name ? set(month, i + 1) : set(part.pattern, i);
+      if (part.pattern == month_name) set(month, i + 1);
+      if (part.pattern == day_name) set(weekday, (i + 1) % 7 + 1);
+      if (part.pattern == era || part.pattern == half_of_day) set(part.pattern, i);
+      return;
     }
     fail_invalid(part);
   }
@@ -406,21 +467,30 @@ class MomentReader {
 
   std::string_view text_;
   TextScanner scanner_;
-  std::array<std::optional<int64_t>, static_cast<size_t>(DatePattern::missing)> fields_;
-  int zone_sign_ = 1;
+  std::array<int64_t, static_cast<size_t>(DatePattern::missing)> fields_{};
+  // How many more characters of the text than of the template were skipped since the last field. In
+  // "25 at 18", the first space goes with the 25, and so the template's " at " has only three left to skip.
+  int64_t surplus_ = 0;
+  int zone_sign_ = 0;  // Zero without a zone.
+  int32_t precision_ = 6;
+  bool has_12_hours_ = false;
 };
 
 int64_t to_date(std::string_view text, std::string_view form) {
   const MomentReader reader(text, form);
+  const int64_t date = reader.date();
   reader.clock();
-  return reader.date();
+  reader.zone();
+  return date;
 }
 
-int64_t to_timestamp(Call call, std::string_view text, std::string_view form) {
+Value to_timestamp(Call call, std::string_view text, std::string_view form) {
   const MomentReader reader(text, form);
-  const int64_t clock = reader.clock();
-  return instant_of_timestamp(checked_timestamp(Int128{reader.date()} * micros_per_day + clock),
-                              reader.zone().value_or(call.time().zone));
+  const int64_t date = reader.date();
+  const int64_t local = checked_timestamp(Int128{date} * micros_per_day + reader.clock());
+  const int64_t instant = instant_of_timestamp(local, reader.zone().value_or(call.time().zone));
+  return apply_modifier({TypeId::timestamp_tz, reader.precision()}, Value::of_integer(instant), Excess::cut,
+                        call.arena());
 }
 
 }  // namespace

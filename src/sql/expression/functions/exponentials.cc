@@ -141,8 +141,12 @@ Numeric numeric_sqrt(const Numeric& number) {
     fail(invalid_argument_for_power, "cannot take square root of a negative number");
   const int weight = decimal_weight(number);
   // PostgreSQL counts in groups of four digits.
-  return compute(of_first<mpfr_sqrt>, number, {}, least_significant_digits - (2 * (weight >> 2) + 1),
-                 weight / 2.0);
+  const Numeric root = compute(of_first<mpfr_sqrt>, number, {},
+                               least_significant_digits - (2 * (weight >> 2) + 1), weight / 2.0);
+  // The root of 4.000000000000002 is 2.00000000000000049999..., which the guard digits take for a half.
+  const Numeric least = subtract(root, {5, root.scale + 1});
+  const bool is_too_high = root.coefficient != 0 && compare(multiply(least, least), number) > 0;
+  return is_too_high ? subtract(root, {1, root.scale}) : root;
 }
 
 Numeric numeric_ln(const Numeric& number) {

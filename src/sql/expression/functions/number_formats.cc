@@ -4,10 +4,10 @@
 #include <cmath>
 
 #include "sql/expression/binding/routine.h"
+#include "sql/expression/functions/template_literals.h"
 #include "sql/expression/strict.h"
 #include "sql/types/error.h"
 #include "sql/types/text_scanner.h"
-#include "sql/types/utf8.h"
 
 namespace spillway::sql {
 namespace {
@@ -69,11 +69,9 @@ struct NumberTemplate {
       sign_position = whole_digits + decimals;
     } else if (skip("l")) {
       parts.push_back({Kind::currency});
-    } else if (skip("\"")) {
-      parts.push_back({Kind::literal, scanner.take_while([](char next) { return next != '"'; })});
-      scanner.skip('"');
     } else {
-      parts.push_back({Kind::literal, scanner.take(first_characters(scanner.rest(), 1).size())});
+      for (const std::string_view character : take_template_literal(scanner))
+        parts.push_back({Kind::literal, character});
     }
   }
 

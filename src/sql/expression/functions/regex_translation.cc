@@ -4,10 +4,12 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/memory_account.h"
 #include "sql/types/error.h"
+#include "sql/types/interrupts.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
 
@@ -41,29 +43,71 @@ Text foreign_members(Text name) {
   return name == "punct" ? members_of_class<6>() : "";
 }
 
+// RE2 turns "[Ee]" and "(?:E|e)" into an e that ignores case, and then loses the E if it merges that with an
+// alternative such as "[a-f]" (its issue 467). A further member, which no text holds, keeps them a class.
+constexpr Text absent_member = R"(\x00)";
+
 class Translator {
  public:
   Translator(Text pattern, CaseRules rules, bool is_case_sensitive)
-      : scanner_(pattern), is_unicode_(rules == CaseRules::unicode), is_case_sensitive_(is_case_sensitive) {}
+      : scanner_(pattern),
+        is_unicode_(rules == CaseRules::unicode),
+        is_case_sensitive_(is_case_sensitive),
+        spells_out_cases_(!is_case_sensitive && !std::ranges::all_of(pattern, absl::ascii_isascii)) {}
 
   TranslatedRegex translate() {
     if (scanner_.rest().starts_with("***")) unsupported("a regular expression that begins with ***");
     while (!scanner_.done()) {
+      check_size();
+      if (is_letter(scanner_.peek()) || !absl::ascii_isascii(scanner_.peek())) {
+        translate_letter();
+        continue;
+      }
       const char character = scanner_.take(1)[0];
       const bool is_bound = character == '{' && is_digit(scanner_.peek());
-      constexpr size_t max_translated_bytes = 256 * 1024;
-      reject(out_.size() > max_translated_bytes,
-             "a regular expression with so many classes, on a text that is not plain ASCII");
       if (is_bound || character == '*' || character == '+' || character == '?') {
         translate_quantifier(character);
       } else {
         translate_other(character);
       }
     }
-    return {std::move(out_), repetitions_, has_greedy_, has_lazy_};
+    return {std::move(out_), repetitions_, has_greedy_, has_lazy_, spells_out_cases_};
   }
 
  private:
+  void check_size() const {
+    constexpr size_t max_translated_bytes = 256 * 1024;
+    reject(out_.size() > max_translated_bytes,
+           "a regular expression with so many classes, on a text that is not plain ASCII");
+  }
+
+  uint32_t take_point() {
+    Text rest = scanner_.rest();
+    const uint32_t point = take_code_point(rest);
+    scanner_ = TextScanner(rest);
+    return point;
+  }
+
+  void append_cases(uint32_t point) {
+    for (const uint32_t form : cases_of(point)) append_member(form);
+  }
+
+  void append_member(uint32_t point) { out_ += fmt::format(R"(\x{{{:x}}})", point); }
+
+  void translate_letter() {
+    const bool is_first = out_.empty() || out_.ends_with('(') || out_.ends_with("(?:") || out_.ends_with('|');
+    const bool is_lone_capital =
+        is_first && absl::ascii_isupper(scanner_.peek()) &&
+        (scanner_.rest().size() == 1 || scanner_.peek(1) == '|' || scanner_.peek(1) == ')');
+    const uint32_t point = take_point();
+    follows_atom_ = true;
+    if (!spells_out_cases_ && !is_lone_capital) return append_code_point(point, out_);
+    out_ += '[';
+    spells_out_cases_ ? append_cases(point) : append_member(point);
+    if (point < 0x80) out_ += absent_member;
+    out_ += ']';
+  }
+
   void translate_quantifier(char first) {
     if (!std::exchange(follows_atom_, false)) fail_invalid_regex("quantifier operand invalid");
     out_ += first;
@@ -125,48 +169,69 @@ class Translator {
 
   void translate_brackets() {
     out_ += scanner_.skip('^') ? "[^" : "[";
+    bool has_lone_capital = false;
     for (bool is_first = true; is_first || !scanner_.skip(']'); is_first = false) {
-      const bool is_class = translate_member();
-      if (!begins_range()) continue;
-      scanner_.skip('-');
-      out_ += '-';
-      if (is_class || translate_member() || begins_range()) fail_invalid_regex("invalid character range");
+      check_size();
+      const size_t start = out_.size();
+      const std::optional<uint32_t> first = translate_member();
+      std::optional<uint32_t> last = first;
+      if (begins_range()) {
+        out_ += scanner_.take(1);
+        if (first) last = translate_member();
+        if (!first || !last || begins_range()) fail_invalid_regex("invalid character range");
+        if (spells_out_cases_) append_cases_outside(*first, *last);
+      } else if (first && spells_out_cases_) {
+        out_.resize(start);
+        append_cases(*first);
+      }
+      has_lone_capital |= first && first == last && *first >= 'A' && *first <= 'Z';
     }
+    if (has_lone_capital || spells_out_cases_) out_ += absent_member;
     out_ += ']';
+  }
+
+  void append_cases_outside(uint32_t first, uint32_t last) {
+    for (uint32_t point = first; point <= last; ++point) {
+      check_for_interrupts();
+      for (const uint32_t form : cases_of(point)) {
+        if (form < first || form > last) append_member(form);
+      }
+    }
   }
 
   bool begins_range() const { return scanner_.peek() == '-' && !scanner_.rest().starts_with("-]"); }
 
-  // True if it is a class of characters, and not a single one.
-  bool translate_member() {
+  // Gives the character, or nothing for a class of them.
+  std::optional<uint32_t> translate_member() {
     if (scanner_.done()) fail_invalid_regex("brackets [] not balanced");
-    const char character = scanner_.take(1)[0];
+    const uint32_t character = take_point();
     if (character == '\\') {
-      const bool is_class = absl::StrContains("dDsSwW", scanner_.peek());
+      const char escaped = scanner_.peek();
       translate_escape(/*is_in_brackets=*/true);
-      return is_class;
+      if (absl::StrContains("dDsSwW", escaped)) return std::nullopt;
+      const size_t control = Text("tnvfr").find(escaped);  // In the order of their codes.
+      return static_cast<uint32_t>(control == Text::npos ? escaped : '\t' + control);
     }
     if (character == '[' && absl::StrContains(".=:", scanner_.peek())) {
       const Text name = scanner_.skip(':') ? scanner_.take_while(absl::ascii_islower) : "";
       if (name.empty() || !scanner_.skip(':') || !scanner_.skip(']')) {
         unsupported("this class of characters in a regular expression");
       }
-      out_ += fmt::format("[:{}:]", name);
-      if (is_unicode_)
-        out_ += foreign_members(!is_case_sensitive_ && (name == "upper" || name == "lower") ? "alpha" : name);
+      const Text meant = !is_case_sensitive_ && (name == "upper" || name == "lower") ? "alpha" : name;
+      out_ += fmt::format("[:{}:]", meant);
+      if (is_unicode_) out_ += foreign_members(meant);
       // The only class that PostgreSQL extends beyond ASCII in the C collation.
       if (name == "cntrl") out_ += R"(\x{80}-\x{9f})";
-      return true;
+      return std::nullopt;
     }
-    if (absl::ascii_ispunct(character)) out_ += '\\';
-    out_ += character;
-    out_ += scanner_.take_while(is_continuation_byte);
-    return false;
+    append_member(character);
+    return character;
   }
 
   TextScanner scanner_;
   const bool is_unicode_;
   const bool is_case_sensitive_;
+  const bool spells_out_cases_;
   bool has_greedy_ = false;
   bool has_lazy_ = false;
   std::string out_;

@@ -14,6 +14,9 @@ struct TranslatedRegex {
   size_t repetitions = 1;   // How often the program may repeat a part of the pattern.
   bool has_greedy = false;  // These two are about its quantifiers.
   bool has_lazy = false;
+  // It lists the cases of each letter, and RE2 must add none: beyond ASCII it would pair other letters than
+  // PostgreSQL does.
+  bool spells_out_cases = false;
 };
 
 // The rules say which characters are letters.

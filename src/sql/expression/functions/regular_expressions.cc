@@ -68,7 +68,7 @@ std::shared_ptr<CompiledPattern> compile(Text pattern, RegexMode mode) {
     give_way_before_long_step();
 
   RE2::Options options(RE2::Quiet);
-  options.set_case_sensitive(mode.is_case_sensitive);
+  options.set_case_sensitive(mode.is_case_sensitive || translated.spells_out_cases);
   options.set_dot_nl(true);
   options.set_never_capture(!mode.captures);
   options.set_longest_match(mode.captures && !translated.has_lazy);
@@ -292,7 +292,9 @@ Routine regex_operator(Text symbol, TypeId subject) {
 std::string similar_to_regex(Text pattern, Text escape) {
   if (character_count(escape) > 1) fail(sqlstate::invalid_escape_sequence, "invalid escape string");
   std::string out = "^(?:";
-  for (bool is_escaped = false, is_in_brackets = false; !pattern.empty(); check_for_interrupts()) {
+  size_t open_brackets = 0;  // Two within the class of "[[:alpha:]_]".
+  size_t first_member = 0;   // Where it is in `out`. A "]" there closes nothing.
+  for (bool is_escaped = false; !pattern.empty(); check_for_interrupts()) {
     const Text character = first_characters(pattern, 1);
     pattern.remove_prefix(character.size());
     if (std::exchange(is_escaped, false)) {
@@ -300,8 +302,10 @@ std::string similar_to_regex(Text pattern, Text escape) {
       out.append("\\").append(character);
     } else if (character == escape) {
       is_escaped = true;
-    } else if (is_in_brackets || character == "[") {
-      is_in_brackets = character != "]";
+    } else if (open_brackets > 0 || character == "[") {
+      if (open_brackets == 0) first_member = out.size() + (pattern.starts_with('^') && escape != "^" ? 2 : 1);
+      if (character == "[") ++open_brackets;
+      if (character == "]" && out.size() > first_member) --open_brackets;
       out += character == "\\" ? "\\\\" : character;
     } else {
       if (Text("\\.^$").find(character) != Text::npos) out += '\\';

@@ -262,13 +262,35 @@ std::string encode(Text bytes, Text format) {
   return text;
 }
 
+// Abseil's would take a text that is cut short. As in PostgreSQL, the first padding holds for all later
+// groups.
+std::string decode_base64(Text text) {
+  constexpr Text alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  std::string bytes;
+  uint32_t group = 0;
+  int symbols = 0;
+  int bytes_per_group = 3;
+  for (const char symbol : text) {
+    if (symbol == ' ' || symbol == '\t' || symbol == '\n' || symbol == '\r') continue;
+    if (symbol == '=' && bytes_per_group == 3 && symbols >= 2) bytes_per_group = symbols - 1;
+    const size_t bits = symbol == '=' && bytes_per_group < 3 ? 0 : alphabet.find(symbol);
+    if (bits == Text::npos) fail(sqlstate::invalid_parameter_value, "invalid base64 sequence");
+    group = group << 6 | static_cast<uint32_t>(bits);
+    if (++symbols < 4) continue;
+    check_for_interrupts();
+    for (int i = 0; i < bytes_per_group; ++i) bytes += static_cast<char>(group >> (16 - 8 * i));
+    group = 0;
+    symbols = 0;
+  }
+  if (symbols != 0)
+    fail(sqlstate::invalid_parameter_value, "the base64 sequence is cut short, or lacks its padding");
+  return bytes;
+}
+
 Text decode(Call call, Text text, Text format) {
   if (format == "hex") return parse_hex(text, call.arena());
   if (format != "base64") unsupported(fmt::format("encoding \"{}\"", format));
-  std::string bytes;
-  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes))
-    fail(sqlstate::invalid_parameter_value, "invalid base64 sequence");
-  return call.arena().copy(bytes);
+  return call.arena().copy(decode_base64(text));
 }
 
 std::string md5(Text bytes) {

@@ -25,9 +25,10 @@ struct Literal {
   enum class Kind : uint8_t { null, boolean, integer, number, string };
 
   Kind kind = Kind::null;
-  int32_t integer = 0;    // Of an integer, and 1 or 0 of a boolean.
-  std::string_view text;  // Of a number or a string.
-  uint32_t offset = 0;    // In the statement's text.
+  int32_t integer = 0;     // Of an integer, and 1 or 0 of a boolean.
+  std::string_view text;   // Of a number or a string.
+  uint32_t offset = 0;     // In the statement's text.
+  bool is_stored = false;  // Of a string in a text from the catalog.
 };
 
 struct ParameterRef {

@@ -88,7 +88,7 @@ Expr Transformer::literal(const PgQuery__AConst& constant) {
     case PG_QUERY__A__CONST__VAL_FVAL:
       return make<Expr>(ast::Literal{number, 0, text(constant.fval->fval), offset});
     case PG_QUERY__A__CONST__VAL_SVAL:
-      return make<Expr>(ast::Literal{string, 0, text(constant.sval->sval), offset});
+      return make<Expr>(ast::Literal{string, 0, text(constant.sval->sval), offset, is_stored_text_});
     default:
       unsupported("a bit string");
   }

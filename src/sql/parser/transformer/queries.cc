@@ -116,12 +116,8 @@ void Transformer::add_simple_select(const PgQuery__SelectStmt& raw, ast::SelectS
   if (raw.into_clause != nullptr && raw.into_clause != into_)
     fail(sqlstate::syntax_error, "SELECT ... INTO is not allowed here");
   name_windows(nodes(raw.window_clause, raw.n_window_clause));
-  made.values = each(nodes(raw.values_lists, raw.n_values_lists), [&](const RawNode& row) {
-    if (items_of(row).size() != items_of(*raw.values_lists[0]).size()) {
-      fail(sqlstate::syntax_error, "VALUES lists must all be the same length");
-    }
-    return expressions(items_of(row));
-  });
+  made.values = each(nodes(raw.values_lists, raw.n_values_lists),
+                     [&](const RawNode& row) { return expressions(items_of(row)); });
   // Plain DISTINCT is a list of one empty node.
   made.distinct = raw.n_distinct_clause > 0;
   if (made.distinct && raw.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET) {

@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "sql/types/builtin/common.h"
 #include "sql/types/builtin/registry.h"
 #include "sql/types/enumeration.h"
@@ -10,10 +8,11 @@ namespace {
 
 Value enum_from_text(Type type, std::string_view text, const TimeContext& time, Arena& arena) {
   if (time.enums == nullptr) return refuse_text(type, text, time, arena);
-  const auto [name, labels] = time.enums->enum_of(type);
-  const auto found = std::ranges::find(labels, text, &EnumLabel::text);
-  if (found == labels.end()) {
-    fail(sqlstate::invalid_text_representation, R"(invalid input value for enum {}: "{}")", name, text);
+  const EnumLabel* found =
+      time.is_statement_text ? time.enums->find_literal(type, text) : time.enums->find_label(type, text);
+  if (found == nullptr) {
+    fail(sqlstate::invalid_text_representation, R"(invalid input value for enum {}: "{}")",
+         time.enums->enum_of(type).name, text);
   }
   return EnumValue::pack(*found, arena);
 }

@@ -1,4 +1,6 @@
 // What decides whether text is JSON: the event parser of nlohmann's library, which does not recurse.
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -180,7 +182,13 @@ class JsonCanonicalizer final : public JsonChecker {
 
 }  // namespace
 
-void check_json(std::string_view text) { JsonChecker().parse(text); }
+void check_json(std::string_view text) {
+  if (text.find(R"(\ud)") == std::string_view::npos && text.find(R"(\uD)") == std::string_view::npos)
+    return JsonChecker().parse(text);
+  // The type json may hold half a surrogate pair, which the library would refuse.
+  JsonChecker().parse(
+      absl::StrReplaceAll({text.data(), text.size()}, {{R"(\ud)", R"(\ue)"}, {R"(\uD)", R"(\ue)"}}));
+}
 
 std::string canonical_json(std::string_view text) {
   JsonCanonicalizer canonicalizer;
