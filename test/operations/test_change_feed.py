@@ -10,7 +10,7 @@ from chaos.connection import Refused
 from chaos.disks import Volume
 from chaos.feed import Consumer, rows_in
 from harness import Background, eventually
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import Rig
 from postgres import PROGRAMS, Postgres
 
@@ -177,6 +177,89 @@ def test_a_consumer_that_asks_for_a_reply_gets_one(feed):
     for _ in range(5):
         feed.confirm(0, asks_for_reply=True)
         assert feed.await_keepalive(seconds=9)  # Unasked, one comes every ten.
+
+
+def test_generated_columns_are_left_out(cluster, feed):
+    cluster.sql("ALTER TABLE t ADD twice int GENERATED ALWAYS AS (2 * amount) STORED, ADD last int; ALTER TABLE t REPLICA IDENTITY FULL")
+    feed.start("s", "p")
+    cluster.sql("INSERT INTO t (id, amount, last) VALUES (1, 5, 9); DELETE FROM t")
+    _, [relation, *changes] = next(feed.transactions(seconds=60))
+    assert b"twice" not in relation
+    assert list(map(rows_in, changes)) == [{"N": ["1", None, "5", "9"]}, {"O": ["1", None, "5", "9"]}]
+
+
+def test_a_change_that_goes_by_its_partitioned_table_has_that_tables_identity(cluster, feed):
+    cluster.sql("""CREATE TABLE whole (id int, amount int) PARTITION BY RANGE (id);
+                   CREATE TABLE part PARTITION OF whole (PRIMARY KEY (id)) DEFAULT;
+                   INSERT INTO whole VALUES (1, 10); ALTER PUBLICATION p ADD TABLE whole;
+                   ALTER PUBLICATION p SET (publish_via_partition_root)""")
+    feed.start("s", "p")
+    cluster.sql("UPDATE whole SET amount = 11; DELETE FROM whole")
+    assert next_changes(feed) == [("U", {"O": ["1", "10"], "N": ["1", "11"]}), ("D", {"O": ["1", "11"]})]
+
+
+def test_a_truncation_goes_by_the_name_of_its_time(cluster, feed):
+    feed.start("s", "p")
+    cluster.sql("TRUNCATE t; ALTER TABLE t RENAME TO z; TRUNCATE z; ALTER TABLE z RENAME TO t")
+    assert bytes(message[0] for message in next(feed.transactions(seconds=60))[1]) == b"RTRT"
+
+
+def test_a_transaction_after_an_exported_snapshot_commits_whole(cluster, feed):
+    with cluster.connect(replication="database") as connector:
+        connector.execute("CREATE_REPLICATION_SLOT exporter TEMPORARY LOGICAL pgoutput")
+        with connector.transaction():
+            connector.execute("INSERT INTO t VALUES (%s)", [1])  # By the extended protocol.
+            connector.execute("INSERT INTO t VALUES (2)")
+    assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+
+
+def test_a_limit_without_a_unit_is_in_megabytes(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("ALTER SYSTEM SET max_slot_wal_keep_size = 10240")
+    cluster.sql("SELECT pg_reload_conf()")
+    assert cluster.sql("SHOW max_slot_wal_keep_size") == [("10GB",)]
+
+
+def test_a_publication_of_all_tables_leaves_out_unlogged_ones(cluster, feed):
+    cluster.sql("""DROP PUBLICATION p; CREATE PUBLICATION p FOR ALL TABLES; CREATE UNLOGGED TABLE scratch (id int);
+                   CREATE UNLOGGED TABLE draft AS SELECT 1 AS id""")
+    cluster.kill(cluster.primary()["name"])
+    cluster.up()
+    assert cluster.sql("SELECT 1 FROM pg_publication_tables WHERE tablename IN ('scratch', 'draft')") == []
+    cluster.sql("INSERT INTO scratch VALUES (2); ALTER TABLE scratch SET LOGGED; INSERT INTO scratch VALUES (3)")
+    assert cluster.sql("SELECT relname FROM pg_class WHERE relpersistence = 'u'") == [("draft",)]
+    with contextlib.closing(Consumer(cluster.dsn)) as consumer:
+        consumer.start("s", "p")
+        assert next_changes(consumer) == [("I", {"N": ["3"]})]
+
+
+def test_a_confirmation_counts_while_the_consumer_reads_no_more(cluster, feed):
+    cluster.sql("INSERT INTO t VALUES (0)")
+    cluster.sql("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n")
+    feed.start("s", "p")
+    end, _ = next(feed.transactions(seconds=60))
+    eventually(lambda: all(cluster.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'") for _ in range(5)))
+    feed.confirm(end)
+    confirmed = "SELECT pg_wal_lsn_diff(confirmed_flush_lsn, '0/0') FROM pg_replication_slots"
+    eventually(lambda: cluster.sql(confirmed) == [(end,)], timeout_s=40)
+    assert len(next_changes(feed)) == 40000
+
+
+@pytest.mark.parametrize("second", [
+    "INSERT INTO t SELECT 2, scan FROM t",
+    pytest.param("ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET id = 2",
+                 marks=known_bug("a change of more than half a reader's memory stops its consumer"))])
+def test_a_consumer_with_a_readers_memory_gets_the_longest_rows(start_cluster, second):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, scan bytea); CREATE PUBLICATION p FOR TABLE t;
+                   CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'; GRANT SELECT ON t TO scribe""")
+    cluster.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    cluster.sql("INSERT INTO t VALUES (1, %b)", [bytes(15_000_000)])
+    cluster.sql(second)
+    with contextlib.closing(Consumer(f"{cluster.dsn} user=scribe password='a long enough secret'")) as consumer:
+        consumer.start("s", "p")
+        for _ in range(2):
+            assert [len(rows["N"][1]) for _, rows in next_changes(consumer)] == [30_000_002]
 
 
 def test_a_consumer_needs_its_rights(cluster, feed):

@@ -21,9 +21,12 @@ struct Publication final : ObjectOfKind<Publication, ObjectKind::publication> {
   }
 
   bool lists(ObjectId table) const;
+  bool leaves_out(const Table& table) const {
+    return table.definition || (has_all_tables && table.is_unlogged);
+  }
   // Whether the partition's changes go by the name of its partitioned table.
   bool shows_as_whole(const Table& table) const {
-    return via_root && table.is_partition() && lists(table.partition_of.table);
+    return via_root && table.is_partition() && lists(table.partition_of.table) && !leaves_out(table);
   }
   // Whether changes go by this table's name.
   bool shows(const Table& table) const;
@@ -37,6 +40,9 @@ struct Publication final : ObjectOfKind<Publication, ObjectKind::publication> {
 };
 
 std::vector<const Publication*> publications_of(const Schema& schema, ObjectId database);
+// Those whose changes the two would send differently, and their partitioned tables. One may be null.
+std::vector<const Table*> tables_published_differently(const Schema& schema, const Publication* one,
+                                                       const Publication* other);
 // Null if there is none.
 const Publication* find_publication(const Schema& schema, ObjectId database, std::string_view name);
 

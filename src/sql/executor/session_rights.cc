@@ -1,5 +1,7 @@
 #include "sql/executor/session_rights.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -14,10 +16,6 @@ namespace {
 constexpr size_t most_remembered_objects = 32;
 // Each change of a list writes all of it again.
 constexpr size_t max_acl_bytes = 256 * KiB;
-
-bool is_table_or_sequence(const Object& object) {
-  return object.kind() == ObjectKind::table || object.kind() == ObjectKind::sequence;
-}
 
 }  // namespace
 
@@ -65,13 +63,6 @@ bool SessionRights::may_use_role_of_settings() {
   return !settings_.role() || shared_authority_of(session_user())->authority.may_become(*settings_.role());
 }
 
-void SessionRights::follow_user() {
-  user_version_ = seal_version_;
-  if (!settings_.user().may_only_read()) return;
-  const std::optional<Role> own = stored().find_role(settings_.user().name);
-  if (own && !own->is_basic) settings_.note_grants_to_user();
-}
-
 void SessionRights::adopt() {
   const std::string_view name = current_role();
   adopted_ = settings_.definer() || may_use_role_of_settings()
@@ -83,14 +74,19 @@ void SessionRights::adopt() {
   adopted_version_ = version();
 }
 
-void SessionRights::require_role_of_settings(std::string_view changed_setting) {
-  if (!equals_ignoring_case(changed_setting, "role") &&
-      !equals_ignoring_case(changed_setting, "session_authorization"))
+void SessionRights::change_setting(std::string_view setting, std::optional<std::string_view> value,
+                                   bool local) {
+  const Settings::Mark before = settings_.mark();
+  settings_.set(setting, value, local);
+  if (!equals_ignoring_case(setting, "role") && !equals_ignoring_case(setting, "session_authorization"))
     return;
+  // The rollback would come only after the refusal has been logged, with current_user.
+  absl::Cleanup take_back = [&] { settings_.rollback_to(before); };
   const std::string name = authority().name;
   if (!stored().find_role(name)) fail(sqlstate::invalid_parameter_value, R"(role "{}" does not exist)", name);
   if (!may_use_role_of_settings())
     fail(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")", name);
+  std::move(take_back).Cancel();
 }
 
 Acl SessionRights::acl_of(const Object& object, Rights& rights) const {
@@ -166,6 +162,8 @@ void SessionRights::require(const Object& object, Privileges privileges) {
 void SessionRights::require_as_helper(const Object& object, Privileges privileges) const {
   const Authority& own = adopted_->authority;
   if (own.is_superuser) return;
+  const auto known = std::ranges::find(held_, object.id, &std::pair<ObjectId, Privileges>::first);
+  if (known != held_.end() && overlap(known->second, privileges)) return;
   Rights rights(seal_, changes_, nullptr);
   const Acl acl = acl_of(object, rights);
   if (!overlap(own.privileges(acl, securable_of(object)), privileges)) fail_permission_denied(object);
@@ -181,8 +179,7 @@ bool SessionRights::may_read(const Table& table, std::span<const uint16_t> colum
 
 bool SessionRights::acts_as_owner(const Object& object) {
   const Authority& own = authority();
-  return own.is_superuser || (is_table_or_sequence(object) && own.has(predefined_role::write_all_data)) ||
-         own.has(owner_of(object));
+  return own.is_superuser || own.has(owner_of(object));
 }
 
 void SessionRights::require_owner(const Object& object) {
@@ -236,14 +233,10 @@ std::string SessionRights::owner_of_new(const Object& object) {
   if (const auto* table =
           sequence == nullptr ? nullptr : catalog_.schema()->find<Table>(sequence->owning_column().id))
     return owner_of(*table);
-  // A basic user owns no table. So DROP USER succeeds, and a REVOKE leaves it nothing to write to.
-  const std::optional<Role> creator = stored().find_role(authority().name);
-  return is_table_or_sequence(object) && creator && creator->is_basic ? std::string(administrator_name)
-                                                                      : authority().name;
+  return authority().name;
 }
 
 void SessionRights::on_created(const Object& object) {
-  require_right_to_attach_code(nullptr, object);
   if (!is_temporary(object.id)) return set_first_owner(object, owner_of_new(object));
   // Only now can no rollback bring a dropped one back.
   if (catalog_.changes().empty())
@@ -253,7 +246,6 @@ void SessionRights::on_created(const Object& object) {
 }
 
 void SessionRights::on_changed(const Object& old, const Object& now) {
-  require_right_to_attach_code(&old, now);
   const auto* before = old.as<Table>();
   const auto* table = now.as<Table>();
   if (before == nullptr || table == nullptr || is_temporary(now.id) ||

@@ -5,6 +5,7 @@
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/publication.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/system_catalog.h"
@@ -68,6 +69,10 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
     settings.set_fact("lc_ctype", locale_name(case_rules_of(*catalog.schema(), entry->id)));
     search_path_ = SearchPath(*catalog.schema(), entry->database(), {});
   }
+  catalog.set_on_follow([this](const Schema& old, const Schema& now) {
+    if (block.is_open() && publications_of(old, this->database()) != publications_of(now, this->database()))
+      block.captured_changes(*this).gaps().follow(old, now);
+  });
 }
 
 const Namespace* SessionState::namespace_named(std::string_view name) const {
@@ -99,8 +104,7 @@ Notifier& SessionState::notifier() {
 }
 
 void SessionState::audit_refusal(const SqlError& error) const {
-  if (error.state == sqlstate::insufficient_privilege ||
-      (error.state == sqlstate::read_only_sql_transaction && settings.user().may_only_read()))
+  if (error.state == sqlstate::insufficient_privilege)
     log_refusal(activity, settings.current_user(), error.state);
 }
 
@@ -168,7 +172,7 @@ void SessionState::begin_statement(Message message) {
   if (standby && !block.has_failed()) [[unlikely]] {
     standby->begin_statement();
   }
-  rights.follow(begins_transaction);
+  rights.follow();
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();
   }
@@ -187,7 +191,7 @@ void SessionState::begin_chained_transaction() {
 }
 
 void SessionState::begin_transaction_in_procedure() {
-  rights.follow(/*begins_transaction=*/true);
+  rights.follow();
   block.begin(clock_timestamp());
   if (activity.has_cancel_request()) fail(Status(Code::cancelled, "the statement was cancelled"));
 }
@@ -307,8 +311,7 @@ std::string SessionState::object_name(TypeId kind, uint32_t oid) {
 
 std::string SessionState::set_setting(std::string_view name, std::optional<std::string_view> value,
                                       bool local) {
-  settings.set(name, value, local);
-  rights.require_role_of_settings(name);
+  rights.change_setting(name, value, local);
   block.adopt_settings();
   return settings.show(name);
 }
