@@ -11,7 +11,8 @@ def matches(operator, pattern, texts):
 
 def test_alternatives_of_one_letter(twins, seed):
     random = Random(seed)
-    atoms = ["e", "E", "x", "[Ee]", "[eE-E]", "[a-f]", "[A-F]", "(E|e)", "(?:e|E)", "([E]|[e])", "[^Ee]", "xE", "x[Ee]", "(xe|xE)", "[Ee]x", "[[:lower:]]"]
+    atoms = ["e", "E", "x", "[Ee]", "[eE-E]", "[a-f]", "[A-F]", "(E|e)", "(?:e|E)", "([E]|[e])", "[^Ee]", "xE", "x[Ee]",
+             "(xe|xE)", "[Ee]x", "[[:lower:]]"]
     patterns = (f"^({'|'.join(random.sample(atoms, random.randint(1, 3)))})$" for _ in range(1000))
     compare_all(twins, [matches(random.choice(["~", "~", "~*"]), pattern, ["e", "E", "X", "xe", "xE", "ex", "Ex"]) for pattern in patterns])
 
@@ -27,5 +28,6 @@ def test_ignoring_case(twins, seed):
 def test_brackets_of_similar_to(twins, seed):
     random = Random(seed)
     members = ["[:alnum:]", "[:digit:]", "_", "%", ".", "(", "a", r"\]"]
-    patterns = (f"[{random.choice(['', '^', ']', '^]'])}{''.join(random.sample(members, 2))}]{random.choice(['', '+', '_', '%'])}" for _ in range(500))
+    patterns = (f"[{random.choice(['', '^', ']', '^]'])}{''.join(random.sample(members, 2))}]{random.choice(['', '+', '_', '%'])}"
+                for _ in range(500))
     compare_all(twins, [matches("SIMILAR TO", pattern, [*"a5_%.*]?(", "a_", "a.", "5%"]) for pattern in patterns])

@@ -9,7 +9,8 @@ from .test_reports import compare_all, moments
 FIELDS = {"YYYY": "%Y", "YY": "%y", "MM": "%m", "FMMM": "%-m", "Mon": "%b", "Month": "%B", "DD": "%d", "DDth": "%dth", "DDD": "%j",
           "Dy": "%a", "D": "%u", "HH24": "%H", "HH12": "%I", "AM": "%p", "MI": "%M", "SS": "%S", "SSSS": "%H%M", "MS": "%j", "US": "%f",
           "FF1": "%f", "FF3": "%j", "FF4": "%f", "FF6": "%f", "TZH": "-%m", "tzh": "+%m", "TZM": "%S", "BC": "BC", "AD": "AD"}
-LITERALS = {"": "", " ": " ", "  ": "  ", "-": "-", ":": ":", ".": ".", ", ": ", ", " - ": " - ", "T": "T", '"T"': "T", "0": "0", "年": "年",
+LITERALS = {"": "", " ": " ", "  ": "  ", "-": "-", ":": ":", ".": ".", ", ": ", ", " - ": " - ", "T": "T", '"T"': "T",
+            "0": "0", "年": "年",
             '" at "': " at ", ' "of" ': " of ", '"-"': "-", '" "': " ", '""': "", r'"a\"b"': 'a"b', r'\"': '"', r'"\\"': "\\", "\\": "\\"}
 
 
@@ -32,7 +33,8 @@ def test_reading_dates(twins, seed):
     compare_all(twins, [f"SELECT {call}" for call in calls], most_refused=0.1)
 
 
-@pytest.mark.parametrize("zone", ["'UTC+3'", "'GMT'", "'utc'", "0", "-7", "'+03:30'", "'<ab1>-2'", "'cet-1cest,M3.5.0,M10.5.0/3'", "'Pacific/Guam'"])
+@pytest.mark.parametrize("zone", ["'UTC+3'", "'GMT'", "'utc'", "0", "-7", "'+03:30'", "'<ab1>-2'",
+                                  "'cet-1cest,M3.5.0,M10.5.0/3'", "'Pacific/Guam'"])
 def test_writing_dates(twins, seed, zone):
     random = Random(seed)
     texts = [f"SET TIME ZONE {zone}", "SET DateStyle = Postgres"]
@@ -44,5 +46,6 @@ def test_writing_dates(twins, seed, zone):
 
 def test_literals_around_numbers(twins, seed):
     random = Random(seed)
-    templates = (random.choice(["9", "FM990.0", "S999"]).join(random.choices(sorted(LITERALS.keys() - {".", "0", ", "}), k=2)) for _ in range(500))
+    templates = (random.choice(["9", "FM990.0", "S999"]).join(random.choices(sorted(LITERALS.keys() - {".", "0", ", "}), k=2))
+                 for _ in range(500))
     compare_all(twins, [f"SELECT to_char({random.randint(-9, 9)}, {quoted(template)})" for template in templates])

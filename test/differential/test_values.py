@@ -8,16 +8,19 @@ from .test_reports import compare_all
 
 
 def test_square_roots_next_to_a_half(twins):
-    compare_all(twins, [f"SELECT sqrt({root * root} {sign} {root}e-{scale})" for root, sign, scale in product([1, 2, 7], "+-", [15, 16, 30, 200, 1000])])
+    compare_all(twins, [f"SELECT sqrt({root * root} {sign} {root}e-{scale})"
+                        for root, sign, scale in product([1, 2, 7], "+-", [15, 16, 30, 200, 1000])])
 
 
 def test_base64_with_any_padding(twins):
-    compare_all(twins, [f"SELECT decode('{''.join(parts)}', 'base64')" for parts in product(["", "Y", "YQ", "YWJj", "=", "==", " ", "."], repeat=3)])
+    compare_all(twins, [f"SELECT decode('{''.join(parts)}', 'base64')"
+                        for parts in product(["", "Y", "YQ", "YWJj", "=", "==", " ", "."], repeat=3)])
 
 
 @pytest.mark.parametrize("by_protocol", [False, True])
 def test_a_prepared_label_keeps_its_value_and_no_other_text_does(twins, by_protocol):
-    twins.check("CREATE TYPE state AS ENUM ('open'); CREATE TABLE entry (given state, usual state); CREATE VIEW last AS SELECT NULL::state AS s")
+    twins.check("CREATE TYPE state AS ENUM ('open'); CREATE TABLE entry (given state, usual state)")
+    twins.check("CREATE VIEW last AS SELECT NULL::state AS s")
     text = "INSERT INTO entry (given) VALUES ('open') RETURNING given, '{open}'::state[], usual, (SELECT s FROM last)"
     servers = [twins.spillway.pgconn, twins.postgres.pgconn]
     for server in servers:
@@ -34,6 +37,14 @@ def test_a_prepared_label_keeps_its_value_and_no_other_text_does(twins, by_proto
     assert {server.exec_params(text.encode(), []).get_value(0, 0) for server in servers} == {b"open"}
     twins.check("ALTER TABLE entry ALTER usual SET DEFAULT 'open'; CREATE OR REPLACE VIEW last AS SELECT 'open'::state AS s")
     assert answers(2, 3) == {(b"open", b"open")}
+
+
+def test_a_label_that_was_rolled_back_does_not_become_the_next_one(twins):
+    twins.check("CREATE TYPE state AS ENUM ('open')")
+    server = twins.spillway.pgconn
+    server.exec_(b"BEGIN; ALTER TYPE state ADD VALUE 'lost'; PREPARE q AS SELECT 'lost'::state; ROLLBACK")
+    twins.check("ALTER TYPE state ADD VALUE 'paid'")
+    assert server.exec_(b"EXECUTE q").error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22P02"
 
 
 @pytest.mark.parametrize("lead", ["", "a", "aa"])

@@ -262,6 +262,16 @@ bool closes_something(const ast::Stmt& statement) {
          statement.is<ast::DiscardStmt>();
 }
 
+// If the ADD VALUE is rolled back, a later value may get its rank.
+void forget_uncommitted_labels(Plan& plan, SessionState& session) {
+  if (plan.enum_literals.empty() || !session.catalog.is_private()) return;
+  const auto [committed, position] = session.catalog.catalog().latest();
+  std::erase_if(plan.enum_literals, [&](const EnumLiteral& literal) {
+    return committed->holder_of(static_cast<ObjectId>(literal.type.modifier)) != nullptr &&
+           present_label(*committed, literal) == nullptr;
+  });
+}
+
 // What a plan and its variants are made from.
 struct PlanSource {
   // True if the planner had to guess what `run` would have told it.
@@ -288,6 +298,7 @@ struct PlanSource {
     plan.operations = OperationList::of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();
+    forget_uncommitted_labels(plan, session);
     inferred.check_all_known();
     plan.parameter_types = std::move(inferred.types);
     return planner.has_guessed();

@@ -450,7 +450,8 @@ class MomentReader {
       if (!equals_ignoring_case(scanner_.rest().substr(0, word.size()), word)) continue;
       scanner_.take(word.size());
       if (part.pattern == month_name) set(month, i + 1);
-      if (part.pattern == day_name) set(weekday, (i + 1) % 7 + 1);
+      // PostgreSQL compares a name with an earlier D while Sunday is still 0, and only then adds the 1.
+      if (part.pattern == day_name) ++set(weekday, (i + 1) % 7);
       if (part.pattern == era || part.pattern == half_of_day) set(part.pattern, i);
       return;
     }
