@@ -116,6 +116,7 @@ std::span<const DateKeyword> date_keywords() {
 
 struct DatePart {
   bool is_number() const { return pattern != DatePattern::literal && pattern < DatePattern::month_name; }
+  bool is_ordinal() const { return !ordinal.empty() && pattern < DatePattern::zone_hours; }
 
   DatePattern pattern = DatePattern::literal;
   std::string_view written;
@@ -180,7 +181,7 @@ class MomentWriter {
       if (part.pattern == DatePattern::zone_hours) out += seconds_east_ < 0 ? '-' : '+';
       out += fmt::format("{:0{}}", number, is_padded ? part.width : 1);
       const size_t kind = number % 100 / 10 == 1 || number % 10 > 3 ? 0 : number % 10;
-      if (!part.ordinal.empty()) out += in_case_of(part.ordinal, std::array{"th", "st", "nd", "rd"}.at(kind));
+      if (part.is_ordinal()) out += in_case_of(part.ordinal, std::array{"th", "st", "nd", "rd"}.at(kind));
     }
   }
 
@@ -430,7 +431,7 @@ class MomentReader {
     // A short year is the nearest to 2020.
     if (pattern == year && part.width < 4 && length < 4)
       number += number < 70 ? 2000 : number < 100 ? 1900 : number < 520 ? 2000 : 1000;
-    if (pattern == zone_hours || pattern == zone_minutes) return;
+    if (!part.is_ordinal()) return;
     for (size_t i = 0; i < part.ordinal.size(); ++i) take_character(scanner_);
   }
 
