@@ -257,14 +257,30 @@ class ArchiveReader {
   io::WallTime last_stamp_;
 };
 
+// Unless the backup ends on an agreed tick, its label has only an upper bound, which may be hours late if no
+// primary ran. The ticks in the archive then say when its last commit was.
+Result<bool> has_ended_by(ArchivedLog& log, const BackupLabel& backup, io::WallTime time) {
+  if (time >= backup.taken_at) return true;
+  if (time < backup.as_of() || backup.position == no_lsn) return false;
+  for (const ArchiveFile& file : log.files_around(back_from(backup.position, 1)) | std::views::reverse) {
+    ASSIGN_OR_RETURN(const ArchiveExcerpt last,
+                     log.probe(file, {.from = file.name.start, .before = backup.position}));
+    if (last.end != backup.position || !last.has_agreed_tick()) continue;
+    return last.latest_agreed_time <= time &&
+           (last.undated_from == no_lsn || last.changed_until <= last.undated_from);
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<ArchiveEnd> read_archive(io::Environment& environment, ArchivedLog& log, const BackupLabel& backup,
                                 const RecoveryTarget& target, const storage::ShardSet& wanted, TakeRedo take,
                                 const ShowProgress& show) {
-  if (target.until < backup.taken_at) {
+  ASSIGN_OR_RETURN(const bool has_ended, has_ended_by(log, backup, target.until));
+  if (!has_ended) {
     return error(Code::invalid_argument, "the backup ended at {}, after that time; restore an older one",
-                 format_time(backup.taken_at));
+                 format_time(std::chrono::ceil<std::chrono::milliseconds>(backup.taken_at)));
   }
   for (const auto& [node, failure] : log.unreadable_directories)
     show(fmt::format("looking for another copy: {}", failure.message()));

@@ -128,7 +128,8 @@ std::span<const ArchiveFile> ArchivedLog::files_around(Lsn position) const {
 }
 
 Result<ArchiveExcerpt> ArchivedLog::read(const ArchiveFile& file, ArchiveQuery query) const {
-  if (const Lsn end = continuation.lineage.end_of(file.name.timeline.id); end != max_lsn) query.before = end;
+  if (const Lsn end = continuation.lineage.end_of(file.name.timeline.id); end != max_lsn)
+    query.before = query.before == no_lsn ? end : std::min(query.before, end);
   query.cluster = cluster;
   if (!file.name.has_ticks()) query.stamped_until = std::min(query.stamped_until, query.until);
   ASSIGN_OR_RETURN(ArchiveExcerpt excerpt, file.repository->read_archive(file.path, query));

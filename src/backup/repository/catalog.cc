@@ -4,6 +4,7 @@
 #include <set>
 
 #include "backup/format/backup_file.h"
+#include "backup/repository/outdated_parts.h"
 #include "storage/common/location.h"
 
 namespace spillway::backup {
@@ -47,47 +48,29 @@ Result<std::optional<BackupLabel>> read_label_unless_lost(const Destination& whe
   return std::optional(*std::move(label));
 }
 
+Status check_same_backup(const Destination& where, const std::string& directory, const BackupPlan& first,
+                         const BackupPlan& other) {
+  if (other.for_part(0).without_base() == first.for_part(0).without_base()) return {};
+  return error(Code::corrupt,
+               "{} and {} are parts of different backups; move away the one that is not wanted",
+               where.repositories[first.part]->describe(directory),
+               where.repositories[other.part]->describe(directory));
+}
+
 // BL1.
 Status check_agree(const Destination& where, const std::string& directory, const BackupLabel& first,
                    const BackupLabel& other) {
-  const Repository& repository = *where.repositories[other.plan.part];
-  if (other.plan.for_part(0).without_base() != first.plan.for_part(0).without_base()) {
-    return error(Code::corrupt, "{} and {} are parts of different backups",
-                 where.repositories[first.plan.part]->describe(directory), repository.describe(directory));
-  }
+  RETURN_IF_ERROR(check_same_backup(where, directory, first.plan, other.plan));
   const bool ends_alike = other.position == first.position && other.taken_at == first.taken_at;
-  return ends_alike ? Status() : describe_incomplete(repository, directory);
-}
-
-// Example: a server dies, and an empty one stands in. `monday` expires and is taken anew. Then the first
-// server comes back with last week's.
-template <typename Part, typename GetPlan>
-std::vector<Part> take_outdated_parts(std::vector<Part>& parts, GetPlan plan_of) {
-  std::vector<BackupPlan> plans;
-  std::ranges::transform(parts, std::back_inserter(plans), plan_of);
-  const auto count = [&](const BackupPlan& plan) {
-    return std::ranges::count(plans, plan.id, &BackupPlan::id);
-  };
-  const auto is_outdated = [&](const Part& part) {
-    const BackupPlan own = plan_of(part);
-    return std::ranges::any_of(plans, [&](const BackupPlan& other) {
-      return other.cluster == own.cluster && other.began_at > own.began_at && count(other) >= count(own);
-    });
-  };
-  std::vector<Part> outdated;
-  std::ranges::copy_if(parts, std::back_inserter(outdated), is_outdated);
-  std::erase_if(parts, is_outdated);
-  return outdated;
+  return ends_alike ? Status() : describe_incomplete(*where.repositories[other.plan.part], directory);
 }
 
 // What one machine has in a backup's directory.
-struct ListedPart {
+struct ListedPart : PartIdentity {
   size_t index = 0;
   std::vector<std::string> names;
-  BackupPlan plan;  // Empty unless it can be read.
 
   bool has(std::string_view name) const { return std::ranges::count(names, name) != 0; }
-  bool has_plan() const { return plan.id != BackupId{}; }
   bool has_data() const {
     return std::ranges::any_of(
         names, [](const std::string& name) { return PieceName::parse(name) || SegmentName::parse(name); });
@@ -180,15 +163,28 @@ Result<bool> is_link_on_any(const Destination& where, const std::string& path) {
   return false;
 }
 
-// The label has a copy of it.
-Result<BackupPlan> read_plan_or_its_copy(Repository& repository, const std::string& directory) {
-  Result<BackupPlan> plan = read_plan(repository, directory);
+// A restore goes by the copy in the label, so all else must: the file `plan` may be last week's.
+Result<BackupPlan> plan_in_force(Result<BackupPlan> plan, const Result<BackupLabel>& label) {
   const bool is_missing = plan.status().is(Code::not_found);
-  if (!is_missing && !is_damaged(plan.status())) return plan;
-  const Result<BackupLabel> label = read_label(repository, directory);
+  if (!plan.ok() && !is_missing && !is_damaged(plan.status())) return plan;
   if (label.ok()) return label->plan;
+  if (may_pass(label.status())) return label.status();
+  if (plan.ok()) return plan;
   if (label.status().is(Code::invalid_argument)) return error(Code::corrupt, "{}", label.status().message());
-  return is_missing || may_pass(label.status()) ? label.status() : plan.status();
+  return is_missing ? label.status() : plan.status();
+}
+
+Status identify_part(Repository& repository, const std::string& directory, PartIdentity& part) {
+  Result<BackupLabel> label = read_label(repository, directory);
+  ASSIGN_OR_RETURN(part.plan, plan_in_force(read_plan(repository, directory), label));
+  if (label.ok()) {
+    part = PartIdentity::of(*std::move(label));
+    return {};
+  }
+  const Result<std::string> file = repository.read(path_in(directory, point_file_name));
+  if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
+    part.point = *point;
+  return {};
 }
 
 // Notes in `entry` what it cannot read.
@@ -199,23 +195,31 @@ Result<std::vector<ListedPart>> list_parts(const Destination& where, const std::
     Repository& repository = *where.repositories[index];
     Result<std::vector<std::string>> names = repository.list(directory);
     if (names.status().is(Code::not_found)) continue;
-    ListedPart part{index};
+    ListedPart part{{}, index};
     if (names.ok()) part.names = *names;
     // Something else may have a file with the name of a mark or a label.
     if (!part.has(plan_file_name) && !part.has_data() && !std::ranges::all_of(part.names, is_file_of_backup))
       continue;
-    Result<BackupPlan> plan = names.ok() ? read_plan_or_its_copy(repository, directory) : names.status();
-    if (is_damaged(plan.status())) {
-      entry.damage = plan.status();
+    const Status reading = names.ok() ? identify_part(repository, directory, part) : names.status();
+    if (is_damaged(reading)) {
+      entry.damage = reading;
       // With a corrupt plan and no label it can never be finished, and so needs no other.
-      entry.is_unreadable |= part.has(label_file_name) || !names.ok() || !plan.status().is(Code::corrupt);
-    } else if (!plan.status().is(Code::not_found) && part.has_begun()) {
-      ASSIGN_OR_RETURN(part.plan, std::move(plan));
+      entry.is_unreadable |= part.has(label_file_name) || !names.ok() || !reading.is(Code::corrupt);
+    } else if (!part.has_begun()) {
+      part.plan = {};
+    } else if (!reading.is(Code::not_found)) {
+      RETURN_IF_ERROR(reading);
       RETURN_IF_ERROR(check_place(where, index, directory, part.plan));
     }
     parts.push_back(std::move(part));
   }
-  take_outdated_parts(parts, [](const ListedPart& part) { return part.plan; });
+  const std::vector<PartIdentity> all(parts.begin(), parts.end());
+  std::erase_if(parts, [&](const ListedPart& part) { return is_outdated(part, all); });
+  const auto first = std::ranges::find_if(parts, &ListedPart::has_plan);
+  for (const ListedPart& part : parts) {
+    if (part.has_plan())
+      RETURN_IF_ERROR(check_same_backup(where, directory, first->plan, part.plan));  // OP2.
+  }
   return parts;
 }
 
@@ -235,14 +239,11 @@ void note_marks(const Destination& where, const std::string& directory, const st
   for (const ListedPart& part : parts) entry.has_expiry_mark |= part.has(expiry_mark_name);
 }
 
-void note_plan(Repository& repository, const std::string& directory, const ListedPart& part,
-               CatalogEntry& entry) {
+void note_plan(const ListedPart& part, CatalogEntry& entry) {
   if (entry.plan.id == BackupId{} || part.plan.is_incremental()) entry.plan = part.plan;
   if (!part.plan.is_incremental()) entry.parts_without_base.insert(part.index);
   entry.recorded = std::max({entry.recorded, part.plan.began_at, end_of_segments(part.names)});
-  const Result<std::string> file = repository.read(path_in(directory, point_file_name));
-  if (const auto point = file.ok() ? decode_point_file(*file) : file.status(); point.ok())
-    entry.point = *point;
+  if (part.point) entry.point = *part.point;
 }
 
 }  // namespace
@@ -255,7 +256,7 @@ Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const 
   if (entry.damage.ok() && !entry.has_expiry_mark && std::ranges::none_of(parts, &ListedPart::has_begun))
     return std::optional<CatalogEntry>();
   for (const ListedPart& part : parts) {
-    if (part.has_plan()) note_plan(*where.repositories[part.index], directory, part, entry);
+    if (part.has_plan()) note_plan(part, entry);
   }
   RETURN_IF_ERROR(note_labels(where, directory, parts, files, entry));
 
@@ -330,21 +331,36 @@ Status BackupPart::check_has_all_pieces() const {
 
 Result<OpenedBackup> open_backup(const Destination& where, const std::string& directory) {
   OpenedBackup backup;
+  const auto note_loss = [&](const Status& loss) {
+    if (backup.loss.ok()) backup.loss = loss;
+  };
+  std::vector<PartIdentity> labelled;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
-    Repository& repository = *where.repositories[index];
-    const Result<std::optional<BackupLabel>> label = read_label_unless_lost(where, index, directory);
-    if (label.status().is(Code::invalid_argument)) return label.status();
-    Result<BackupPart> part = label.ok() ? BackupPart::open(repository, directory) : label.status();
-    if (!part.ok()) {
-      if (backup.loss.ok()) backup.loss = part.status();
+    const Result<std::optional<BackupLabel>> read = read_label_unless_lost(where, index, directory);
+    if (read.status().is(Code::invalid_argument)) return read.status();
+    if (!read.ok()) {
+      note_loss(read.status());
+    } else if (const std::optional<BackupLabel>& label = *read) {
+      labelled.push_back(PartIdentity::of(*label));
+    } else {
+      note_loss(describe_incomplete(*where.repositories[index], directory));
+    }
+  }
+  // A part that has lost its base still shows which backup is meant.
+  const PartIdentity* first = nullptr;
+  for (const PartIdentity& identity : labelled) {
+    Repository& repository = *where.repositories[identity.plan.part];
+    if (is_outdated(identity, labelled)) {
+      note_loss(error(Code::corrupt, "{} is part of an earlier backup of that name",
+                      repository.describe(directory)));
       continue;
     }
-    backup.parts.push_back(*std::move(part));
+    if (first == nullptr) first = &identity;
+    RETURN_IF_ERROR(check_same_backup(where, directory, first->plan, identity.plan));  // OP2.
+    Result<BackupPart> part = BackupPart::open(repository, directory);
+    note_loss(part.status());
+    if (part.ok()) backup.parts.push_back(*std::move(part));
   }
-  for (const BackupPart& part :
-       take_outdated_parts(backup.parts, [](const BackupPart& one) { return one.label().plan; }))
-    backup.loss = error(Code::corrupt, "{} is part of an earlier backup of that name",
-                        part.repository->describe(directory));
   storage::ShardSet found;
   for (const BackupPart& part : backup.parts) {
     RETURN_IF_ERROR(check_agree(where, directory, backup.parts.front().label(), part.label()));
