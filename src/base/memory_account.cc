@@ -176,7 +176,9 @@ bool MemoryAccount::has_large_room(size_t bytes, MemoryNeed need) const {
       minus(large_share(user_->rank_, of_user, user_->small_bytes_, need), of_other_connections);
   // A writer's INSERT of 100,000 rows needs some 165 MiB, and should not fail for what the plan cache holds.
   const size_t eighths = user_->rank_ < MemoryRank::writer ? 6 : 7;
-  return large_part(used_bytes() + bytes) <= left / 8 * eighths;
+  const size_t spillable =
+      need == MemoryNeed::spillable ? 0 : std::min(spillable_bytes_.load(), left);  // MA6.
+  return large_part(used_bytes() + bytes) <= spillable + (left - spillable) / 8 * eighths;
 }
 
 void MemoryAccount::settle() {
@@ -239,6 +241,13 @@ MemoryAccount* charge_block(size_t bytes) {
     throw std::bad_alloc();
   }
   return account;
+}
+
+void SpillableBytes::resize(size_t bytes) {
+  if (bytes == bytes_) return;
+  if (bytes_ == 0) account_ = MemoryContext::current().account;
+  if (account_ != nullptr) account_->spillable_bytes_ += bytes - bytes_;  // May wrap, to subtract.
+  bytes_ = bytes;
 }
 
 void MemoryReservation::resize(size_t bytes) {

@@ -12,6 +12,9 @@
 //   MA5. The holes around the blocks count too, since the allocator cannot give them back. The process counts
 //        each hole once, and every user pays for those around its own blocks. So whoever fragments the heap
 //        is the one who runs out.
+//   MA6. What a connection was granted as spillable counts as another's when it asks for memory that it
+//   cannot
+//        do without. So it has room for the buffers with which it spills, though its share has shrunk since.
 #pragma once
 
 #include <atomic>
@@ -124,6 +127,8 @@ class alignas(cache_line_bytes) MemoryAccount {
   }
 
  private:
+  friend class SpillableBytes;
+
   MemoryAccount() = default;
 
   bool has_large_room(size_t bytes, MemoryNeed need) const;
@@ -143,6 +148,7 @@ class alignas(cache_line_bytes) MemoryAccount {
   bool is_open_ = false;
   std::shared_ptr<UserMemory> user_;
   MemoryAccount* next_spare_ = nullptr;
+  std::atomic<size_t> spillable_bytes_ = 0;  // MA6.
 };
 
 // What the heap needs to know about the running task. The scheduler swaps it with the task's stack.
@@ -197,6 +203,25 @@ constexpr size_t with_rounding(size_t bytes) { return bytes < 128 * KiB ? bytes 
 // For an allocator: charges a block to the running task's account and returns that, or null if it has
 // none. It throws std::bad_alloc as MemoryRefusal says.
 MemoryAccount* charge_block(size_t bytes);
+
+// Says how much of what is charged to an account was granted as spillable (MA6). It charges nothing itself.
+class SpillableBytes {
+ public:
+  SpillableBytes() = default;
+  SpillableBytes(SpillableBytes&& other) noexcept
+      : account_(other.account_), bytes_(std::exchange(other.bytes_, 0)) {}
+  SpillableBytes& operator=(SpillableBytes&&) = delete;
+  ~SpillableBytes() {
+    if (bytes_ > 0) resize(0);
+  }
+
+  // One that is empty goes to the running task's account.
+  void resize(size_t bytes);
+
+ private:
+  MemoryAccount* account_ = nullptr;
+  size_t bytes_ = 0;
+};
 
 // Counts memory that does not come from operator new: a stack, or what a C library takes.
 class MemoryReservation {

@@ -19,6 +19,7 @@ size_t MemoryGrant::fair_share() const {
 
 void MemoryGrant::release() {
   share_.resize(0);
+  spillable_.resize(0);
   used_bytes_ = 0;
 }
 

@@ -87,11 +87,14 @@ class MemoryGrant {
 
   bool is_within_step(size_t bytes) { return (used_bytes_ += bytes) < share_.bytes() + step_bytes; }
   bool grow_within(size_t limit_bytes, MemoryNeed need) {
-    return used_bytes_ <= limit_bytes && share_.try_resize(used_bytes_, need);
+    if (used_bytes_ > limit_bytes || !share_.try_resize(used_bytes_, need)) return false;
+    if (need == MemoryNeed::spillable) spillable_.resize(share_.bytes());
+    return true;
   }
 
   Workspace& workspace_;
   MemoryShare share_;
+  SpillableBytes spillable_;
   size_t used_bytes_ = 0;
 };
 

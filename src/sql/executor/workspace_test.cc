@@ -1,9 +1,12 @@
+#include "sql/executor/workspace.h"
+
 #include <gtest/gtest-spi.h>
 
 #include <list>
 
 #include "base/units.h"
 #include "io/sim/disk.h"
+#include "sql/executor/operators/hash_partitions.h"
 #include "sql/executor/temporary_space.h"
 #include "sql/testing/test_engine.h"
 
@@ -267,6 +270,43 @@ TEST(Workspace, ThePlanCacheGoesByTheRealSizeOfItsPlans) {
       sql.must(fmt::format("SELECT * FROM wide AS t{}", number));
       ASSERT_LT(MemoryAccount::bytes_of_process(), before + 20 * MiB);
     }
+  });
+}
+
+TEST(Workspace, AnOperatorHasRoomToSpillThoughItsShareHasShrunkSinceItsGrant) {
+  with_engine([](TestEngine& engine) {
+    const auto reader = std::make_shared<UserMemory>(MemoryRank::reader);
+    const MemoryAccount::Handle first = MemoryAccount::open(reader);
+    const MemoryAccount::Handle latecomers = MemoryAccount::open(reader);
+    MemoryReservation table;
+    MemoryReservation of_latecomers;
+    const ChargedTo charged(first.get());
+    MemoryGrant grant((*engine).workspace());
+    ASSERT_TRUE(grant.try_use(44 * MiB, SIZE_MAX));
+    table.resize(44 * MiB);
+    {
+      const ChargedTo others(latecomers.get());
+      of_latecomers.resize(70 * MiB);
+    }
+    EXPECT_TRUE(has_memory_for(2 * MiB, MemoryNeed::refusable));
+    EXPECT_FALSE(has_memory_for(12 * MiB, MemoryNeed::refusable));  // MA2.
+    EXPECT_FALSE(grant.try_use(1 * MiB, SIZE_MAX));
+    grant.release();
+    EXPECT_FALSE(has_memory_for(2 * MiB, MemoryNeed::refusable));
+  });
+}
+
+TEST(Workspace, TheBuffersOfAJoinThatSpillsTakeAboutAMebibyte) {
+  with_engine([](TestEngine& engine) {
+    const MemoryAccount::Handle account =
+        MemoryAccount::open(std::make_shared<UserMemory>(MemoryRank::reader));
+    const ChargedTo charged(account.get());
+    SpillFile file((*engine).workspace().temporary_space(), {"analyst"});
+    std::optional<HashPartitions> partitions(std::in_place, file, 0);
+    for (int n = 0; n < 10'000; ++n) partitions->add({fmt::format("{:400}", n), "row"});
+    const size_t with_buffers = account->used_bytes();
+    partitions.reset();
+    EXPECT_LT(with_buffers - account->used_bytes(), 1200 * KiB);
   });
 }
 

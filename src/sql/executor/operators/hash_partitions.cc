@@ -14,9 +14,14 @@ void HashPartitions::add(const Record& record) {
   // A hash table uses the low bits.
   const size_t shift = 64 - (level_ + 1) * std::countr_zero(count);
   const size_t partition = (JoinTable::hash_of(record.key) >> shift) % count;
+  // No grant covers the buffers, so they must not double beyond a run.
+  std::string& buffer = buffers_[partition];
+  const size_t record_bytes = 2 * sizeof(uint32_t) + record.key.size() + record.payload.size();
+  if (!buffer.empty() && buffer.size() + record_bytes > run_bytes) write_run(partition);
+  if (buffer.empty()) buffer.reserve(run_bytes / 8);
   for (const Bytes bytes : {record.key, record.payload})
-    Encoder(buffers_[partition]).put(static_cast<uint32_t>(bytes.size())).put_raw(bytes);
-  if (buffers_[partition].size() >= run_bytes) write_run(partition);
+    Encoder(buffer).put(static_cast<uint32_t>(bytes.size())).put_raw(bytes);
+  if (buffer.size() >= run_bytes) write_run(partition);
 }
 
 std::array<HashPartitions::Partition, HashPartitions::count> HashPartitions::finish() {
