@@ -1,6 +1,7 @@
 #include "sql/parser/parser.h"
 
 #include <future>
+#include <system_error>
 #include <thread>
 
 #include "base/units.h"
@@ -147,7 +148,12 @@ std::future<void> start_thread(std::shared_ptr<ParseJob> job) {
     }
   });
   auto parsed = parsing.get_future();
-  std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
+  try {
+    std::thread([job = std::move(job), parsing = std::move(parsing)]() mutable { parsing(); }).detach();
+  } catch (const std::system_error& refusal) {
+    fail(sqlstate::insufficient_resources, "no thread could be started to parse a deep or long statement: {}",
+         refusal.what());
+  }
   return parsed;
 }
 
