@@ -29,6 +29,8 @@ namespace spillway::log {
 class Tail : public TailView {
  public:
   static constexpr size_t default_capacity_bytes = 128 * MiB;
+  // So a client hears within five seconds that storage is away, though a lease may hide that for one.
+  static constexpr io::Duration patience_with_outage = std::chrono::milliseconds(3900);
 
   // Log space for one or more groups. Its end gives back what is left and wakes the Writer, so let
   // it outlive the latches under which it was used.

@@ -15,7 +15,7 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       pool_(pool),
       memory_(limits_.all_write_sets_bytes),
       batch_limiter_(environment.worker_count()),
-      locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random(), tail.throttle_clock()),
+      locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random(), tail),
       snapshots_(tail),
       cache_space_(environment.disk(), options.temporary_directory),
       history_(environment, tail, snapshots_, options.temporary_directory, limits_.history_bytes),

@@ -8,8 +8,7 @@
 namespace spillway::txn {
 namespace {
 
-// Either way a client hears within five seconds that storage is away, though a lease may hide that for one.
-constexpr io::Duration patience = std::chrono::milliseconds(3900);
+constexpr io::Duration patience = log::Tail::patience_with_outage;
 constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
 // An interrupted confirmation costs a transaction its savepoints, so a healthy log's hiccup must not cause
 // one.

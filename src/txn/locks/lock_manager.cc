@@ -12,8 +12,8 @@ void ReleaseToken::operator()(RowHold* hold) const {
   rows->release(*hold);
 }
 
-LockManager::LockManager(size_t expected_row_locks, uint64_t seed, const log::ThrottleClock& throttle)
-    : waits_(throttle), rows_(waits_, expected_row_locks, seed), trees_(waits_, lockers_) {}
+LockManager::LockManager(size_t expected_row_locks, uint64_t seed, log::Tail& tail)
+    : waits_(tail), rows_(waits_, expected_row_locks, seed), trees_(waits_, lockers_) {}
 
 LockerLoan LockManager::new_locker() {
   LockerLoan locker = lockers_.borrow();

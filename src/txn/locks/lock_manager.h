@@ -30,7 +30,7 @@ using LockToken = std::unique_ptr<RowHold, ReleaseToken>;
 
 class LockManager {
  public:
-  LockManager(size_t expected_row_locks, uint64_t seed, const log::ThrottleClock& throttle);
+  LockManager(size_t expected_row_locks, uint64_t seed, log::Tail& tail);
 
   // Release its locks before giving it back.
   LockerLoan new_locker();

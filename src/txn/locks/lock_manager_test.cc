@@ -20,8 +20,8 @@ using testing::ElementsAre;
 
 // One tree and its locks.
 struct Table {
-  log::ThrottleClock throttle;
-  LockManager locks{2048, 1, throttle};
+  log::Tail tail{Lsn{1000}, 4 * KiB};
+  LockManager locks{2048, 1, tail};
   TreeLock lock;
 };
 
@@ -83,6 +83,31 @@ TEST_F(Locks, InALongQueueEachSleeperGetsReadyOnceShortlyBeforeItsTurn) {
     alice_.release();
   });
   EXPECT_EQ(served, sleepers);
+}
+
+TEST_F(Locks, AWaitOutlastsAShortOutageOfStorageButNotALongOne) {
+  run([&](io::TaskGroup& others) {
+    const auto lose_storage = [&] {
+      table_.tail.extend_lease(io::now());
+      table_.tail.set_space_limit({no_lsn, Code::unavailable, "two keepers are down"});
+    };
+    const io::Instant due = io::after(10s + log::Tail::patience_with_outage);
+    const auto expect_refusal = [due](const Status& status) {
+      EXPECT_EQ(status.message(), "two keepers are down");
+      EXPECT_GE(io::now(), due);
+      EXPECT_LT(io::now(), due + 100ms);
+    };
+    ASSERT_OK(alice_.lock_row(1));
+    others.spawn([this, expect_refusal] { expect_refusal(bob_.lock_row(1)); });
+    others.spawn([this, expect_refusal] { expect_refusal(carol_.lock_tree(TreeMode::exclusive)); });
+    lose_storage();
+    ASSERT_OK(io::sleep_for(3s));
+    table_.tail.set_space_limit({});
+    ASSERT_OK(io::sleep_for(7s));
+    lose_storage();
+    ASSERT_OK(io::sleep_for(10s));
+    alice_.release();
+  });
 }
 
 TEST_F(Locks, AReportSaysWhatALockerHoldsAndForWhomItWaits) {

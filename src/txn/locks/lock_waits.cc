@@ -83,11 +83,12 @@ Status LockWaits::wait(Locker& locker, const Interrupt& interrupt, absl::Functio
       return patience;
     }
     if (now >= wait.next_search || wait.awaits_turn) RETURN_IF_ERROR(search_from(wait));
+    if (now >= wait.next_look_at_storage) RETURN_IF_ERROR(look_at_storage(wait, now));
     if (now >= wait.next_look_at_log) RETURN_IF_ERROR(look_at_log(wait, now));
     // Whatever ends the sleep, the checks above give the better message.
     locker.wakeup
-        .wait(std::min(
-            {next_try, wait.next_search, wait.next_look_at_log, lock_deadline, interrupt.deadline()}))
+        .wait(std::min({next_try, wait.next_search, wait.next_look_at_log, wait.next_look_at_storage,
+                        lock_deadline, interrupt.deadline()}))
         .ignore();
   }
 }
@@ -118,6 +119,19 @@ Status LockWaits::look_at_log(Wait& wait, io::Instant now) {
   note_abandoned(wait.locker, now - wait.start, wait.list_blockers);
   return error(Code::overloaded,
                "gave up waiting for a lock, since the log is short of room and is slowing writers");
+}
+
+// It takes two looks, since a process that was frozen needs a moment to renew its lease.
+Status LockWaits::look_at_storage(Wait& wait, io::Instant now) const {
+  wait.next_look_at_storage = now + between_looks_at_log;
+  const io::Instant away_since = tail_.away_since();
+  const bool is_away = away_since <= now && tail_.lacks_majority();
+  const bool was_away = std::exchange(wait.has_seen_outage, is_away);
+  if (!is_away || !was_away) return {};
+  const io::Deadline end_of_patience = away_since + log::Tail::patience_with_outage;
+  if (now >= end_of_patience) return tail_.explain_silence();
+  wait.next_look_at_storage = std::min(wait.next_look_at_storage, end_of_patience);
+  return {};
 }
 
 Status LockWaits::fail_for_deadlock() {

@@ -15,6 +15,7 @@
 //   W6. A reader is never refused (B2). If it queues that long for a tree, then the holder is refused
 //   instead,
 //       should it go on to write in bulk while the log still throttles. Example: TRUNCATE and a reload.
+//   W7. No wait outlasts the patience with an outage of storage. The holder may be idle, and never meet it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,7 +28,7 @@
 #include "base/metrics.h"
 #include "base/status.h"
 #include "io/tasks/intrusive_list.h"
-#include "log/throttle_clock.h"
+#include "log/tail.h"
 #include "txn/common/interrupt.h"
 #include "txn/common/slot_pool.h"
 #include "txn/locks/locker.h"
@@ -40,7 +41,7 @@ class LockWaits {
   static constexpr io::Duration long_wait_threshold = std::chrono::milliseconds(5);
   static constexpr io::Duration longest_age_of_survey = std::chrono::milliseconds(10);
 
-  explicit LockWaits(const log::ThrottleClock& throttle) : throttle_(throttle) {}
+  explicit LockWaits(log::Tail& tail) : tail_(tail), throttle_(tail.throttle_clock()) {}
 
   // Returns once `try_take` succeeds, which is asked at first and after each wake of the locker. It is
   // also asked at `next_try`, which it may move.
@@ -73,15 +74,18 @@ class LockWaits {
     const bool lends = !io::is_long_work();
     io::Deadline next_search = start + long_wait_threshold;
     io::Deadline next_look_at_log = next_search;
+    io::Deadline next_look_at_storage = next_search;
     io::Instant looked_at = start;
     std::optional<io::Duration> throttle_seen = {};
+    bool has_seen_outage = false;
     bool has_joined = false;
     bool seeks_cycle = true;
     bool awaits_turn = false;
   };
 
   void count_time(Wait& wait, io::Instant now) const;
-  Status look_at_log(Wait& wait, io::Instant now);  // W5.
+  Status look_at_log(Wait& wait, io::Instant now);            // W5.
+  Status look_at_storage(Wait& wait, io::Instant now) const;  // W7.
   Status search_from(Wait& wait);
   void leave_graph(Wait& wait);
 
@@ -90,6 +94,7 @@ class LockWaits {
   bool may_search(Wait& wait);
   void pass_turn_on(Wait& wait);
 
+  const log::Tail& tail_;
   const log::ThrottleClock& throttle_;
   Latch graph_latch_;  // Guards all down to the next latch.
   io::IntrusiveList<Wait> large_searches_;
