@@ -64,14 +64,18 @@ class Volume(Directory):
     """An ext4 file system of its own, in a file."""
 
     _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+    _MOUNT_OPTIONS = "loop,noinit_itable"
 
     def __init__(self, root, size="2G"):
         self._image = root.with_suffix(".image")
         root.mkdir(parents=True)
-        shell("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init", self._image, size)
-        shell("mount", "-o", "loop,noinit_itable", self._image, root)
+        self._format(size)
+        shell("mount", "-o", self._MOUNT_OPTIONS, self._image, root)
         super().__init__(root)
         shell("sync", "--file-system", root)
+
+    def _format(self, size):
+        shell("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init", self._image, size)
 
     def fill(self):
         free = shutil.disk_usage(self.root).free
@@ -98,8 +102,18 @@ class Volume(Directory):
 
     def regain_power(self):
         self.close()
-        shell("mount", "-o", "loop,noinit_itable", self._image, self.root)
+        shell("mount", "-o", self._MOUNT_OPTIONS, self._image, self.root)
 
     def close(self):
         # The kernel closes a dead process's io_uring, and so its files, a little after the process has gone.
         shell("timeout", "60", "sh", "-c", f"until umount '{self.root}'; do sleep 0.05; done")
+
+
+class BtrfsVolume(Volume):
+    """Here, writing over a block of a file takes a new block."""
+
+    _MOUNT_OPTIONS = "loop"
+
+    def _format(self, size):
+        shell("truncate", "--size", size, self._image)
+        shell("mkfs.btrfs", "-q", self._image)

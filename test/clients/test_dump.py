@@ -5,6 +5,8 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from harness.marks import known_bug
+
 from .tools import psql, rows, run
 
 SCHEMA = r"""
@@ -148,3 +150,27 @@ def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn)
     assert dump(ours) == dump(theirs)
     for command in [r"\dRp", r"\d a", r"\d+ b", "SELECT * FROM pg_publication_tables ORDER BY 1, 3"]:
         assert psql(ours, command) == psql(theirs, command).replace("postgres", "spillway"), command
+
+
+@pytest.mark.parametrize("schema", [
+    pytest.param("""CREATE FUNCTION fee(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';
+                    CREATE VIEW v AS SELECT fee(100);
+                    CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'""",
+                 id="overload", marks=known_bug("a restored view calls an overload")),
+    pytest.param("""CREATE TABLE account (id int PRIMARY KEY, name text); CREATE TABLE entry (account int, amount int);
+                    INSERT INTO account VALUES (1, 'cash'); INSERT INTO entry VALUES (1, 5);
+                    CREATE VIEW v AS SELECT a.id, a.name, sum(amount) FROM account a JOIN entry e ON e.account = a.id GROUP BY a.id;
+                    ALTER TABLE account ADD amount int""",
+                 id="new column", marks=known_bug("dump of a grouped view"))])
+def test_a_restored_view_means_what_it_meant_before_a_migration(dsn, schema):
+    source, target = new_database(dsn, "migrated"), new_database(dsn, "restored")
+    psql(source, schema)
+    psql(target, run("pg_dump", source))
+    assert rows(target, "TABLE v") == rows(source, "TABLE v")
+
+
+@known_bug("binary arrays of an enum")
+def test_binary_copy_moves_an_array_of_an_enum(dsn, postgres_dsn, tmp_path):
+    schema = "CREATE TYPE tag AS ENUM ('new'); CREATE TABLE item (tags tag[]);"
+    psql(postgres_dsn, f"{schema} INSERT INTO item VALUES ('{{new}}');\n\\copy item TO '{tmp_path}/items' (FORMAT binary)")
+    assert rows(new_database(dsn, "copied"), f"{schema}\n\\copy item FROM '{tmp_path}/items' (FORMAT binary)\nTABLE item") == ["{new}"]

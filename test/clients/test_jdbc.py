@@ -1,5 +1,7 @@
 from pathlib import Path
 
+from harness.marks import known_bug
+
 from .tools import parts, run
 
 
@@ -18,3 +20,8 @@ def test_jdbc_sees_what_it_sees_in_postgres(dsn, postgres_dsn):
 
 def test_an_updatable_result_set_writes_the_right_column_after_another_was_dropped(dsn):
     assert java("Credit.java", dsn) == "fee 1, balance 120"
+
+
+@known_bug("callable statements")
+def test_a_callable_statement_reads_results_and_out_parameters(dsn):
+    assert java("Calls.java", dsn).splitlines() == ["5", "10", "[5]"]

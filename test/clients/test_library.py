@@ -3,7 +3,10 @@ import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import SPILLWAY
+from harness.marks import known_bug
 
 from .tools import run
 
@@ -41,3 +44,18 @@ def test_the_examples_build_with_gcc_against_the_installed_library(tmp_path):
     run("ninja", cwd=build)
     run(build / "ledger_example")
     assert [run(build / "embedded_example", cwd=tmp_path).splitlines()[-1] for _ in range(2)] == ["run 1", "run 2"]
+
+
+@known_bug("a body that computes", strict=False)
+def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
+    run("cmake", "--install", SPILLWAY.parent, "--prefix", tmp_path / "installed")
+    (tmp_path / "CMakeLists.txt").write_text(f"""
+        cmake_minimum_required(VERSION 3.25)
+        project(LongBody LANGUAGES CXX)
+        find_package(Spillway REQUIRED)
+        add_executable(long_body {Path(__file__).with_name("long_body.cc")})
+        target_link_libraries(long_body PRIVATE Spillway::spillway)""")
+    build = tmp_path / "build"
+    run("cmake", "-S", tmp_path, "-B", build, "-G", "Ninja", "-DCMAKE_CXX_COMPILER=g++", f"-DCMAKE_PREFIX_PATH={tmp_path / 'installed'}")
+    run("ninja", cwd=build)
+    assert run(build / "long_body", tmp_path / "data") == ""

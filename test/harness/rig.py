@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psycopg
 
-from .cluster import SPILLWAY, run_spillway
+from .cluster import SPILLWAY, read_metrics, run_spillway
 from .ports import PortBlock
 from .waiting import eventually
 
@@ -114,6 +114,9 @@ class Rig:
 
     def status(self):
         return json.loads(self.run("status", "--json", check=False).stdout or '{"nodes": [], "health": ""}')
+
+    def metrics(self, number):
+        return read_metrics(f"http://{self.address(number, 1)}/metrics")
 
     def wait_until_healthy(self, nodes):
         eventually(lambda: (status := self.status())["health"] == "healthy" and len(status["nodes"]) == nodes)

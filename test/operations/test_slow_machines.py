@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,21 @@ def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluste
     cluster.run("switchover")
     let_the_primary_crawl()
     let_the_primary_crawl()
+
+
+@known_bug("starved log writer", strict=False)
+def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(start_cluster):
+    cluster = start_cluster()
+    slow, core = cluster.primary(), {max(os.sched_getaffinity(0))}
+    (writer,) = (int(task.name) for task in Path(f"/proc/{slow['pid']}/task").iterdir() if (task / "comm").read_text() == "reserved\n")
+    with Writers(cluster, count=8), subprocess.Popen(["bash", "-c", "while ((SECONDS < 30)); do :; done"]) as neighbour:
+        try:
+            os.sched_setaffinity(neighbour.pid, core)
+            os.sched_setaffinity(writer, core)
+            os.setpriority(os.PRIO_PROCESS, writer, 19)
+            eventually(lambda: cluster.primary()["name"] != slow["name"], timeout_s=15)
+        finally:
+            neighbour.kill()
 
 
 def test_it_stays_if_the_standby_is_as_slow(start_cluster):

@@ -1,0 +1,59 @@
+"""Answers that differ from PostgreSQL's, each an entry of docs/known-issues.md."""
+import psycopg
+import pytest
+
+from harness.marks import known_bug
+
+from .twins import Twins
+
+
+def case(bug, *statements):
+    return pytest.param(statements, id=bug, marks=known_bug(bug))
+
+
+@pytest.mark.parametrize("statements", [
+    case("groups of a pattern", "SELECT regexp_match('Mrs Smith', '^(Mr|Mrs) ?(.*)$')"),
+    case("lazy patterns", "SELECT substring('12345' from '[0-9]+?|none')"),
+    case("hidden overloads",
+         "CREATE TYPE card AS (holder text, number text)",
+         "CREATE FUNCTION to_json(card) RETURNS json LANGUAGE sql AS 'SELECT to_json($1.holder)'",
+         "SELECT to_json(ROW('Ann', '4111')::card)"),
+    case("pg_catalog last",
+         "CREATE SCHEMA books; CREATE FUNCTION books.lower(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$",
+         "SET search_path = books, pg_catalog",
+         "SELECT lower('X')"),
+    case("old fields in a view",
+         "CREATE TABLE t (a int); INSERT INTO t VALUES (1)",
+         "CREATE FUNCTION one() RETURNS t LANGUAGE sql AS 'SELECT * FROM t'",
+         "CREATE VIEW v AS SELECT to_jsonb(o) FROM one() o",
+         "ALTER TABLE t ADD b int DEFAULT 2",
+         "TABLE v"),
+    case("an index of another order",
+         "CREATE TABLE t (b int) PARTITION BY RANGE (b); CREATE TABLE p PARTITION OF t DEFAULT",
+         "CREATE INDEX ON p (b DESC); CREATE INDEX ON t (b)",
+         "SELECT count(*) FROM pg_indexes WHERE tablename = 'p'"),
+    case("emptied default privileges",
+         "CREATE ROLE ann; CREATE SCHEMA hers AUTHORIZATION ann; SET ROLE ann",
+         "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE hers.t (a int)",
+         "SELECT has_table_privilege('hers.t', 'SELECT')"),
+    case("types without USAGE",
+         "CREATE ROLE bob; CREATE SCHEMA closed; CREATE TYPE closed.state AS ENUM ('open'); SET ROLE bob",
+         "PREPARE probe(closed.state) AS SELECT $1::text"),
+    case("no security barrier", "CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a"),
+    case("zones under posix", "SET timezone = 'posix/Europe/Paris'"),
+])
+def test_the_answer_is_that_of_postgres(twins, statements):
+    *setup, probe = statements
+    for statement in setup:
+        assert not twins.check(statement).sqlstate
+    twins.check(probe)
+
+
+@known_bug("what a temporary table uses")
+def test_another_session_cannot_drop_the_type_of_a_temporary_column(twins, spillway_dsn, postgres_dsn):
+    twins.check("CREATE TYPE state AS ENUM ('open'); CREATE TEMPORARY TABLE draft (s state)")
+    with psycopg.connect(spillway_dsn) as spillway, psycopg.connect(postgres_dsn) as postgres:
+        try:
+            Twins(spillway, postgres).check("DROP TYPE state")
+        finally:
+            twins.check("DROP TABLE draft")

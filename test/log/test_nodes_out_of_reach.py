@@ -1,0 +1,73 @@
+"""A switchover must go only to a standby that can take over and serve (W8), and shards only to stores that the primary reaches (D7)."""
+import contextlib
+import signal
+
+import pytest
+
+from harness import eventually, noise
+from harness.marks import known_bug, needs_root
+from harness.rig import Rig, private_network
+
+KEEPERS, STORES, PRIMARY, STANDBY = (1, 2, 3), (4, 5, 6), 11, 12
+ROWS, COUNT = 20_000, "SELECT count(md5(memo)) FROM entry"
+pytestmark = needs_root
+
+
+@pytest.fixture
+def rig():
+    with private_network(), Rig() as rig:
+        rig.add_keepers(KEEPERS, "--log-limit", "128MiB", "--zone", "first")
+        rig.add_database(PRIMARY)
+        rig.sql_somewhere([PRIMARY], f"CREATE TABLE entry AS SELECT id, {noise(1000)} memo FROM generate_series(1, {ROWS}) id")
+        yield rig
+
+
+def add_stores(rig):
+    """Their zones give each shard two of them."""
+    for number in STORES:
+        rig.add_storage(number, "--zone", f"zone-{number}", "--keepers", ",".join(map(rig.address, KEEPERS)))
+
+
+def wait_until_settled(rig, nodes):
+    def is_settled():
+        status = rig.status()
+        return [node["state"] for node in status["nodes"]] == ["up"] * nodes and not status["outstanding"]
+    eventually(is_settled)
+
+
+@known_bug("standby without page stores", strict=False)
+def test_a_standby_that_reaches_no_page_store_is_not_handed_the_lead(rig):
+    rig.add_database(STANDBY)
+    add_stores(rig)
+    wait_until_settled(rig, 8)
+    for number in KEEPERS:
+        eventually(lambda number=number: rig.run("drain-storage", f"storage-127.0.1.{number}", check=False).returncode == 0)
+    rig.cut(*((STANDBY, number) for number in STORES))
+    switchover = rig.run("switchover", check=False)
+    assert rig.sql_somewhere([PRIMARY, STANDBY], COUNT, timeout_s=10) == [(ROWS,)]
+    assert switchover.returncode == 1
+
+
+@known_bug("standby that cannot win", strict=False)
+def test_nor_is_one_that_cannot_win_the_election(rig):
+    rig.add_database(STANDBY)
+    wait_until_settled(rig, 5)
+    with rig.connect(PRIMARY) as session:
+        rig.cut((STANDBY, 2), (PRIMARY, 3))
+        rig.kill(3)
+        rig.start(3)
+        eventually(lambda: rig.metrics(3), tolerate=OSError)
+        assert rig.run("switchover", check=False).returncode == 1
+        assert session.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@known_bug("stores that the primary cannot reach", strict=False)
+def test_shards_do_not_move_to_stores_that_the_primary_cannot_reach(rig):
+    rig.cut(*((PRIMARY, number) for number in STORES))
+    add_stores(rig)
+    with contextlib.suppress(AssertionError):  # It is right if the keepers keep their copies.
+        eventually(lambda: sum(rig.metrics(number)["spillway_store_shards"] for number in KEEPERS) <= 256, timeout_s=30)
+    for number in KEEPERS:
+        rig.processes[number].send_signal(signal.SIGSTOP)
+        assert rig.sql_somewhere([PRIMARY], COUNT, timeout_s=10) == [(ROWS,)]
+        rig.processes[number].send_signal(signal.SIGCONT)
