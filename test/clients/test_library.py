@@ -46,6 +46,7 @@ def test_the_examples_build_with_gcc_against_the_installed_library(tmp_path):
     assert [run(build / "embedded_example", cwd=tmp_path).splitlines()[-1] for _ in range(2)] == ["run 1", "run 2"]
 
 
+@pytest.mark.slow
 @known_bug("a body that computes", strict=False)
 def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
     run("cmake", "--install", SPILLWAY.parent, "--prefix", tmp_path / "installed")

@@ -1,0 +1,156 @@
+# What became of each bug of 0.3.0
+
+Independent tests of 0.3.0, and of its fixes, numbered their finds by subject. The ids that begin with `known` are what the project had noticed by itself.
+An open bug's name in quotes is that of its expected failure, and [the known issues](../docs/known-issues.md) describe it. Where such a row links to no entry, no fix was tried for 0.4.0.
+
+| Id | Outcome |
+|---|---|
+| record-1, design-6, core-2 | Fixed: [After a handler had caught an outage, commits were acknowledged before they were durable](bugs/gate-caught-refusal.md) |
+| record-2, design-2 | Fixed: [Whoever had waited for a table's lock read from before the holder's commit](bugs/txn-lock-without-its-commit.md) |
+| record-3 | Fixed: [The feed was not in the order of the commits](bugs/feed-order-was-not-the-logs.md) |
+| record-4, txn-1, design-3 | Fixed: [SERIALIZABLE forgot what a constraint had read](bugs/txn-reads-of-constraints.md) |
+| txn-2 | Fixed: [ROLLBACK TO did not free those who waited for a shared row lock](bugs/txn-shares-outlived-their-savepoint.md) |
+| design-1 | Fixed: [Former keepers elected a primary although etcd knew better](bugs/log-former-keepers-beside-a-sound-etcd.md) |
+| design-4 | Fixed: [REFRESH stored other rows, or failed, after an overload or a column was added](bugs/rights-refresh-changed-its-meaning.md) |
+| design-5 | Fixed: [Under ON UPDATE CASCADE, a trigger's WHEN and a statement's trigger ran as the session's role](bugs/rights-cascade-conditions.md) |
+| design-7 | Fixed: [A write that was bound before its table was published never reached the feed](bugs/feed-bound-write-not-captured.md). Its other half is pool-1 |
+| clients-1, design-8 | Fixed: [A lost slot came back to life, and its stream stopped or had a hole](bugs/feed-lost-slot-came-back.md) |
+| clients-2, feed-2 | Fixed: [The feed sent half a transaction when publications or slots changed beside it](bugs/feed-sent-half-a-transaction.md) |
+| clients-3 | Fixed: [A generated column stopped a PostgreSQL subscriber](bugs/feed-sent-generated-columns.md) |
+| clients-4 | Fixed: [`FOR ALL TABLES` published UNLOGGED tables](bugs/feed-published-unlogged-tables.md) |
+| core-1, feed-1 | Fixed: [After a full temporary disk, the feed sent bytes that had been rolled back](bugs/gate-torn-temporary-append.md) |
+| core-3 | Fixed: [A cursor that was too old took the history of its session's younger snapshots with it](bugs/txn-old-cursor-took-younger-history.md) |
+| disks-1 | Fixed: [A complete backup that lacked one label was overwritten](bugs/backup-overwritten-without-a-label.md) |
+| disks-2 | Fixed: [Expiry removed the log of a sound backup that lacked its plan](bugs/backup-expiry-without-a-plan.md) |
+| disks-3 | Fixed: [After a change of the log's limit, log was freed that only one server had](bugs/backup-archive-after-a-lower-limit.md) |
+| disks-4 | Fixed: [A restore chased the archive of a running cluster](bugs/backup-restore-chased-the-archive.md) |
+| disks-5 | Fixed: [Damaged files of settings switched the archive off](bugs/backup-damaged-settings.md) |
+| disks-6 | Fixed: [Expiry could not make room on a full disk](bugs/backup-expiry-on-a-full-disk.md) |
+| disks-7 | Fixed: [Keepers did not start beside a failed archive](bugs/backup-start-beside-a-failed-archive.md) |
+| disks-8 | Fixed: [A server with last week's backup of the same name stopped restores and expiry](bugs/backup-server-with-last-weeks-backup.md) |
+| disks-9 | Fixed: [A resumed backup succeeded with a piece that was cut short](bugs/backup-resumed-with-a-short-piece.md) |
+| disks-10 | Fixed: [A backup and its restore printed a time two seconds after their data](bugs/backup-printed-too-late-a-time.md) |
+| disks-11 | Fixed: [A restore to a time failed without one of two servers](bugs/backup-one-of-two-servers.md) |
+| feed-3 | Fixed: [A publication that was dropped and made again left a silent hole](bugs/feed-hole-while-publication-was-gone.md) |
+| feed-4 | Fixed: [`max_slot_wal_keep_size` without a unit was 1,024 times too small](bugs/feed-limit-in-kilobytes.md) |
+| feed-5 | Fixed: [A change that went by its partitioned table's name had the partition's identity](bugs/feed-partition-had-another-identity.md) |
+| feed-6 | Fixed: [One long row stopped a consumer that had only the documented rights](bugs/feed-long-row-stopped-a-consumer.md). Open for the longest rows: "half a reader's memory" |
+| feed-7 | Fixed: [Two truncations around a rename became one](bugs/feed-truncations-around-a-rename.md) |
+| feed-8 | Fixed: [A sender whose socket was full did not hear its consumer](bugs/feed-deaf-while-sending.md) |
+| feed-9 | Fixed: [A long transaction could not commit beside a busy feed](bugs/feed-failed-an-old-snapshot.md) |
+| feed-10 | Fixed: [A refused `pg_drop_replication_slot` dropped the slot](bugs/feed-refused-drop-dropped.md) |
+| feed-11 | Fixed: [After an exported snapshot, half of an acknowledged transaction was lost](bugs/feed-export-rolled-back-a-transaction.md) |
+| log-1 | Fixed: [`--trust-disk` counted a second time](bugs/log-trust-disk-counted-twice.md) |
+| log-2, orders-1 | Fixed: [A replacement retired the keeper that had a shard's last good copy](bugs/store-last-copy-retired.md) |
+| log-3 | Open: "log for a dead keeper" |
+| log-4 | Open: "standby without page stores" |
+| log-5 | Open: "last words without io_uring" |
+| log-6 | Open: "starved log writer" |
+| log-7 | Open: "a lock queue without a majority" |
+| log-8 | Open: "standby that cannot win" |
+| log-9 | Open: "first store beside a dead keeper" |
+| log-10 | Open: "copies for a stalled store" |
+| log-11 | Open: "copy with holes" |
+| ops-1 | Fixed: [A damaged page of the feed could not be released, and a new slot then stopped writes](bugs/feed-page-could-not-be-released.md) |
+| ops-2, known-8 | Fixed: [A repair left orphans under a foreign key that counted as valid](bugs/repair-left-orphans-under-a-valid-key.md) |
+| ops-3 | Open, no test yet |
+| orders-2 | Fixed: [`release-page` deposed a sound primary, and so lost the only sound copy of the page](bugs/repair-release-deposes-a-primary.md) |
+| orders-3 | Fixed: [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](bugs/repair-row-that-never-existed.md) |
+| orders-4 | Fixed: [`--discard-rows` deleted rows that no refusal had named](bugs/repair-consent-for-other-rows.md) |
+| orders-5, orders-13 | Fixed: [A newcomer was said to have left while it got its vote, and came back under a new primary](bugs/orders-dismissal-was-no-order.md) |
+| orders-6 | Fixed: [`verify` did not read the newest log from disk](bugs/verify-cached-log.md) |
+| orders-7 | Fixed: [`verify` passed although every stored copy of a page was quarantined](bugs/verify-quarantined-copies.md) |
+| orders-8 | Open: "lost holders beside full disks" |
+| orders-9 | Fixed: [`status` stayed Healthy when a keeper's log was gone](bugs/verify-log-gone-and-healthy.md). That `verify` skips the file `head` is open, with no test |
+| orders-10 | Fixed: [Each `verify` mended only some of a damaged log](bugs/verify-wide-damage.md) |
+| orders-11 | Fixed: [An abort that could never end was accepted](bugs/orders-abort-without-end.md) |
+| orders-12 | Fixed: [Beside a switchover, `verify` called a sound log damaged](bugs/verify-beside-a-switchover.md) |
+| orders-14 | Fixed: [Rows in doubt were named in hexadecimal for many types of primary key](bugs/repair-keys-in-hexadecimal.md) |
+| orders-15 | Open: "stores that the primary cannot reach" |
+| outside-1 | Fixed: [A killed keeper's late write overwrote what its successor had confirmed](bugs/io-write-outlived-its-process.md) |
+| outside-2 | Open: "full btrfs" |
+| outside-3 | Open: "a refused thread" |
+| outside-4 | Open, no test yet |
+| outside-5 | Open, no test yet |
+| outside-6 | Open: "lazy patterns" |
+| outside-7 | Open, no test yet |
+| outside-8 | Fixed: [`--trust-disk` did not count while etcd's first member was down](bugs/log-first-member-of-etcd-down.md) |
+| outside-9 | Fixed: [`--keep 010` kept eight backups](bugs/cli-octal-numbers.md) |
+| outside-10 | Fixed: [A consumer that asked for a reply got none](bugs/feed-no-reply-when-asked.md) |
+| outside-11 | Open: "passwords that libpq prepares otherwise" |
+| outside-12 | Open, no test yet |
+| pool-1 | Fixed: [A cursor on a standby read its old snapshot through a newer schema](bugs/standby-cursor-through-a-newer-schema.md) |
+| pool-2 | Fixed: [A VOLATILE function on a standby missed acknowledged commits](bugs/standby-volatile-function-saw-one-state.md) |
+| query-1 | Open, no test yet |
+| query-2 | Open: "groups of a pattern" |
+| query-3 | Open, no test yet |
+| query-4 | Open, no test yet |
+| query-5 | Open: "hidden overloads" |
+| query-6 | Open, no test yet |
+| query-7 | Open, no test yet |
+| query-8 | Open, no test yet |
+| query-9 | Open, no test yet |
+| query-10 | Open, no test yet |
+| query-11 | Open, no test yet |
+| query-12 | Open, no test yet |
+| recheck-1 to recheck-4, retention-1 to retention-5 | Open, no test yet |
+| rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
+| rights-2 | Fixed: [A basic user's materialized view ran as the administrator](bugs/rights-view-of-a-basic-user.md) |
+| rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |
+| rights-4 | Fixed: ["No partition found" showed columns that the role could not read](bugs/rights-partition-key-in-an-error.md) |
+| rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md). Open for PREPARE and SET CONSTRAINTS: "types without USAGE" |
+| rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md). A long refusal is still cut, with no test |
+| rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
+| schema-1 | Open: "a restored view calls an overload" |
+| schema-2 | Open: "dump of a grouped view" |
+| schema-3 | Open, no test yet |
+| schema-4 | Open: "pg_catalog last" |
+| schema-5 | Open, no test yet |
+| stress-1 | Open: "pending work of foreign keys" |
+| wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |
+| wire-2 | Open: "callable statements" |
+| wire-3 | Fixed: [Under load a cancelled write committed](bugs/waits-cancel-at-the-turnstile.md) |
+| wire-4 | Open: "notifications of a bulk write" |
+| wire-5 | Open: "a body that computes" |
+| wire-6 | Open: "row types in asyncpg" |
+| wire-7 | Open: "binary arrays of an enum" |
+| wire-8 | Open, no test yet |
+| [The isolation specs](isolation-specs.md) | Open: "a partition that is being detached" |
+| known-1 | Fixed: [An old record in etcd confirmed former keepers](bugs/log-old-record-confirmed-former-keepers.md). Open if nothing remembers: "whole copy of former keepers" |
+| known-2 | Fixed: [A disk that was full for a moment could cost a slot](bugs/feed-full-disk-cost-a-slot.md) |
+| known-3 | [No bug](bugs/store-last-copy-retired.md) by itself |
+| known-4, known-5 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md), but only for one flipped bit. Otherwise open: "bad redo that outlasts the caches", "an old definition without proof" |
+| known-6 | Fixed: [After an upgrade, a spoiled index answered until the check reached it](bugs/repair-index-before-its-check.md) |
+| known-7 | Fixed: [A primary that was resumed from a snapshot could draw a random key again](bugs/sql-random-key-drawn-again.md) |
+| known-9, known-10 | Open, no test: a `setval` after an ALTER, and damage from earlier versions |
+| known-11 | Open: "an index of another order", "emptied default privileges". The choice of a grantor has no test |
+| known-12 | Open: "what a temporary table uses" |
+| known-13 | Fixed: [A slot went on after a restore or a repair as if nothing were missing](bugs/feed-slot-outlived-restore-or-repair.md). Open for a copy that is put back: "looks like a power cut" |
+| known-14 | Open, no test. The manual's own example of a guarded division, and three variants of it, gave PostgreSQL's answer |
+| known-15, known-17 to known-25 | Open, no test: the manual's other differences from PostgreSQL |
+| known-16 | Open: "old fields in a view" |
+| known-26 | Open, no test: the TLS records have had no review |
+| known-27 | Open: "no security barrier" |
+| known-28 | Fixed: [A BEFORE trigger of a cascade ran as the session's role](bugs/rights-cascade-before-trigger.md) |
+| known-29 | Fixed: [A new user read every table, and a writer could drop any](bugs/rights-new-user-read-everything.md) |
+| known-30 to known-38 | Open, no test: passwords, unsafe defaults, and nodes that are trusted |
+| known-39 | Open: "lagging store on a narrow link" |
+| known-40 | Open: "link that narrows under load" |
+| known-41 | Open, no test: the lease lapses for moments on a narrow link |
+| known-42 | Open: "slow rounds" |
+| known-43 | Open, no test: a bulk writer walks history |
+| known-44 | Open: "stop with log for a hung archive" |
+| known-45 to known-47 | Open, no test: hung disks under an archive or a backup server, and redo with unreadable framing |
+| known-48 | Open: "old tables of idle sessions" |
+| known-49 to known-51 | Open, no test: waits behind a lagging build, a throttled log and a dead store |
+| known-52 to known-54 | Open: "many victims", "a cycle of queue order", "a key that waits" |
+| known-55 | Open: "hash of the other side" |
+| known-56 | Open: "zones under posix" |
+| known-57 | Open: "release without a proof" |
+| known-58 | Open: "standby that has crawled" |
+| known-59 to known-70 | Open, no test: Django's suites, coarse locks, blocked writers, bounds on memory, blind spots of `status`, needless errors, a warm successor's reads, and a login that timed out |
+| known-71, known-72 | [Not reproduced](suspected-losses.md) |
+| known-73 to known-82 | Open and unexplained, no test: late payments, a crawling primary that stayed, a `status` that stayed Degraded, slow scans and commits, two hung loads, a backup server that ended at its start, and a late memory node under TLS |
+| known-83 | Fixed: [The simulation's operator vouched too readily](bugs/simulation-operator-vouched-too-readily.md) |
+| known-84 to known-98 | No bug of the product: tests that were changed or loosened, and what the suites excuse. They have not been tightened |
+| known-99 to known-108 | No bug: [figures of speed](figures-of-0.3.0.md#where-it-is-slower-than-we-aim-at) that break no promise |
