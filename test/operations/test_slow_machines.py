@@ -101,17 +101,23 @@ def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluste
 
 
 @known_bug("starved log writer", strict=False)
-def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(start_cluster):
+def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(start_cluster, tmp_path):
     cluster = start_cluster()
-    slow, core = cluster.primary(), {max(os.sched_getaffinity(0))}
+    slow, (standby,), core = cluster.primary(), cluster.nodes("standby"), {max(os.sched_getaffinity(0))}
     (writer,) = (int(task.name) for task in Path(f"/proc/{slow['pid']}/task").iterdir() if (task / "comm").read_text() == "reserved\n")
-    with Writers(cluster, count=8), subprocess.Popen(["bash", "-c", "while ((SECONDS < 30)); do :; done"]) as neighbour:
+    cluster.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, amount int)")
+    (script := tmp_path / "pay.sql").write_text("INSERT INTO entry (amount) VALUES (1)")
+    load = ["pgbench", "--no-vacuum", "--protocol=prepared", "--client=8", "--time=90", "--progress=1", f"--file={script}", cluster.dsn]
+    with (subprocess.Popen(load, stderr=subprocess.PIPE) as pgbench,
+          subprocess.Popen(["bash", "-c", "while ((SECONDS < 60)); do :; done"]) as neighbour):
         try:
+            assert pgbench.stderr.readline().startswith(b"progress")
             os.sched_setaffinity(neighbour.pid, core)
             os.sched_setaffinity(writer, core)
             os.setpriority(os.PRIO_PROCESS, writer, 19)
-            eventually(lambda: cluster.primary()["name"] != slow["name"], timeout_s=15)
+            eventually(lambda: read_metrics(standby["metrics_url"])["spillway_leading"], timeout_s=30)
         finally:
+            pgbench.kill()
             neighbour.kill()
 
 
