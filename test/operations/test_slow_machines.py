@@ -11,6 +11,7 @@ import pytest
 from harness import eventually, read_metrics
 from harness.background import Background
 from harness.marks import known_bug
+from harness.rig import Rig
 from harness.writers import Writers
 
 pytestmark = [pytest.mark.timing, pytest.mark.slow]
@@ -101,24 +102,29 @@ def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluste
 
 
 @known_bug("starved log writer", strict=False)
-def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(start_cluster, tmp_path):
-    cluster = start_cluster()
-    slow, (standby,), core = cluster.primary(), cluster.nodes("standby"), {max(os.sched_getaffinity(0))}
-    (writer,) = (int(task.name) for task in Path(f"/proc/{slow['pid']}/task").iterdir() if (task / "comm").read_text() == "reserved\n")
-    cluster.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, amount int)")
+def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(tmp_path):
+    """`spillway up` would give the node a session of its own, and the kernel may weigh priorities only within one."""
+    primary, standby, core = 11, 12, {max(os.sched_getaffinity(0))}
     (script := tmp_path / "pay.sql").write_text("INSERT INTO entry (amount) VALUES (1)")
-    load = ["pgbench", "--no-vacuum", "--protocol=prepared", "--client=8", "--time=90", "--progress=1", f"--file={script}", cluster.dsn]
-    with (subprocess.Popen(load, stderr=subprocess.PIPE) as pgbench,
-          subprocess.Popen(["bash", "-c", "while ((SECONDS < 60)); do :; done"]) as neighbour):
-        try:
-            assert pgbench.stderr.readline().startswith(b"progress")
-            os.sched_setaffinity(neighbour.pid, core)
-            os.sched_setaffinity(writer, core)
-            os.setpriority(os.PRIO_PROCESS, writer, 19)
-            eventually(lambda: read_metrics(standby["metrics_url"])["spillway_leading"], timeout_s=30)
-        finally:
-            pgbench.kill()
-            neighbour.kill()
+    with Rig() as rig, contextlib.ExitStack() as cleanup:
+        rig.add_keepers([1, 2, 3], "--log-limit", "256MiB")
+        rig.add_database(primary, cache="64MiB")
+        rig.sql_somewhere([primary], "CREATE TABLE entry (id bigserial PRIMARY KEY, amount int)")
+        rig.add_database(standby, cache="64MiB")
+        rig.wait_until_healthy(5)
+        pgbench = cleanup.enter_context(subprocess.Popen(
+            ["pgbench", "--no-vacuum", "--protocol=prepared", "--client=8", "--time=90", "--progress=1", f"--file={script}",
+             f"postgresql://spillway@{rig.address(primary, 2)}/spillway"], stderr=subprocess.PIPE))
+        cleanup.callback(pgbench.kill)
+        assert pgbench.stderr.readline().startswith(b"progress")
+        neighbour = cleanup.enter_context(subprocess.Popen(["bash", "-c", "while ((SECONDS < 60)); do :; done"]))
+        cleanup.callback(neighbour.kill)
+        os.sched_setaffinity(neighbour.pid, core)
+        for thread in Path(f"/proc/{rig.processes[primary].pid}/task").iterdir():
+            if (thread / "comm").read_text() == "reserved\n":
+                os.sched_setaffinity(int(thread.name), core)
+                os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+        eventually(lambda: rig.metrics(standby)["spillway_leading"], timeout_s=30)
 
 
 def test_it_stays_if_the_standby_is_as_slow(start_cluster):
