@@ -7,8 +7,8 @@ from harness.marks import known_bug
 from .twins import Twins
 
 
-def case(bug, *statements):
-    return pytest.param(statements, id=bug, marks=known_bug(bug))
+def case(bug, *statements, strict=True):
+    return pytest.param(statements, id=bug, marks=known_bug(bug, strict=strict))
 
 
 @pytest.mark.parametrize("statements", [
@@ -28,6 +28,13 @@ def case(bug, *statements):
          "CREATE VIEW v AS SELECT to_jsonb(o) FROM one() o",
          "ALTER TABLE t ADD b int DEFAULT 2",
          "TABLE v"),
+    case("tableoid in a condition",
+         "CREATE TABLE t (k int) PARTITION BY LIST (k); CREATE TABLE p PARTITION OF t FOR VALUES IN (1)",
+         "CREATE TABLE q PARTITION OF t DEFAULT; INSERT INTO t VALUES (1), (2)",
+         "SELECT k FROM t WHERE tableoid = 'p'::regclass", strict=False),
+    case("domains in a record",
+         "CREATE DOMAIN amount AS int CHECK (VALUE > 0); CREATE TABLE t (v amount); INSERT INTO t VALUES (1)",
+         "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM t; r.v := -1; END'"),
     case("an index of another order",
          "CREATE TABLE t (b int) PARTITION BY RANGE (b); CREATE TABLE p PARTITION OF t DEFAULT",
          "CREATE INDEX ON p (b DESC); CREATE INDEX ON t (b)",
