@@ -230,3 +230,39 @@ answers, and ends with an audit. `bench/workloads/run --workloads NAME` runs one
 - **pgbench's clock runs while its clients log in.** So the stages `tls` and `crowd` run for at least 20 s, and still understate the rate.
 - **PostgreSQL runs at its best:** version 15 with all data in RAM, `full_page_writes=off`, one disk, no replica and 64 clients. Its peak depends
   mostly on the disk, so compare with its flat-out rate.
+
+## The load generator's method
+
+- With `--rate`, transactions fall due at random times whatever the server does, and queue for a connection. Latency counts from when a
+  payment was due, so an outage shows in full. Without `--rate` it runs flat out.
+- It reads `host`, `port`, `user`, `dbname`, `password`, `sslmode` and `sslrootcert` from `--dsn`, and logs in with SCRAM-SHA-256.
+- A connection that ends, or is silent for `--timeout-ms` (2,000), is opened again at whichever host takes it. Only `--logins-at-once` (64) do so at a time.
+- A transaction that fails is retried on any free connection until it succeeds. A payment may then prove to be posted already only if its outcome was unknown.
+- It checks every answer. At the end it runs the yardstick's audit, and checks that the payments added are those acknowledged, by their count and
+  by the sums of four columns. So nobody else may post meanwhile.
+
+## The slow-motion rig
+
+The standard rig has small data and full rates, so a refill that takes 20 minutes at full size passes in 5 seconds. To study faults
+and growth, scale the rates too. Here the load and storage both run at 1/24 of the reference ledger's rates, on 1/1024 of its data.
+**One second stands for 43 at full size.** It needs few cores.
+
+    DSN=$(build/spillway up --dir /var/tmp/slow --scale 1024 --slow-storage --slow-storage-rate 1250 --zones 3 | tail -n 1)
+    bench/yardstick/payments load --dsn "$DSN" --scale 1024
+    build/load_generator --dsn "$DSN" --scale 1024 --rate 5000 --seconds 60
+
+Meanwhile kill or freeze nodes; `status --json` gives each one's `pid` and `zone`. Times that are set by timeouts, such as that of
+a failover, are not slowed and must not be multiplied.
+
+## The scoreboard's stages
+
+| Stage | Measures | Also compared with |
+|---|---|---|
+| `main` | The main job: flat out, the peak, loading, and the CPU time of each kind of node | PostgreSQL |
+| `tls` | Flat out with `up --tls`, which encrypts between nodes too | The plain rate |
+| `crowd` | Flat out with 5,000 clients | The plain rate |
+| `load-generator` | Flat out with the load generator in place of pgbench | The plain rate |
+| `audit` | The yardstick's audit of a freshly loaded ledger | PostgreSQL |
+| `batches` | 100 payments in three statements, and 50 in one pipeline | PostgreSQL |
+| `ledgers` | [Five other ledgers](#the-five-ledgers), and their loading | PostgreSQL |
+| `workloads` | The other workloads of `bench/workloads/catalog.py`, and their loading | PostgreSQL |
