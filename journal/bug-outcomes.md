@@ -31,7 +31,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | disks-9 | Fixed: [A resumed backup succeeded with a piece that was cut short](bugs/backup-resumed-with-a-short-piece.md) |
 | disks-10 | Fixed: [A backup and its restore printed a time two seconds after their data](bugs/backup-printed-too-late-a-time.md) |
 | disks-11 | Fixed: [A restore to a time failed without one of two servers](bugs/backup-one-of-two-servers.md) |
-| feed-3 | Fixed: [A publication that was dropped and made again left a silent hole](bugs/feed-hole-while-publication-was-gone.md) |
+| feed-3 | Fixed: [A publication that was dropped and made again left a silent hole](bugs/feed-hole-while-publication-was-gone.md). The rest is slots-2 and slots-3 |
 | feed-4 | Fixed: [`max_slot_wal_keep_size` without a unit was 1,024 times too small](bugs/feed-limit-in-kilobytes.md) |
 | feed-5 | Fixed: [A change that went by its partitioned table's name had the partition's identity](bugs/feed-partition-had-another-identity.md) |
 | feed-6 | Fixed: [One long row stopped a consumer that had only the documented rights](bugs/feed-long-row-stopped-a-consumer.md). Open for the longest rows: "half a reader's memory" |
@@ -93,7 +93,26 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | query-10 | Open, no test yet |
 | query-11 | Open, no test yet |
 | query-12 | Open, no test yet |
-| recheck-1 to recheck-4, retention-1 to retention-5 | Open, no test yet |
+| recheck-1, recheck-3 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md) |
+| recheck-2 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
+| recheck-4 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open in part: "domains in a record" |
+| retention-3 | Fixed: [Nodes of 0.3.0 and 0.4.0 neither refused each other nor worked together](bugs/io-versions-did-not-refuse-each-other.md) |
+| retention-1, retention-2, retention-4, retention-5 | Open, no test yet |
+| election-1 | Open: "an empty directory overrules a proof" |
+| election-2 | Open: "power cut with a damaged control file" |
+| election-3 | Open: "copies from before the first primary" |
+| election-4 | Open: "a primary beside a trusted copy" |
+| election-5 | Open: "power cut after a second restore" |
+| election-6 | Open: "old copies that met a primary" |
+| owners-1 to owners-3, owners-5 to owners-7 | Open, no test yet |
+| owners-4 | Open: "tableoid in a condition" |
+| slots-1 | Open: "a partition's generated key" |
+| slots-2 | Open: "a publication that is made anew" |
+| slots-3 | Open: "a backlog older than its publication" |
+| slots-4 | Open: "a gap that is none" |
+| slots-5 | Open: "sound long rows" |
+| slots-6 | Open, no test: the check after the upgrade never ends beside an expression that fails |
+| slots-7 | Open: "machine of a dismissed newcomer" |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
 | rights-2 | Fixed: [A basic user's materialized view ran as the administrator](bugs/rights-view-of-a-basic-user.md) |
 | rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |

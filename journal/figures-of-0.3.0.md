@@ -266,3 +266,18 @@ a failover, are not slowed and must not be multiplied.
 | `batches` | 100 payments in three statements, and 50 in one pipeline | PostgreSQL |
 | `ledgers` | [Five other ledgers](#the-five-ledgers), and their loading | PostgreSQL |
 | `workloads` | The other workloads of `bench/workloads/catalog.py`, and their loading | PostgreSQL |
+
+## The load generator's fields
+
+It prints a line of JSON for each second, and then one for the whole run:
+
+| Field | Meaning |
+|---|---|
+| `tps`, `worst_second_tps` | Transactions that ended, for each second after the warm-up |
+| `p50_ms`, `p99_ms`, `p999_ms`, `max_ms` | The latency of payments, rounded up by at most 1.6% |
+| `client_cpu_us` | The generator's own CPU time for a transaction |
+| `in_doubt`, `already_posted` | Payments that were resent after an unknown outcome, and how many of them had been posted |
+| `unsent` | Transactions that were still queueing at the end. Their wait so far counts as latency |
+| `unresolved` | Transactions that had not succeeded `--patience` (60) seconds after the end |
+| `errors` | Failures that were retried, by SQLSTATE or cause |
+| `wrong` | Wrong answers, errors that no fault explains, and the audit's complaints |
