@@ -46,7 +46,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | log-4 | Open: "standby without page stores" |
 | log-5 | Open: "last words without io_uring" |
 | log-6 | Open: "starved log writer" |
-| log-7 | Open: "a lock queue without a majority" |
+| log-7 | Fixed: [Without a majority, whoever queued behind an idle transaction got no error](bugs/txn-lock-wait-outlasted-an-outage.md) |
 | log-8 | Open: "standby that cannot win" |
 | log-9 | Open: "first store beside a dead keeper" |
 | log-10 | Open: "copies for a stalled store" |
@@ -69,7 +69,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | orders-15 | Open: "stores that the primary cannot reach" |
 | outside-1 | Fixed: [A killed keeper's late write overwrote what its successor had confirmed](bugs/io-write-outlived-its-process.md) |
 | outside-2 | Open: "full btrfs" |
-| outside-3 | Open: "a refused thread" |
+| outside-3 | Fixed: [One statement ended a primary that was refused a thread](bugs/sql-refused-thread-ended-the-primary.md) |
 | outside-4 | Open, no test yet |
 | outside-5 | Open, no test yet |
 | outside-6 | Open: "lazy patterns" |

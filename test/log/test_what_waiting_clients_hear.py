@@ -11,7 +11,6 @@ from harness.cluster import ClusterWithoutIoUring
 from harness.marks import known_bug
 
 
-@known_bug("a lock queue without a majority")
 def test_one_who_queues_behind_an_idle_transaction_gets_class_53(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0)")

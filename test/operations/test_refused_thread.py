@@ -5,7 +5,7 @@ import subprocess
 import psycopg
 
 from harness import SPILLWAY, Cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 USER = 61_000
 
@@ -24,7 +24,6 @@ class UnprivilegedCluster(Cluster):
 
 
 @needs_root
-@known_bug("a refused thread")
 def test_a_nested_statement_does_not_end_a_primary_that_gets_no_thread():
     with UnprivilegedCluster() as cluster, cluster.connect() as connection:
         cluster.as_its_user("prlimit", f"--pid={cluster.primary()['pid']}", "--nproc=1:")
