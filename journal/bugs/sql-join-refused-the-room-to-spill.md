@@ -25,7 +25,7 @@ The first guess was the known issue of a hashed side that cannot spill. It is no
 ## Tests
 
 `Workspace.AnOperatorHasRoomToSpillThoughItsShareHasShrunkSinceItsGrant`, with the figures of one refusal, and
-`Workspace.TheBuffersOfAJoinThatSpillsTakeAboutAMebibyte`.
+`Workspace.TheBuffersOfAJoinThatSpillsTakeAboutAMebibyte`. Both fail without the fix. With it, the eight joins were answered 648 times of 648.
 
 ## Cost
 
