@@ -169,6 +169,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [What comparing with PostgreSQL found](differential-test.md)
 - [What `make test` costs](build-time.md)
 - [Running the tests side by side](quick-tests.md)
+- [What became of each bug of 0.3.0](bug-outcomes.md)
+- [Two suspected losses that did not repeat](suspected-losses.md)
 
 ## Measuring, and what it found
 
@@ -188,6 +190,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Waits when nodes fail, run by run](fault-results.md)
 - [The verdict on each promise, check by check](verdicts.md)
 - [Further figures of 0.3.0](figures-of-0.3.0.md)
+- [What the fixes of 0.4.0 cost the main job](cost-of-the-fixes-of-0.4.0.md)
 
 ## The five trade-offs
 

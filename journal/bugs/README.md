@@ -153,6 +153,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A server with last week's backup of the same name stopped restores and expiry](backup-server-with-last-weeks-backup.md) |
 |  | [Keepers did not start beside a failed archive](backup-start-beside-a-failed-archive.md) |
 |  | [`--keep 010` kept eight backups](cli-octal-numbers.md) |
+|  | [Last week's label on one server stopped incremental backups and expiry](backup-last-weeks-label.md) |
+|  | [Last week's plan made expiry remove the base of the backup that it kept](backup-last-weeks-plan.md) |
+|  | [An old disk outvoted a newer backup, and a restore gave the abandoned history](backup-old-disk-of-another-history.md) |
+|  | [`--until` refused the time that was printed for a backup](backup-until-refused-the-printed-time.md) |
 
 ## The pool and the trees
 
@@ -214,6 +218,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A VOLATILE function on a standby missed acknowledged commits](standby-volatile-function-saw-one-state.md) |
 |  | [An exported snapshot kept its history after it had ended](txn-ended-snapshot-kept-history.md) |
 |  | [A cursor that was too old took the history of its session's younger snapshots with it](txn-old-cursor-took-younger-history.md) |
+|  | [Without a majority, whoever queued behind an idle transaction got no error](txn-lock-wait-outlasted-an-outage.md) |
 
 ## SQL
 
@@ -246,6 +251,26 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A parameter lost its domain's check, scale and length](sql-parameter-lost-its-domain.md) |
 |  | [A function's row of one field was taken for a plain value](sql-row-of-one-field.md) |
 |  | [A primary that was resumed from a snapshot could draw a random key again](sql-random-key-drawn-again.md) |
+|  | [An alternative with both cases of a letter lost its capital](sql-alternative-loses-its-capital.md) |
+|  | [A long error was cut in the middle of a character](sql-error-cut-in-a-character.md) |
+|  | [A join was refused the memory with which to spill](sql-join-refused-the-room-to-spill.md) |
+|  | [json and base64 took other inputs than in PostgreSQL](sql-json-and-base64-input.md) |
+|  | [Two missing features were reported as mistakes](sql-missing-features-called-mistakes.md) |
+|  | [ALTER TABLE ONLY disabled a trigger in the partitions too](sql-only-disables-partition-triggers.md) |
+|  | [Two outputs of one column became one key of grouping sets](sql-outputs-as-grouping-keys.md) |
+|  | [A time zone in POSIX form lost its abbreviation](sql-posix-zone-abbreviation.md) |
+|  | [A prepared statement's enum label changed its meaning after RENAME VALUE](sql-prepared-enum-label.md) |
+|  | [One statement ended a primary that was refused a thread](sql-refused-thread-ended-the-primary.md) |
+|  | [`~*` paired other letters than PostgreSQL does](sql-regex-case-pairs.md) |
+|  | [SIMILAR TO misread brackets that hold a class](sql-similar-to-brackets.md) |
+|  | [The last digit of a numeric square root could be too high](sql-square-root-rounded-twice.md) |
+|  | [`VALUES (t.*)` in a query gave one record](sql-star-in-values.md) |
+|  | [A backslash did not escape a quote in a template](sql-template-backslash.md) |
+|  | [`to_timestamp` dropped a digit after quoted text](sql-template-eats-a-digit.md) |
+|  | [`to_timestamp` ignored the precision of FF1 to FF5, and a lone TZM](sql-template-precision.md) |
+|  | [Upgraded sequences looked unused, and could spoil a dump](sql-upgraded-sequences.md) |
+|  | [A variable escaped its domain, and a time had a day](sql-values-that-a-type-lacks.md) |
+|  | [A whole row with two columns of one name failed with 42702](sql-whole-row-with-equal-names.md) |
 
 ## Clients and the library
 

@@ -21,6 +21,10 @@ whose expressions the indexes agree with, so the next such fix adds one stage.
 Withdrawing every index on an expression would need no list. But a large ledger with a unique index on `lower(email)` would then refuse new keys
 for as long as the check takes, for nothing.
 
+A second independent test then stored a value that is too long for the argument's domain (slots-6). Its key can no longer be computed, which ended the comparison
+of all the table's indexes, and `status` named none. The indexes are then built one by one, so that the others come back and the failing one is named. That case
+was run against the program of 0.3.0, and has no fixture here.
+
 ## Test
 
 The fixtures of 0.3.0 have that index, and `check_objects` in `test/old_data/objects.py` uses it after an upgrade and after each kind of restore.

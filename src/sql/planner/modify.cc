@@ -257,7 +257,8 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     const Expression* value =
         values[i] == nullptr
             ? plan_default(column, planner)
-            : planner.binder().assign(values[i], NamedType{column.type, raw(column.domain)}, column.name);
+            : planner.binder().assign(values[i], NamedType{column.type, static_cast<uint32_t>(column.domain)},
+                                      column.name);
     if (std::ranges::count(change.assignments, slot, &Assignment::slot) > 0) {
       fail(sqlstate::syntax_error, R"(multiple assignments to same column "{}")", column.name);
     }

@@ -76,8 +76,8 @@ std::vector<Assignment> NewRows::plan(Expressions values) {
   for (size_t i = 0; i < values.size(); ++i) {
     const Column& column = table_.columns[columns_[i]];
     if (values[i] != nullptr) {
-      row[columns_[i]].value =
-          planner_.binder().assign(values[i], NamedType{column.type, raw(column.domain)}, column.name);
+      row[columns_[i]].value = planner_.binder().assign(
+          values[i], NamedType{column.type, static_cast<uint32_t>(column.domain)}, column.name);
     }
   }
   for (Slot position = 0; position < row.size(); ++position) {

@@ -116,8 +116,8 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
     std::vector<const Expression*> given;
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (match.places[i] != place) continue;
-      const Expression* argument =
-          planner.binder().infer_domain(arguments[i], {type, parameter->is_input() ? raw(domain) : 0});
+      const Expression* argument = planner.binder().infer_domain(
+          arguments[i], {type, parameter->is_input() ? static_cast<uint32_t>(domain) : 0});
       given.push_back(planner.binder().coerce(argument, match.types[i], Coercion::implicit));
     }
     ++place;

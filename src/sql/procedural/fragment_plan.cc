@@ -284,7 +284,8 @@ class FragmentPlanner final : public Variables {
   // NULL for a variable, which may stand for no row.
   const Expression* convert_field(const Expression* value, const DeclaredType& declared) {
     const Expression* unchecked = convert(value, {declared.type});
-    if (declared.domain == ObjectId{} || value->domain == raw(declared.domain)) return unchecked;
+    if (declared.domain == ObjectId{} || value->domain == static_cast<uint32_t>(declared.domain))
+      return unchecked;
     const Expression* checked = convert(value, declared);
     if (fragment_.use == Fragment::Use::result) return checked;
     const Expression* is_null = make_null_test(ExpressionKind::is_null, unchecked, planner_->arena());

@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
+#include <functional>
 #include <mutex>
 
 #include "io/tasks/priority.h"
@@ -42,32 +43,41 @@ std::set<ObjectId> secondary_indexes_of(const Table& table, bool are_sound) {
   return found;
 }
 
-Status mark_all_indexes(const RebuildTools& tools, bool are_sound) {
-  for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
-    const Status marked = mark_indexes(tools, table->id, secondary_indexes_of(*table, !are_sound), are_sound);
-    if (tools.catalog.current()->table(table->id)) RETURN_IF_ERROR(marked);
-  }
-  return {};
-}
-
-// 0.3.0 matched some patterns otherwise, rounded some square roots up, and did not round an argument to the
-// scale of its domain. A stored function may do any of these. Stored text names one by its id.
+// 0.3.0 read some patterns and templates otherwise, rounded some numbers otherwise, and did not round an
+// argument to the scale of its domain. A stored function may do any of these. Stored text names one by its
+// id.
 bool may_have_other_values(const Index& index) {
-  static const LazyRE2 changed = {R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt)\b|"\d+"\s*\()"};
+  static const LazyRE2 changed = {
+      R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt|to_char|to_number|decode|epoch)\b|"\d+"\s*\()"};
   const auto has_changed = [](const std::string& text) { return RE2::PartialMatch(text, *changed); };
   return index.is_built() && (has_changed(index.predicate) ||
                               std::ranges::any_of(index.columns, has_changed, &IndexColumn::expression));
 }
 
-Status withdraw_changed_expressions(const RebuildTools& tools) {
+Status mark_chosen_indexes(const RebuildTools& tools, bool are_sound,
+                           absl::FunctionRef<bool(const Index&)> is_chosen) {
   for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
-    std::set<ObjectId> changed = secondary_indexes_of(*table, /*are_sound=*/true);
+    std::set<ObjectId> chosen = secondary_indexes_of(*table, !are_sound);
     for (const Index& index : table->indexes) {
-      if (!may_have_other_values(index)) changed.erase(index.id);
+      if (!is_chosen(index)) chosen.erase(index.id);
     }
-    RETURN_IF_ERROR(mark_indexes(tools, table->id, changed, /*are_sound=*/false));
+    const Status marked = mark_indexes(tools, table->id, chosen, are_sound);
+    if (tools.catalog.current()->table(table->id)) RETURN_IF_ERROR(marked);
   }
   return {};
+}
+
+// For when one key that cannot be computed has ended the comparison of all. This tells whose it is.
+Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
+  Status outcome;
+  for (const Index& index : table.indexes) {
+    if (index.is_sound || !may_have_other_values(index)) continue;
+    const Status built = rebuild_indexes(tools, table.id, {index.id}).status();
+    if (built.ok()) continue;
+    outcome = error(built.code(), R"(cannot build index "{}" of table "{}" anew; drop it if this lasts: {})",
+                    index.name, full_name(tools.catalog, table), built.message());
+  }
+  return outcome;
 }
 
 }  // namespace
@@ -80,13 +90,14 @@ Status IndexUpgrade::withdraw_indexes() {
   }
   if (stage == txn::upgrade_done || stage == stage_expressions_withdrawn) {
     trouble_ = "checks the indexes on expressions that an earlier version has computed, and uses none before";
-    if (stage == txn::upgrade_done) RETURN_IF_ERROR(withdraw_changed_expressions(tools_));
+    if (stage == txn::upgrade_done)
+      RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/false, may_have_other_values));
     return write_stage(stage_expressions_withdrawn);
   }
   trouble_ =
       "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
   if (stage == stage_withdrawn || stage == stage_harm_found) return {};
-  RETURN_IF_ERROR(mark_all_indexes(tools_, /*are_sound=*/false));
+  RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/false, [](const Index&) { return true; }));
   return write_stage(stage_withdrawn);
 }
 
@@ -113,7 +124,7 @@ Result<std::string> IndexUpgrade::trust_indexes() {
         Code::invalid_argument,
         "an index has been found to disagree with its table, so all must be checked. Nothing was changed");
   }
-  RETURN_IF_ERROR(mark_all_indexes(tools_, /*are_sound=*/true));
+  RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/true, std::not_fn(may_have_other_values)));
   return std::string("All indexes are in use. `spillway verify-rows` can still check them.");
 }
 
@@ -155,9 +166,13 @@ Status IndexUpgrade::check_and_mend(ObjectId id) {
   if (agreeing.empty()) return {};
   const std::string name = full_name(tools_.catalog, *table);
   Findings findings;
-  RETURN_IF_ERROR(run_guarded([&] {
-                    check_table(tools_.catalog, tools_.workspace.workers(), *table, findings);
-                  }).with_context("has yet to check the indexes of an earlier version"));
+  const Status checked =
+      run_guarded([&] { check_table(tools_.catalog, tools_.workspace.workers(), *table, findings); });
+  if (!checked.ok()) {
+    if (!io::is_cancelled()) RETURN_IF_ERROR(rebuild_one_by_one(tools_, *table));
+    return error(checked.code(), R"(has yet to check the indexes of an earlier version, in table "{}": {})",
+                 name, checked.message());
+  }
   if (findings.has_bad_rows) {
     return error(Code::corrupt,
                  R"(cannot check the indexes of table "{}", which is damaged; run `spillway repair-table`)",
