@@ -53,7 +53,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | log-11 | Open: "copy with holes" |
 | ops-1 | Fixed: [A damaged page of the feed could not be released, and a new slot then stopped writes](bugs/feed-page-could-not-be-released.md) |
 | ops-2, known-8 | Fixed: [A repair left orphans under a foreign key that counted as valid](bugs/repair-left-orphans-under-a-valid-key.md) |
-| ops-3 | Open, no test yet |
+| ops-3 | Fixed: [Upgraded sequences looked unused, and could spoil a dump](bugs/sql-upgraded-sequences.md) |
 | orders-2 | Fixed: [`release-page` deposed a sound primary, and so lost the only sound copy of the page](bugs/repair-release-deposes-a-primary.md) |
 | orders-3 | Fixed: [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](bugs/repair-row-that-never-existed.md) |
 | orders-4 | Fixed: [`--discard-rows` deleted rows that no refusal had named](bugs/repair-consent-for-other-rows.md) |
@@ -70,34 +70,37 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | outside-1 | Fixed: [A killed keeper's late write overwrote what its successor had confirmed](bugs/io-write-outlived-its-process.md) |
 | outside-2 | Open: "full btrfs" |
 | outside-3 | Fixed: [One statement ended a primary that was refused a thread](bugs/sql-refused-thread-ended-the-primary.md) |
-| outside-4 | Open, no test yet |
-| outside-5 | Open, no test yet |
+| outside-4 | Fixed: [SIMILAR TO misread brackets that hold a class](bugs/sql-similar-to-brackets.md) |
+| outside-5 | Fixed: [An alternative with both cases of a letter lost its capital](bugs/sql-alternative-loses-its-capital.md) |
 | outside-6 | Open: "lazy patterns" |
-| outside-7 | Open, no test yet |
+| outside-7 | Fixed: [`~*` paired other letters than PostgreSQL does](bugs/sql-regex-case-pairs.md) |
 | outside-8 | Fixed: [`--trust-disk` did not count while etcd's first member was down](bugs/log-first-member-of-etcd-down.md) |
 | outside-9 | Fixed: [`--keep 010` kept eight backups](bugs/cli-octal-numbers.md) |
 | outside-10 | Fixed: [A consumer that asked for a reply got none](bugs/feed-no-reply-when-asked.md) |
 | outside-11 | Open: "passwords that libpq prepares otherwise" |
-| outside-12 | Open, no test yet |
+| outside-12 | Fixed: [json and base64 took other inputs than in PostgreSQL](bugs/sql-json-and-base64-input.md) |
 | pool-1 | Fixed: [A cursor on a standby read its old snapshot through a newer schema](bugs/standby-cursor-through-a-newer-schema.md) |
 | pool-2 | Fixed: [A VOLATILE function on a standby missed acknowledged commits](bugs/standby-volatile-function-saw-one-state.md) |
-| query-1 | Open, no test yet |
+| query-1 | Fixed: [`to_timestamp` dropped a digit after quoted text](bugs/sql-template-eats-a-digit.md) |
 | query-2 | Open: "groups of a pattern" |
-| query-3 | Open, no test yet |
-| query-4 | Open, no test yet |
+| query-3 | Fixed: [`VALUES (t.*)` in a query gave one record](bugs/sql-star-in-values.md) |
+| query-4 | Fixed: [Two outputs of one column became one key of grouping sets](bugs/sql-outputs-as-grouping-keys.md) |
 | query-5 | Open: "hidden overloads" |
-| query-6 | Open, no test yet |
-| query-7 | Open, no test yet |
-| query-8 | Open, no test yet |
-| query-9 | Open, no test yet |
-| query-10 | Open, no test yet |
-| query-11 | Open, no test yet |
-| query-12 | Open, no test yet |
+| query-6 | Fixed: [A whole row with two columns of one name failed with 42702](bugs/sql-whole-row-with-equal-names.md) |
+| query-7 | Fixed: [`to_timestamp` ignored the precision of FF1 to FF5, and a lone TZM](bugs/sql-template-precision.md) |
+| query-8 | Fixed: [A backslash did not escape a quote in a template](bugs/sql-template-backslash.md) |
+| query-9 | Fixed: [The last digit of a numeric square root could be too high](bugs/sql-square-root-rounded-twice.md) |
+| query-10 | Fixed: [A time zone in POSIX form lost its abbreviation](bugs/sql-posix-zone-abbreviation.md) |
+| query-11 | Fixed: [Two missing features were reported as mistakes](bugs/sql-missing-features-called-mistakes.md) |
+| query-12 | Fixed: [A variable escaped its domain, and a time had a day](bugs/sql-values-that-a-type-lacks.md) |
 | recheck-1, recheck-3 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md) |
 | recheck-2 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
 | recheck-4 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open in part: "domains in a record" |
 | retention-3 | Fixed: [Nodes of 0.3.0 and 0.4.0 neither refused each other nor worked together](bugs/io-versions-did-not-refuse-each-other.md) |
-| retention-1, retention-2, retention-4, retention-5 | Open, no test yet |
+| retention-1 | Fixed: [Last week's plan made expiry remove the base of the backup that it kept](bugs/backup-last-weeks-plan.md) |
+| retention-2 | Fixed: [An old disk outvoted a newer backup, and a restore gave the abandoned history](bugs/backup-old-disk-of-another-history.md) |
+| retention-4 | Fixed: [`--until` refused the time that was printed for a backup](bugs/backup-until-refused-the-printed-time.md) |
+| retention-5 | Fixed: [Last week's label on one server stopped incremental backups and expiry](bugs/backup-last-weeks-label.md) |
 | election-1 | Open: "an empty directory overrules a proof" |
 | election-2 | Open: "power cut with a damaged control file" |
 | election-3 | Open: "copies from before the first primary" |
@@ -112,7 +115,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | slots-4 | Open: "a gap that is none" |
 | slots-5 | Open: "sound long rows" |
 | slots-6 | Open, no test: the check after the upgrade never ends beside an expression that fails |
-| slots-7 | Open: "machine of a dismissed newcomer" |
+| slots-7 | Open: "a generated key is sent" |
+| slots-8 | Open: "machine of a dismissed newcomer" |
+| slots-9 | Open, no test: two of the longest rows in one transaction stop a consumer that may only read |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
 | rights-2 | Fixed: [A basic user's materialized view ran as the administrator](bugs/rights-view-of-a-basic-user.md) |
 | rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |
@@ -122,9 +127,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
 | schema-1 | Open: "a restored view calls an overload" |
 | schema-2 | Open: "dump of a grouped view" |
-| schema-3 | Open, no test yet |
+| schema-3 | Fixed: [ALTER TABLE ONLY disabled a trigger in the partitions too](bugs/sql-only-disables-partition-triggers.md) |
 | schema-4 | Open: "pg_catalog last" |
-| schema-5 | Open, no test yet |
+| schema-5 | Fixed: [A prepared statement's enum label changed its meaning after RENAME VALUE](bugs/sql-prepared-enum-label.md) |
 | stress-1 | Open: "pending work of foreign keys" |
 | wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |
 | wire-2 | Open: "callable statements" |
@@ -133,7 +138,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | wire-5 | Open: "a body that computes" |
 | wire-6 | Open: "row types in asyncpg" |
 | wire-7 | Open: "binary arrays of an enum" |
-| wire-8 | Open, no test yet |
+| wire-8 | Fixed: [A long error was cut in the middle of a character](bugs/sql-error-cut-in-a-character.md) |
 | [The isolation specs](isolation-specs.md) | Open: "a partition that is being detached" |
 | known-1 | Fixed: [An old record in etcd confirmed former keepers](bugs/log-old-record-confirmed-former-keepers.md). Open if nothing remembers: "whole copy of former keepers" |
 | known-2 | Fixed: [A disk that was full for a moment could cost a slot](bugs/feed-full-disk-cost-a-slot.md) |

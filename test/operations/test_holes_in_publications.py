@@ -47,3 +47,12 @@ def test_a_row_that_goes_by_its_root_has_the_columns_of_that(books):  # noqa: F8
     with contextlib.closing(Consumer(books.dsn)) as consumer:
         consumer.start("new", "q")
         assert [list(rows["N"]) for _, rows in next_changes(consumer)] == [["1", "2", "3"]]
+
+
+@known_bug("a generated key is sent", strict=False)
+def test_a_generated_column_is_not_sent_even_if_it_is_the_key(books):  # noqa: F811
+    books.sql("CREATE TABLE w (a int, g int GENERATED ALWAYS AS (a * 100) STORED PRIMARY KEY); ALTER PUBLICATION p ADD TABLE w")
+    books.sql("INSERT INTO w VALUES (2)")
+    with contextlib.closing(Consumer(books.dsn)) as consumer:
+        consumer.start("old", "p")
+        assert [list(rows["N"]) for _, rows in next_changes(consumer)] == [["2"]]
