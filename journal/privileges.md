@@ -35,12 +35,13 @@ A reader's implied membership is read as a plain one. Writers are harder, since 
 |---|---|
 | Membership in the administrator | It allows SET ROLE to a superuser |
 | Giving the tables to a writer | There may be several |
-| Only grants | Every application's next migration would fail |
+| Only grants | They outlast a REVOKE of the membership, and CREATE on `public` lets a writer overload a built-in function |
 | A flag on old roles that keeps the old rules | The special cases would stay for good, and no dump would show them |
-| A plain role that owns the administrator's tables | Chosen, and the only one built. A materialized view that a basic user has planted then runs as that role too |
+| A plain role that owns the administrator's tables | Built, and taken out: [writers became superusers](bugs/rights-upgraded-writer-became-a-superuser.md), and [kept what was revoked](bugs/rights-upgrade-outlasted-a-revoke.md) |
+| Giving nothing | Chosen. Rows are read and written as before, and the operator decides who is to own tables |
 
-An owner can read, so a writer that could not read everything gets only grants. Tables of other owners keep them, so old writers can no longer alter those. An owner can also put a
-trigger where the administrator will fire it, which 0.3.0 forbade. So one special case stays: a superuser runs the functions of that role's members as their owners.
+One special case stays. In 0.3.0 a superuser ran a writer's functions as their owner, and dropping that would arm those that exist. Making them SECURITY DEFINER would
+lend the writer's rights to every caller. So the upgrade marks those roles, and the mark is never taken off. A dump does not carry it.
 
 The upgrade is one commit at the first login. At the opening of the catalog the Seal is not yet settled, and a background task would race with the first statements.
 Its first version missed the users of 0.2.0, whose rows do not hold the names of their roles. The tests of old data caught that.

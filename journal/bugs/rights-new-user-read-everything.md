@@ -11,7 +11,7 @@ password implied `pg_read_all_data`, and `pg_write_all_data` could alter and dro
 
 ## Fix
 
-They are deleted. `RoleUpgrade` gives existing writers [ordinary rights](../privileges.md#users-of-earlier-versions).
+They are deleted. Existing writers [go on writing rows](../privileges.md#users-of-earlier-versions).
 
 ## Tests
 

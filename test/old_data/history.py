@@ -67,6 +67,7 @@ def check_history(cluster: Cluster) -> None:
             [("71s",)], [("72s",)], [("73s",)]]
 
         for statement, refusal in (("SELECT * FROM gone", psycopg.errors.UndefinedTable),
+                                   ("DROP TABLE remark", psycopg.errors.InsufficientPrivilege),
                                    ("INSERT INTO account (holder, balance) VALUES ('ann', 400)", psycopg.errors.UniqueViolation),
                                    ("INSERT INTO account (holder, balance) VALUES ('dee', 1)", psycopg.errors.CheckViolation)):
             with pytest.raises(refusal):
@@ -74,7 +75,8 @@ def check_history(cluster: Cluster) -> None:
         with till.transaction(force_rollback=True):
             assert rows("INSERT INTO account (holder, balance) VALUES ('dee', 400) RETURNING id > 3") == [(True,)]
             assert rows("INSERT INTO remark DEFAULT VALUES RETURNING number > 5000000002") == [(True,)]
-            till.execute("CREATE TABLE tills_own (id serial); DROP TABLE tills_own, remark")
+    with cluster.connect() as owner, owner.transaction(force_rollback=True):
+        owner.execute("CREATE TABLE another (id serial); DROP TABLE another, remark")
 
     for user, password in ("till", "former-password"), ("dismissed", "still-known"):
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):

@@ -19,5 +19,6 @@ def test_an_alias_brings_a_name_back_with_its_settings(old):
             timeouts = "SELECT current_setting('idle_in_transaction_session_timeout'), current_setting('statement_timeout')"
             assert till.execute(timeouts).fetchone() == ("74s", "75s")
             assert till.execute("INSERT INTO remark DEFAULT VALUES RETURNING number > 5000000002").fetchone() == (True,)
+            cluster.sql("ALTER TABLE remark OWNER TO till; ALTER TABLE account OWNER TO till")
             till.execute("DROP TABLE remark, account")
             assert till.execute("SELECT to_regclass('numbers'), to_regclass('draft_id_seq')").fetchone() == (None, None)

@@ -1,11 +1,10 @@
-"""The users of 0.3.0 can do what they could, and no more (src/sql/catalog/role_upgrade.h).
+"""The users of 0.3.0 go on reading and writing rows, and gain nothing (src/sql/catalog/role_upgrade.h).
 
 To write the fixture, run `python3 -m old_data.test_old_roles` in test/, with SPILLWAY set to the program of that version."""
 import subprocess
 import tarfile
 import tempfile
 
-import psycopg
 import pytest
 from psycopg import errors
 
@@ -26,9 +25,8 @@ USERS = {"reader", "writer", "blind", "indirect", "granted", "tenant"}
 WHO_MAY = {
     "TABLE ledger": {"reader", "writer", "indirect"},
     "INSERT INTO ledger VALUES (0)": {"writer", "blind", "indirect", "granted"},
-    "INSERT INTO ledger DEFAULT VALUES; TRUNCATE ledger, tenant.own": {"writer", "blind", "indirect"},
-    "CREATE TABLE public.a (id int REFERENCES ledger); CREATE TABLE tenant.b ()": {"writer", "blind", "indirect"},
-    "ALTER TABLE ledger ADD n int; ALTER SEQUENCE ledger_id_seq RESTART; DROP TABLE made": {"writer", "indirect"},
+    "INSERT INTO ledger DEFAULT VALUES; UPDATE made SET n = 1; DELETE FROM tenant.own": {"writer", "blind", "indirect"},
+    "TRUNCATE ledger": set(), "CREATE TABLE public.a ()": set(), "ALTER TABLE ledger ADD n int": set(), "DROP TABLE made": set(),
     "DROP TABLE tenant.own": {"tenant"},
     "SET ROLE spillway": set(), "TABLE pg_authid": set(), "REFRESH MATERIALIZED VIEW planted": set(),
 }
@@ -53,27 +51,51 @@ def may(cluster, user, statement):
     return True
 
 
-def test_each_user_keeps_its_rights_and_a_later_one_gets_none_of_them(upgraded):
-    assert may(upgraded, "writer", "DROP TABLE ledger")
-    upgraded.sql("CREATE USER later PASSWORD 'x' IN ROLE pg_read_all_data, pg_write_all_data")
-    upgraded.run("switchover")
+def test_each_user_reads_and_writes_the_rows_that_it_could(upgraded):
     assert {statement: {user for user in USERS if may(upgraded, user, statement)} for statement in WHO_MAY} == WHO_MAY
-    assert not may(upgraded, "later", "TRUNCATE ledger")
 
 
-def test_revoking_the_right_to_write_takes_the_tables_too(upgraded):
-    upgraded.sql("REVOKE pg_write_all_data FROM writer")
-    assert not may(upgraded, "writer", "DELETE FROM ledger") and not may(upgraded, "writer", "DROP TABLE ledger")
+def test_the_administrator_keeps_its_tables(upgraded):
+    upgraded.sql("""CREATE FUNCTION private() RETURNS int LANGUAGE sql AS 'SELECT 0'; REVOKE ALL ON FUNCTION private FROM PUBLIC;
+        ALTER TABLE made ADD FOREIGN KEY (n) REFERENCES ledger ON UPDATE CASCADE, ADD CHECK (n > private()) NOT VALID""")
+    upgraded.sql("INSERT INTO ledger VALUES (1); INSERT INTO made VALUES (1); UPDATE ledger SET id = 2")
+    assert upgraded.sql("TABLE made") == [(2,)]
 
 
-def test_owning_the_administrators_tables_is_no_way_to_its_rights(upgraded):
-    with upgraded.connect(user="writer", password="x") as writer:
-        writer.execute("""CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$
-            BEGIN SET search_path = elsewhere; NEW.who := current_user; RETURN NEW; END $$;
-            CREATE TRIGGER sign BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION sign()""")
-    with psycopg.connect(upgraded.dsn, options="-c search_path=public") as administrator:
-        assert administrator.execute("INSERT INTO ledger DEFAULT VALUES RETURNING who").fetchone() == ("writer",)
-        assert administrator.execute("SHOW search_path").fetchone() == ("public",)
+def test_a_revoke_takes_all_that_the_membership_gave(upgraded):
+    upgraded.sql("REVOKE pg_read_all_data FROM writer")
+    assert not may(upgraded, "writer", "TABLE ledger")
+    for user, revoked in [("writer", "pg_write_all_data FROM writer"), ("indirect", "writers, pg_read_all_data FROM indirect"),
+                          ("blind", "pg_write_all_data FROM writers")]:
+        upgraded.sql(f"REVOKE {revoked}")
+        assert [statement for statement in WHO_MAY if may(upgraded, user, statement)] == []
+    upgraded.sql("DROP ROLE writer, blind, indirect, writers")
+
+
+@pytest.mark.parametrize("user, group", [("writer", "pg_write_all_data"), ("indirect", "writers"), ("blind", "writers")])
+def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_others(upgraded, user, group):
+    upgraded.sql(f"""CREATE SCHEMA own AUTHORIZATION {user};
+        CREATE FUNCTION echo(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+        CREATE TABLE t (id int PRIMARY KEY, who text DEFAULT echo(''))""")
+    with upgraded.connect(user=user, password="x") as planter:
+        planter.execute("""CREATE FUNCTION own.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
+            CREATE FUNCTION own.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+            CREATE DOMAIN own.name AS text DEFAULT own.who(); CREATE TABLE own.bait (who own.name)""")
+        for statement in [
+            "ALTER TABLE {} ALTER who SET DEFAULT own.who()", "ALTER TABLE {} ALTER who SET DEFAULT echo('x')",
+            "ALTER TABLE {} ADD CHECK (own.who() > '') NOT VALID", "ALTER TABLE {} ALTER who TYPE own.name",
+            "ALTER TABLE {} ADD CHECK (set_config('search_path', 'own', false) > '')",
+            "CREATE TRIGGER fire BEFORE INSERT ON {} FOR EACH ROW EXECUTE FUNCTION own.fire()",
+            "CREATE TABLE u (who own.name)", "CREATE VIEW v AS SELECT own.who()", "ALTER TABLE own.bait SET SCHEMA public",
+            "ALTER FUNCTION own.who SET SCHEMA public", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT own.who()'",
+        ]:
+            for table in "ledger", "t":
+                with pytest.raises(errors.InsufficientPrivilege):
+                    planter.execute(statement.format(table))
+    assert upgraded.sql("INSERT INTO own.bait DEFAULT VALUES RETURNING who") == [(user,)]
+    upgraded.sql(f"REVOKE {group} FROM {user}")
+    upgraded.run("switchover")
+    assert upgraded.sql("INSERT INTO own.bait DEFAULT VALUES RETURNING who") == [(user,)]
 
 
 if __name__ == "__main__":

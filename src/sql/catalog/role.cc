@@ -39,6 +39,7 @@ std::optional<Role> decode_old_user(std::string_view name, uint8_t rights, Bytes
   Role user{.name = std::string(name),
             .can_log_in = true,
             .awaits_upgrade = (rights & 0x01) != 0,
+            .has_confined_functions = (rights & 0x01) != 0,
             .password = std::string(password)};
   for (const auto& [bit, role] : bits) {
     if ((rights & bit) == bit)
@@ -70,6 +71,7 @@ std::optional<Role> Role::decode(std::string_view name, Bytes row) {
   });
   if (first == first_role_format)
     role.awaits_upgrade = role.is_direct_member_of(predefined_role::write_all_data);
+  role.has_confined_functions = first == first_role_format ? role.awaits_upgrade : get_flag(in);
   role.password = in.rest();
   return in.ok() ? std::optional(std::move(role)) : std::nullopt;
 }
@@ -84,7 +86,7 @@ std::string Role::encode() const {
   out.put(static_cast<uint32_t>(memberships.size()));
   for (const auto& [role, grantor, has_admin_option] : memberships)
     out.put_sized(role).put_sized(grantor).put<uint8_t>(has_admin_option);
-  out.put_raw(password);
+  out.put<uint8_t>(has_confined_functions).put_raw(password);
   return row;
 }
 

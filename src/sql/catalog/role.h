@@ -22,9 +22,6 @@ inline constexpr std::string_view read_all_stats = "pg_read_all_stats";
 inline constexpr std::string_view signal_backend = "pg_signal_backend";
 }  // namespace predefined_role
 
-// An ordinary role, which RoleUpgrade makes the owner of the administrator's tables.
-inline constexpr std::string_view table_owners_name = "spillway_table_owners";
-
 inline bool is_predefined_role(std::string_view name) { return name.starts_with("pg_"); }
 
 struct Membership {
@@ -50,8 +47,9 @@ struct Role {
   bool creates_databases = false;
   bool can_log_in = false;
   bool replicates = false;
-  bool bypasses_row_security = false;  // Only shown.
-  bool awaits_upgrade = false;         // See role_upgrade.h.
+  bool bypasses_row_security = false;   // Only shown.
+  bool awaits_upgrade = false;          // See role_upgrade.h.
+  bool has_confined_functions = false;  // Likewise.
   int32_t connection_limit = -1;
   std::optional<int64_t> valid_until = {};  // A timestamptz, at which the password expires.
   std::string password = {};                // A PasswordVerifier, or empty.

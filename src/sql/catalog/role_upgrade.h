@@ -1,8 +1,8 @@
-// Up to 0.3.0, pg_write_all_data also let its members create, truncate, alter and drop any table. RoleUpgrade
-// gives those members ordinary rights in place of that (journal/privileges.md). Any thread may call it.
-//   RU1. One commit does it all, and marks those roles as upgraded. So it is never done by half, or twice.
-//   RU2. Only a role that could read everything comes to own tables, and it does so through a role that is no
-//        superuser.
+// In 0.3.0, a superuser ran the functions of a member of pg_write_all_data with that member's rights.
+// RoleUpgrade marks the members of that time, for whom this holds for good (journal/privileges.md). Any
+// thread may call it.
+//   RU1. One commit marks them all. So it is never done by half, or twice.
+//   RU2. It grants nothing, and changes no owner. So a REVOKE takes all that the membership gave.
 #pragma once
 
 #include <atomic>
@@ -16,7 +16,7 @@ class Catalog;
 
 class RoleUpgrade {
  public:
-  // On the primary, before each session begins. If it fails, those roles lack the rights until a later call.
+  // On the primary, before each session begins. If it fails, indirect members wait for a later call.
   void run_if_due(Catalog& catalog);
 
  private:

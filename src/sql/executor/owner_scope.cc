@@ -98,8 +98,9 @@ SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, co
   if (!authority().creates_roles || function.id == ObjectId{} ||
       std::ranges::count(trusted_functions_, function.id) > 0)
     return declared;
-  const auto owner = shared_authority_of(owner_of(function));
-  if (!owner->authority.may_become(authority().name) && owner->authority.may_become(table_owners_name))
+  const std::optional<Role> owner = stored().find_role(owner_of(function));
+  if (owner && owner->has_confined_functions &&
+      !shared_authority_of(owner->name)->authority.may_become(authority().name))
     return RunsAs::confined_owner;
   if (trusted_functions_.size() == most_remembered) trusted_functions_.clear();
   trusted_functions_.push_back(function.id);

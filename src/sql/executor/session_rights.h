@@ -4,10 +4,8 @@
 //   SR2. While no right changes, checking a plan compares a few words and takes no lock.
 //   SR3. The settings only name the role. Whether the user may be that role is decided here, each time that
 //        rights change. If it may not, the session may do nothing until it takes another role.
-//   SR4. An upgrade gives the administrator's tables to a role (catalog/role_upgrade.h), whose members can
-//   then
-//        put triggers on them. So when a superuser reaches a function of theirs, that runs as its owner,
-//        confined.
+//   SR4. When a superuser reaches a function of a role that an upgrade has marked (catalog/role_upgrade.h),
+//        that runs as its owner, confined. No change of memberships ends this.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -44,10 +44,6 @@ void remove_membership(Role& member, std::string_view group, bool only_option, S
     known->has_admin_option = false;
   } else {
     member.memberships.erase(known);
-    if (group != predefined_role::write_all_data) return;
-    // What an upgrade has given for that role goes with it, or the member would go on writing as an owner.
-    member.awaits_upgrade = false;
-    std::erase_if(member.memberships, [](const Membership& each) { return each.role == table_owners_name; });
   }
 }
 
