@@ -14,6 +14,7 @@ so it guards both.
 | Rewrites and validations | No user's function can run. If a check is volatile, and so may call `setval` or `set_config`, the table's owner |
 | Index builds, repairs and checks of rows | Nobody: an index has only immutable built-in parts |
 | The change feed | Nobody: it has no filters |
+| An AFTER trigger of a cascade | The caller, as in PostgreSQL 15, [unless it only loses rights as the owner](bugs/rights-cascade-lent-the-owners-rights.md) |
 | A deferred trigger | The owner of the confined scope that queued it, or else the role of the commit |
 
 ## What the owner could leave to the caller
@@ -30,8 +31,8 @@ statement, and a queued trigger. Settings and cursors are undone when the scope 
 ## What the caller could take from the owner
 
 The caller chooses the search path, and the child's trigger may name a function without its schema. In a scope, a function that the caller could have
-written runs as its own owner. If the scope's owner would gain rights by that, the call is refused. The functions that the table itself names are exempt.
-A table or a view can be put in the way too. That stays as in PostgreSQL, since triggers read their callers' temporary tables on purpose, and
-`SET search_path` on the function prevents it. Forcing a search path would break every trigger that relies on the session's.
+written runs as its own owner. If the scope's owner would gain rights by that, the call is refused. The functions that the table itself names are exempt, and so are qualified calls.
+A table, a view or a domain can be put in the way too. Its expressions cannot run as another role, so the statement is refused if they could use the owner's rights.
+Refusing all such tables would be simpler, but triggers use their callers' temporary tables on purpose. Forcing a search path would break every trigger that relies on the session's.
 
 An error's detail shows a value only if both the owner and the caller may read it.

@@ -32,6 +32,7 @@ STATE = [
     "SELECT * FROM pg_partition_tree('t')",
     "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
     "SELECT tableoid::regclass, * FROM t",
+    "SELECT * FROM t WHERE ascii(reverse(tableoid::regclass::text)) % 2 = 1",
 ]
 
 

@@ -179,6 +179,72 @@ def test_the_callers_own_function_does_not_get_the_owners_rights(as_):
     assert as_.told == {"clerk"}
 
 
+def cascade_into_a_trigger(as_, time, body, planted):
+    """The clerk's DELETE fires a trigger of the tenant's, which finds what the clerk has planted."""
+    as_.tenant.execute(f"""{CHILD} INSERT INTO child VALUES (1); CREATE SEQUENCE invoice START 1000; CREATE TABLE kept (id serial, n int);
+        GRANT USAGE ON SCHEMA tenant TO clerk; SET check_function_bodies = off;
+        CREATE FUNCTION rewind() RETURNS bigint LANGUAGE sql AS $$ SELECT setval('tenant.invoice', 1) $$;
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$;
+        CREATE TRIGGER t {time} UPDATE ON child FOR EACH ROW EXECUTE FUNCTION note()""")
+    as_.clerk.execute(f"""{planted}; GRANT USAGE ON SCHEMA clerk TO tenant; GRANT ALL ON ALL TABLES IN SCHEMA clerk TO tenant;
+        SET search_path = clerk, public""")
+    try:
+        as_.clerk.execute(DELETE)
+    except errors.InsufficientPrivilege:
+        return False
+    return True
+
+
+REWIND = "setval('tenant.invoice', 1)"
+LOG = "INSERT INTO log DEFAULT VALUES"
+PLANTED = {
+    "default": (LOG, f"CREATE TABLE log (n bigint DEFAULT {REWIND})"),
+    "temporary": (LOG, f"CREATE TEMP TABLE log (n bigint DEFAULT {REWIND})"),
+    "nextval": (LOG, "CREATE TABLE log (n bigint DEFAULT nextval('tenant.invoice'))"),
+    "check": (LOG, "CREATE TABLE log (n int CHECK (tenant.rewind() > 0))"),
+    "view": ("PERFORM n FROM log", f"CREATE VIEW log AS SELECT {REWIND} AS n"),
+    "cast": ("PERFORM 1::amount", "CREATE DOMAIN amount AS int CHECK (tenant.rewind() > 0)"),
+    "variable": ("DECLARE v amount := 1; BEGIN END", "CREATE DOMAIN amount AS int CHECK (tenant.rewind() > 0)"),
+}
+
+
+@pytest.mark.parametrize("time", ["BEFORE", "AFTER"])
+@pytest.mark.parametrize("kind", PLANTED)
+def test_the_callers_own_expressions_do_not_get_the_owners_rights(as_, time, kind):
+    assert not cascade_into_a_trigger(as_, time, *PLANTED[kind])
+    assert value_of(as_.tenant, "SELECT nextval('invoice')") == 1000
+
+
+def test_a_trigger_in_a_cascade_may_use_what_is_harmless_or_named_in_full(as_):
+    assert cascade_into_a_trigger(
+        as_, "BEFORE", f"{LOG}; INSERT INTO tenant.kept (n) SELECT clerk.twice(id) FROM log",
+        """CREATE TABLE log (id serial CHECK (id > 0), at timestamptz DEFAULT clock_timestamp(), u uuid DEFAULT gen_random_uuid());
+           GRANT USAGE ON log_id_seq TO tenant; CREATE FUNCTION twice(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END'""")
+    assert value_of(as_.tenant, "SELECT n FROM kept") == 2
+
+
+def test_an_after_trigger_of_a_cascade_borrows_no_rights(as_):
+    assert cascade_into_a_trigger(as_, "AFTER", "PERFORM tenant.tell(0)", "")
+    assert as_.told == {"clerk"}
+
+
+def test_the_administrators_own_after_trigger_fires_as_the_administrator(as_):
+    as_.tenant.execute(f"{CHILD} INSERT INTO child VALUES (1)")
+    as_.admin.execute(f"""CREATE TABLE log (who text DEFAULT current_user);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {LOG}; RETURN NULL; END';
+        CREATE TRIGGER t AFTER UPDATE ON tenant.child FOR EACH ROW EXECUTE FUNCTION note(); {DELETE}""")
+    assert value_of(as_.admin, "SELECT who = current_user FROM log")
+
+
+@pytest.mark.parametrize("name", ["pg_relation_size('tenant.queue')", "'tenant.told'::regtype::text", "'tenant.tell'::regproc::text"])
+def test_a_name_in_a_view_takes_usage_of_its_author_and_not_of_its_reader(as_, name):
+    as_.admin.execute(f"CREATE VIEW shown AS SELECT {name} AS a; GRANT SELECT ON shown TO clerk")
+    assert value_of(as_.clerk, "TABLE shown") == value_of(as_.admin, f"SELECT {name}")
+    for statement in f"SELECT {name} FROM shown", f"CREATE VIEW own AS SELECT {name} AS a":
+        with pytest.raises(errors.InsufficientPrivilege):
+            as_.clerk.execute(statement)
+
+
 def test_a_materialized_view_has_only_its_creators_rights(as_):
     as_.admin.execute("CREATE USER app PASSWORD 'x' IN ROLE pg_write_all_data; GRANT CREATE ON SCHEMA public TO PUBLIC")
     app = as_.log_in(user="app", password="x")

@@ -44,6 +44,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   session_.catalog.require_snapshot_of(plan.tables);
   if (!view_) take_view(plan);
   session_.rights.require_all(plan.requirements, plan.approvals);
+  session_.rights.require_nothing_planted(plan);
 }
 
 void Execution::start_helping(const Execution& owner, ScanShare& share) {

@@ -19,8 +19,11 @@ uint64_t next_constant_call() {
 
 }  // namespace
 
-StoredCall::StoredCall(const StoredFunction& function, int position, bool is_constant)
-    : function_(function), position_(position), constant_call_(is_constant ? next_constant_call() : 0) {}
+StoredCall::StoredCall(const StoredFunction& function, int position, bool is_constant, bool is_qualified)
+    : function_(function),
+      position_(position),
+      constant_call_(is_constant ? next_constant_call() : 0),
+      is_qualified_(is_qualified) {}
 
 const StoredCall* StoredCall::of(const Expression& node) {
   return dynamic_cast<const StoredCall*>(node.external);
@@ -34,8 +37,8 @@ Value StoredCall::run(const Expression& call, EvaluationContext& context, RowSin
   reject(context.execution == nullptr || Execution::of(context).has_helpers(),
          "calling a user's function for the existing rows of a table");
   Execution& caller = Execution::of(context);
-  return caller.session().functions().call({function_, arguments, &caller, set, nullptr, constant_call_},
-                                           *context.arena);
+  return caller.session().functions().call(
+      {function_, arguments, &caller, set, nullptr, constant_call_, is_qualified_}, *context.arena);
 }
 
 }  // namespace spillway::sql

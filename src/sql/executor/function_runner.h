@@ -35,6 +35,7 @@ struct Invocation {
   const TriggerFiring* firing = nullptr;
   // Unless it is zero, all calls with this number have the same result.
   uint64_t constant_call = 0;
+  bool is_qualified = false;  // The statement itself names the function with its schema.
 };
 
 class FunctionRunner {
@@ -54,7 +55,7 @@ class FunctionRunner {
 // A call in an expression, whose arguments are the function's inputs.
 class StoredCall final : public External {
  public:
-  StoredCall(const StoredFunction& function, int position, bool is_constant);
+  StoredCall(const StoredFunction& function, int position, bool is_constant, bool is_qualified);
 
   // Null if the node is no such call.
   static const StoredCall* of(const Expression& node);
@@ -76,6 +77,7 @@ class StoredCall final : public External {
   const StoredFunction& function_;
   const int position_;
   const uint64_t constant_call_;
+  const bool is_qualified_;
 };
 
 }  // namespace spillway::sql

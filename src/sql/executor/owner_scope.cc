@@ -4,6 +4,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "sql/executor/execution.h"
+#include "sql/executor/function_runner.h"
+#include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
@@ -52,10 +55,18 @@ std::string_view SessionRights::confined_owner() const {
   return {};
 }
 
-std::string_view SessionRights::confined_owner_in(const Execution& statement) const {
-  const bool is_confined =
-      scope_ != nullptr && scope_->statement_ == &statement && scope_->confined_ == OwnerScope::Confined::yes;
-  return is_confined ? std::string_view(scope_->owner_) : "";
+std::string_view SessionRights::role_for_after_trigger(const StoredFunction& function,
+                                                       const Execution& statement) {
+  if (scope_ == nullptr || scope_->statement_ != &statement || scope_->confined_ == OwnerScope::Confined::no)
+    return {};
+  const auto author = shared_authority_of(owner_of(function));
+  const auto steps_down = [&](std::string_view role) {
+    const auto caller = shared_authority_of(role);
+    // One that creates roles can make itself the owner's member.
+    return (caller->authority.may_become(scope_->owner_) || caller->authority.creates_roles) &&
+           !author->authority.may_become(role);
+  };
+  return steps_down(scope_->caller_) || steps_down(login_role()) ? std::string_view(scope_->owner_) : "";
 }
 
 void SessionRights::require_unconfined(std::string_view deed) const {
@@ -71,12 +82,10 @@ bool SessionRights::any_caller(absl::FunctionRef<bool(const Authority&)> test) {
 }
 
 // OS3. A child's trigger calls audit(). Whoever deletes the parent chooses the search path, and so could have
-// that name mean a function of their own.
-bool SessionRights::may_be_planted(const StoredFunction& function, const Execution* statement) {
-  if (scope_ == nullptr || scope_->statement_ == statement || function.id == ObjectId{} ||
-      current_role() != scope_->owner_)
-    return false;
-  const std::string author = owner_of(function);
+// that name mean a function of their own. The same goes for the name of a table, a view or a domain.
+bool SessionRights::may_be_planted(const Object& object) {
+  if (scope_ == nullptr || object.id == ObjectId{} || current_role() != scope_->owner_) return false;
+  const std::string author = owner_of(object);
   if (shared_authority_of(author)->authority.may_become(scope_->owner_)) return false;
   const auto would_gain = [&](const Authority& caller) {
     return caller.may_become(author) && !caller.may_become(scope_->owner_);
@@ -84,10 +93,31 @@ bool SessionRights::may_be_planted(const StoredFunction& function, const Executi
   return any_caller(would_gain) || would_gain(shared_authority_of(login_role())->authority);
 }
 
-SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Execution* statement) {
+// OS3. Unlike a function, an expression cannot run as another role than its statement.
+void SessionRights::refuse_planted_expressions(const Plan& plan) {
+  if (scope_->statement_ != nullptr && &scope_->statement_->plan() == &plan) return;
+  const bool uses_rights = std::ranges::any_of(plan.used_by_stored_code, [&](const Object* used) {
+    return used == nullptr || !may_be_planted(*used);
+  });
+  for (const Object* object : plan.found_by_path) {
+    const auto* table = object->as<Table>();
+    if (table != nullptr && std::ranges::count(plan.written_tables, table->lock_tree()) == 0) continue;
+    const bool is_active_view =
+        object->as<StoredView>() != nullptr && (plan.is_volatile || plan.calls_functions);
+    if (!(uses_rights || is_active_view) || !may_be_planted(*object)) continue;
+    SqlError error(sqlstate::insufficient_privilege,
+                   fmt::format(R"(permission denied to run the expressions of {} {} as role "{}")",
+                               name_of(object->kind()), object->name, scope_->owner_));
+    error.hint = "It belongs to the caller, who also chooses the search path. Name it with its schema.";
+    throw error;
+  }
+}
+
+SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Invocation& call) {
   constexpr size_t most_remembered = 32;
   const RunsAs declared = function.is_security_definer ? RunsAs::owner : RunsAs::invoker;
-  if (may_be_planted(function, statement)) {
+  if (scope_ != nullptr && scope_->statement_ != call.caller && !call.is_qualified &&
+      may_be_planted(function)) {
     // Otherwise it would be the scope's owner who gained rights.
     if (declared == RunsAs::invoker && !authority().may_become(owner_of(function)))
       fail_permission_denied(function);

@@ -3,10 +3,10 @@
 // (journal/owner-scope.md).
 //   OS1. That code has the owner's rights, and cannot set another role.
 //   OS2. If it is confined, it leaves nothing behind that runs with the caller's rights. Its settings and
-//        cursors end with the scope, and the triggers that it has queued fire in a scope of their own. It
-//        cannot reach the caller's cursors, nor change what else the session keeps, such as temporary
-//        objects.
-//   OS3. The caller gains nothing by it. Errors show only what the caller may read, and a function that the
+//        cursors end with the scope, and the triggers that its statements queue fire in a scope of their
+//        own. It cannot reach the caller's cursors, nor change what else the session keeps, such as
+//        temporary objects.
+//   OS3. The caller gains nothing by it. Errors show only what the caller may read, and an object that the
 //        caller has put on the search path does not get the owner's rights.
 #pragma once
 

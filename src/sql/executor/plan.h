@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -91,6 +92,11 @@ struct Plan : std::enable_shared_from_this<Plan> {
   bool is_query = false;           // It fixes the transaction's isolation level.
   bool frees_memory = false;       // It may run on a connection that has more than its share.
   bool ends_failed_block = false;  // It may run in a transaction that has failed.
+
+  // For OS3 in owner_scope.h: the objects with stored expressions that it names without a schema.
+  std::set<const Object*> found_by_path;
+  // The functions and sequences that its defaults, checks and triggers use. Null is a built-in with effects.
+  std::set<const Object*> used_by_stored_code;
 };
 
 }  // namespace spillway::sql

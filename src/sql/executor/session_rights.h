@@ -26,6 +26,8 @@ namespace spillway::sql {
 
 class Execution;
 class OwnerScope;
+struct Invocation;
+struct Plan;
 struct StoredFunction;
 
 class SessionRights final : private ObjectObserver {
@@ -78,10 +80,14 @@ class SessionRights final : private ObjectObserver {
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
-  // For a call by `statement`. It is the owner by SECURITY DEFINER, and the owner in a confined scope by SR4
-  // or OS3.
+  // It is the owner by SECURITY DEFINER, and the owner in a confined scope by SR4 or OS3.
   enum class RunsAs : uint8_t { invoker, owner, confined_owner };
-  RunsAs role_for(const StoredFunction& function, const Execution* statement);
+  RunsAs role_for(const StoredFunction& function, const Invocation& call);
+  void require_nothing_planted(const Plan& plan) {
+    if (scope_ != nullptr) [[unlikely]] {
+      refuse_planted_expressions(plan);
+    }
+  }
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // As Settings::set(), but it fails, and changes nothing, if that would name a role which the user may not
   // be.
@@ -91,8 +97,9 @@ class SessionRights final : private ObjectObserver {
 
   // That of the innermost confined scope. Empty if there is none.
   std::string_view confined_owner() const;
-  // The same, but only if that statement has opened the scope itself, and so outlasts it.
-  std::string_view confined_owner_in(const Execution& statement) const;
+  // For one that `statement` queues. Empty for the caller, unless that only loses rights by acting as the
+  // owner of a confined scope that the statement has opened.
+  std::string_view role_for_after_trigger(const StoredFunction& function, const Execution& statement);
   void require_unconfined(std::string_view deed) const;
 
   // ---- Changes. Each locks its row until the transaction ends.
@@ -115,7 +122,8 @@ class SessionRights final : private ObjectObserver {
 
   // owner_scope.cc, for OS3. The callers are the roles that have opened the scopes.
   bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
-  bool may_be_planted(const StoredFunction& function, const Execution* statement);
+  bool may_be_planted(const Object& object);
+  void refuse_planted_expressions(const Plan& plan);
 
   std::string_view login_role() const;
   std::string_view current_role() const;

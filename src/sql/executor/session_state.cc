@@ -304,7 +304,11 @@ std::optional<std::string_view> SessionState::current_schema() {
 }
 
 uint32_t SessionState::find_object(TypeId kind, std::string_view name) {
-  return system_catalog.find_object(*this, kind, name);
+  return system_catalog.find_object(*this, kind, name, NeedsUsage::yes);
+}
+
+uint32_t SessionState::find_object_of_view(TypeId kind, std::string_view name) {
+  return system_catalog.find_object(*this, kind, name, NeedsUsage::no);
 }
 
 std::string SessionState::object_name(TypeId kind, uint32_t oid) {

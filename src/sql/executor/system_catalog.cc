@@ -5,6 +5,12 @@
 
 namespace spillway::sql {
 
+bool is_for_missing_object(const SqlError& error) {
+  return error.state == sqlstate::undefined_table || error.state == sqlstate::undefined_object ||
+         error.state == sqlstate::undefined_function || error.state == sqlstate::ambiguous_function ||
+         error.state == sqlstate::invalid_schema_name;
+}
+
 std::optional<ObjectId> SystemCatalog::namespace_of(std::string_view qualifier, std::string_view name,
                                                     const SearchPath& path, const Schema& schema) const {
   const auto holds_it = [&](ObjectId space) {

@@ -11,6 +11,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/execution.h"
 #include "sql/expression/binding/routine.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 
@@ -26,6 +27,11 @@ struct SystemRelation {
   std::function<void(Execution&, RowSink&)> fill = {};
 };
 
+// Whether find_object() has failed because the name means no one object.
+bool is_for_missing_object(const SqlError& error);
+
+enum class NeedsUsage : bool { no, yes };  // On the schema that a name is qualified with.
+
 class SystemCatalog {
  public:
   virtual ~SystemCatalog() = default;
@@ -36,7 +42,8 @@ class SystemCatalog {
   virtual std::span<const Routine> routines_named(ObjectId space, std::string_view name) const = 0;
 
   // As in FunctionHost.
-  virtual uint32_t find_object(SessionState& session, TypeId kind, std::string_view name) const = 0;
+  virtual uint32_t find_object(SessionState& session, TypeId kind, std::string_view name,
+                               NeedsUsage usage) const = 0;
   virtual std::string object_name(SessionState& session, TypeId kind, uint32_t oid) const = 0;
 
   // Where the search path finds a relation of any kind. `qualifier` may be empty.

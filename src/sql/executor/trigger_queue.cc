@@ -32,7 +32,7 @@ bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
 }
 
 void TriggerQueue::add(Event event, const Execution& execution) {
-  confine(event, execution.session().rights.confined_owner_in(execution));
+  confine(event, execution.session().rights.role_for_after_trigger(event.bound->function, execution));
   statement_.events.push_back(std::move(event));
 }
 

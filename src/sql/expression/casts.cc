@@ -141,12 +141,13 @@ Value integer_to_reference(Call call, int64_t number) {
   return reference_to(call, integer_to_oid(call, number));
 }
 
+template <auto find>
 Value name_to_reference(Call call, std::string_view text) {
   if (text == "-") return reference_to(call, 0);
   if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
     return reference_to(call, parse_text(TypeId::oid, text, {}, call.arena()).integer());
   }
-  return reference_to(call, call.host().find_object(call.result_type(), text));
+  return reference_to(call, (call.host().*find)(call.result_type(), text));
 }
 
 // A condition such as attrelid = 'payment'::regclass would otherwise look the name up for each row.
@@ -167,7 +168,8 @@ std::optional<Cast> cast_to_reference(Type from, Type to) {
   }
   if (category_of(from) != TypeCategory::string) return std::nullopt;
   const bool is_implicit = to.is(regclass) && (from.is(TypeId::text) || from.is(varchar));
-  return Cast{is_implicit ? implicit : explicit_cast, look_up_once_if_possible<name_to_reference>, stable};
+  return Cast{is_implicit ? implicit : explicit_cast,
+              look_up_once_if_possible<name_to_reference<&FunctionHost::find_object>>, stable};
 }
 
 std::optional<Cast> cast_from_reference(Type to) {
@@ -340,6 +342,12 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
               coercion == explicit_cast ? strict<enforce_modifier<Excess::cut>>
                                         : strict<enforce_modifier<Excess::refuse>>,
               immutable, arena);
+}
+
+const Expression* make_reference_of_view(const Expression* name, Type to, Arena& arena) {
+  Expression cast = *make_cast(name, to, Coercion::explicit_cast, arena);
+  cast.evaluator = look_up_once_if_possible<name_to_reference<&FunctionHost::find_object_of_view>>;
+  return make_node(cast, cast.arguments, arena);
 }
 
 const Expression* make_literal(const Expression& quoted, Type type, const TimeContext& in_utc, Arena& arena) {

@@ -42,8 +42,10 @@ class FunctionHost {
   virtual int32_t backend_id() = 0;
   // The IP address and the port, if the session has a client.
   virtual std::optional<std::pair<std::string, uint16_t>> client_address() { return std::nullopt; }
-  // For regclass and its kin. The first fails if the name means nothing, and the second never does.
+  // For regclass and its kin. Finding fails if the name means nothing, and naming never does.
   virtual uint32_t find_object(TypeId kind, std::string_view name) = 0;
+  // For a name in a view, which needs no USAGE on its schema: the view's author had that.
+  virtual uint32_t find_object_of_view(TypeId kind, std::string_view name) { return find_object(kind, name); }
   virtual std::string object_name(TypeId kind, uint32_t oid) = 0;
 };
 

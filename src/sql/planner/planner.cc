@@ -55,6 +55,7 @@ const Object& Planner::find_relation(const ast::ObjectName& name) const {
   if (holder->name != name.name) fail(sqlstate::wrong_object_type, R"("{}" is an index)", name.name);
   if (const auto* table = holder->as<Table>())
     reject(name.is_only && table->is_partitioned(), "ONLY before a partitioned table");
+  if (name.schema.empty()) plan_.found_by_path.insert(holder);
   return *holder;
 }
 
@@ -85,6 +86,8 @@ NamedType Planner::find_type(const ast::TypeName& written) {
   if (found != nullptr && view_context_.uses != nullptr)
     view_context_.uses->types.push_back({offset, found->id});
   const auto [type, domain] = type_written_as(written, found);
+  if (domain != ObjectId{} && written.name.schema.empty() && view_context_.view == nullptr)
+    plan_.found_by_path.insert(found);
   return {type, static_cast<uint32_t>(domain)};
 }
 

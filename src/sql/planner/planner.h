@@ -108,6 +108,8 @@ class Planner final : public EnumCatalog {
   void require_on_columns(const Table& table, Privileges privilege, std::span<const size_t> columns);
   void require_column(RequirementId requirement, int16_t number);
   void require_usage_of(std::string_view name_space) const;
+  // For a default, a check or the like, which it returns.
+  const Expression* note_stored_code(const Expression* code);
   // For a column that the statement names. It also marks it as used.
   void note_read(const NamedValue& column);
   // The relation of that reading has taken all slots from `first` on.

@@ -1,6 +1,8 @@
 // The methods of Planner that note which privileges a statement needs.
 #include <algorithm>
 
+#include "sql/executor/function_runner.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/names.h"
 #include "sql/planner/planner.h"
 #include "sql/types/interrupts.h"
@@ -46,6 +48,20 @@ void Planner::require_update_of(Slot slot) {
     const Requirement read = requirement_in(plan_, reading);
     plan_.requirements.push_back({read.object, Privileges::update, read.view, read.by});
   }
+}
+
+const Expression* Planner::note_stored_code(const Expression* code) {
+  static constexpr std::string_view need_no_rights[] = {"clock_timestamp", "gen_random_uuid", "random",
+                                                        "uuid_generate_v4"};
+  sql::visit(*code, [&](const Expression& node) {
+    if (const StoredCall* call = StoredCall::of(node)) {
+      plan_.used_by_stored_code.insert(&call->function());
+    } else if (node.stability > Stability::stable && std::ranges::count(need_no_rights, node.name) == 0) {
+      plan_.used_by_stored_code.insert(nullptr);
+    }
+    return true;
+  });
+  return code;
 }
 
 // Only for a name with a qualifier, since the search path has no namespace that the user may not use.

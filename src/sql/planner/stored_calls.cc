@@ -142,8 +142,15 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
       function.volatility == Volatility::immutable && !function.returns_set &&
       planner.variables() != nullptr &&
       std::ranges::all_of(inputs, [](const Expression* input) { return input->depends_on.none(); });
-  const External& external = *plan.externals.emplace_back(
-      std::make_unique<StoredCall>(function, call.is_in_stored_text ? 0 : call.name.position, is_constant));
+  const bool is_own_text = !call.is_in_stored_text && planner.view_context().view == nullptr;
+  const bool is_qualified = is_own_text && !call.name.schema.empty();
+  if (is_own_text && !is_qualified &&
+      std::ranges::any_of(function.parameters, [](const FunctionParameter& each) {
+        return !each.default_text.empty() || each.declared.domain != ObjectId{};
+      }))
+    plan.found_by_path.insert(&function);
+  const External& external = *plan.externals.emplace_back(std::make_unique<StoredCall>(
+      function, call.is_in_stored_text ? 0 : call.name.position, is_constant, is_qualified));
   Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
   node.index = static_cast<uint32_t>(function.id);
   // Even an immutable one needs the session, which the planner's folding of constants lacks.

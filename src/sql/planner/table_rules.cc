@@ -171,7 +171,8 @@ void respell_time_literals(const Expression& bound, const TimeContext& time, Res
 
 const Expression* plan_generation(const Table& table, size_t position, Planner& planner) {
   const Column& column = table.columns[position];
-  return planner.fold(bind_conversion(StoredExpression(column.default_text).node(), table, column, planner));
+  return planner.fold(planner.note_stored_code(
+      bind_conversion(StoredExpression(column.default_text).node(), table, column, planner)));
 }
 
 const Expression* plan_default(const Column& column, Planner& planner) {
@@ -180,6 +181,8 @@ const Expression* plan_default(const Column& column, Planner& planner) {
   const std::optional<ObjectId> sequence =
       column.identity != Identity::none ? column.identity_sequence : sequence_of_default(column.default_text);
   if (sequence && is_integer(column.type)) {
+    if (column.identity == Identity::none)
+      planner.plan().used_by_stored_code.insert(planner.schema().holder_of(*sequence));
     const auto& next = planner.plan().externals.emplace_back(
         std::make_unique<NextValue>(*sequence, column.identity != Identity::none));
     return make_external(*next, "nextval", column.type, {}, planner.arena());
@@ -190,11 +193,11 @@ const Expression* plan_default(const Column& column, Planner& planner) {
   if (text.empty()) return make_constant(column.type, Value::null(), planner.arena());
   const auto back_to_view = leave_view(planner);
   check_stack_depth();  // The default of a parameter may call its own function.
-  return planner.fold(bind_default(StoredExpression(text), column, planner));
+  return planner.fold(planner.note_stored_code(bind_default(StoredExpression(text), column, planner)));
 }
 
 const Expression* plan_check(const Check& check, const Table& table, Planner& planner) {
-  return planner.fold(bind_check(StoredExpression(check.text), table, planner));
+  return planner.fold(planner.note_stored_code(bind_check(StoredExpression(check.text), table, planner)));
 }
 
 const Expression* bind_domain_check(const ast::Expr& expression, const Expression* value, Planner& planner) {
@@ -222,7 +225,8 @@ const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planne
   };
   if (domain.not_null) require(make_null_test(ExpressionKind::is_not_null, value, arena), {});
   for (const Check& check : domain.checks)
-    require(bind_domain_check(StoredExpression(check.text).node(), value, planner), check.name);
+    require(planner.note_stored_code(bind_domain_check(StoredExpression(check.text).node(), value, planner)),
+            check.name);
   return planner.all_of(rules);
 }
 

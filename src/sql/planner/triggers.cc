@@ -50,11 +50,12 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
     bound.push_back({*trigger, *function, nullptr,
                      trigger->columns.empty() || std::ranges::any_of(updated_columns, is_watched)});
     if (!trigger->condition.empty())
-      bound.back().condition =
-          planner.fold(bind_trigger_condition(StoredExpression(trigger->condition).node(), table, planner));
+      bound.back().condition = planner.fold(planner.note_stored_code(
+          bind_trigger_condition(StoredExpression(trigger->condition).node(), table, planner)));
   }
   if (bound.empty()) return nullptr;
   planner.plan().calls_functions = true;
+  for (const BoundTrigger& each : bound) planner.plan().used_by_stored_code.insert(&each.function);
   return std::make_shared<TableTriggers>(table, std::move(bound));
 }
 

@@ -51,6 +51,7 @@ ViewScope::ViewScope(Planner& planner, const StoredView& view)
 ViewScope::ViewScope(Planner& planner, std::string_view query, const StoredView* view)
     : planner_(planner), tree_(query), outer_(planner.view_context()), enclosing_queries_{{&no_names}} {
   planner.view_context() = {view, &outer_};
+  planner.binder().set_in_view(view != nullptr);
   planner.enclosing_queries().swap(enclosing_queries_);
   planner.common_tables().swap(common_tables_);
   std::swap(planner.plan().search_path, search_path_);
@@ -63,6 +64,7 @@ ViewScope::~ViewScope() {
   if (outer_.uses != nullptr)
     planner_.binder().time_literals().resize(time_literals_);  // They are in another text.
   planner_.view_context() = outer_;
+  planner_.binder().set_in_view(outer_.view != nullptr);
   planner_.enclosing_queries().swap(enclosing_queries_);
   planner_.common_tables().swap(common_tables_);
   std::swap(planner_.plan().search_path, search_path_);

@@ -199,6 +199,8 @@ class FragmentPlanner final : public Variables {
                                 Coercion::explicit_cast);
     }
     if (declared.domain == ObjectId{}) return converted;
+    if (const Object* domain = planner_->schema().holder_of(declared.domain))
+      planner_->plan().found_by_path.insert(domain);
     const Names none;
     return Clause(*planner_, none, "an assignment")
         .constrain(converted, static_cast<uint32_t>(declared.domain));

@@ -314,6 +314,7 @@ const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dy
 
 Value Frame::value_of_expression(const FragmentPlan& planned) {
   session_.rights.require_all(planned.plan->requirements, planned.plan->approvals);
+  session_.rights.require_nothing_planted(*planned.plan);
   return value_of(*planned.expression, nullptr, arena_);
 }
 

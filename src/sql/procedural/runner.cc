@@ -76,7 +76,7 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (function.id != ObjectId{} && !function.returns_trigger)
     session_.rights.require(function, Privileges::execute);
   using enum SessionRights::RunsAs;
-  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation.caller);
+  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation);
   std::optional<Settings::ActingAs> definer;
   if (role == owner) definer.emplace(session_.settings, session_.rights.owner_of(function));
   std::unique_ptr<OwnerScope> confined;  // Not on the stack, which bounds how deep calls nest.

@@ -44,16 +44,17 @@ std::optional<ClassName> name_of_class(const SessionState& session, uint32_t oid
 }
 
 // A helper task may be the one that casts a name.
-void require_usage_to_look_in(const SessionState& session, std::string_view qualifier) {
-  if (qualifier.empty()) return;
+void require_usage_to_look_in(const SessionState& session, std::string_view qualifier, NeedsUsage usage) {
+  if (qualifier.empty() || usage == NeedsUsage::no) return;
   const Schema& schema = *session.catalog.schema();
   const std::optional<ObjectId> id = session.search_path().find_namespace(schema, qualifier);
   if (const auto* space = id ? schema.find<Namespace>(*id) : nullptr)
     session.rights.require_as_helper(*space, Privileges::usage);
 }
 
-std::optional<uint32_t> find_class(const SessionState& session, const QualifiedName& wanted) {
-  require_usage_to_look_in(session, wanted.schema);
+std::optional<uint32_t> find_class(const SessionState& session, const QualifiedName& wanted,
+                                   NeedsUsage usage) {
+  require_usage_to_look_in(session, wanted.schema, usage);
   const std::optional<ObjectId> space = session.namespace_of(wanted.schema, wanted.name);
   if (!space) return std::nullopt;
   if (is_system_namespace(*space)) return session.system_catalog.find_relation(*space, wanted.name)->oid;
@@ -63,7 +64,7 @@ std::optional<uint32_t> find_class(const SessionState& session, const QualifiedN
 }
 
 // The grammar knows best how to read the name of a type, so it is parsed as that of a cast.
-uint32_t read_type_name(const SessionState& session, std::string_view text) {
+uint32_t read_type_name(const SessionState& session, std::string_view text, NeedsUsage usage) {
   const ParseTree tree(fmt::format("SELECT CAST(NULL AS {})", text));
   const ast::Stmt& statement = tree.statements().front();
   if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
@@ -72,7 +73,7 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
                         select->targets[0].value->is<ast::TypeCast>();
   if (!is_plain) fail(sqlstate::invalid_name, "invalid name syntax");
   ast::TypeName written = select->targets[0].value->as<ast::TypeCast>()->type;
-  require_usage_to_look_in(session, written.name.schema);
+  require_usage_to_look_in(session, written.name.schema, usage);
   // In pg_type an array has the name of its element after an underscore.
   if (std::string_view& name = written.name.name;
       name.starts_with('_') && !written.is_array && !session.namespace_of(written.name.schema, name)) {
@@ -89,8 +90,8 @@ uint32_t read_type_name(const SessionState& session, std::string_view text) {
 
 // A user's, or else a built-in one. `arguments` are the OIDs of types.
 uint32_t find_any_function(const SessionState& session, const QualifiedName& name,
-                           const std::optional<std::vector<uint32_t>>& arguments) {
-  require_usage_to_look_in(session, name.schema);
+                           const std::optional<std::vector<uint32_t>>& arguments, NeedsUsage usage) {
+  require_usage_to_look_in(session, name.schema, usage);
   std::vector<const StoredFunction*> found =
       find_functions(*session.catalog.schema(), session.search_path(), {name.schema, name.name});
   const auto oid = [](const FunctionParameter* parameter) { return parameter->declared.oid(); };
@@ -107,25 +108,21 @@ uint32_t find_any_function(const SessionState& session, const QualifiedName& nam
 }
 
 // As "name(type, type)". Text stands in for cstring.
-uint32_t function_with_signature(const SessionState& session, std::string_view text) {
+uint32_t function_with_signature(const SessionState& session, std::string_view text, NeedsUsage usage) {
   const size_t open = text.find('(');
   if (open == std::string_view::npos || !text.ends_with(')'))
     fail(sqlstate::invalid_text_representation, "expected the types of the function's arguments");
   std::vector<uint32_t> arguments;
   for (const std::string& name : list_setting(text.substr(open + 1, text.size() - open - 2)))
-    arguments.push_back(name == "cstring" ? oid_of(TypeId::text) : read_type_name(session, name));
-  return find_any_function(session, read_qualified_name(text.substr(0, open)), arguments);
+    arguments.push_back(name == "cstring" ? oid_of(TypeId::text) : read_type_name(session, name, usage));
+  return find_any_function(session, read_qualified_name(text.substr(0, open)), arguments, usage);
 }
 
 Value reference_or_null(Call call, std::string_view text) try {
   const uint32_t oid = call.host().find_object(call.result_type(), text);
   return ObjectReference::pack(oid, call.host().object_name(call.result_type(), oid), call.arena());
 } catch (const SqlError& error) {
-  for (const SqlState missing :
-       {sqlstate::undefined_table, sqlstate::undefined_object, sqlstate::undefined_function,
-        sqlstate::ambiguous_function, sqlstate::invalid_schema_name}) {
-    if (error.state == missing) return Value::null();
-  }
+  if (is_for_missing_object(error)) return Value::null();
   throw;
 }
 
@@ -151,10 +148,10 @@ Value type_of_argument(const Expression& call, EvaluationContext& context) {
 
 }  // namespace
 
-uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text) {
-  if (kind == TypeId::regtype) return read_type_name(session, text);
+uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text, NeedsUsage usage) {
+  if (kind == TypeId::regtype) return read_type_name(session, text, usage);
   if (kind == TypeId::regoper || kind == TypeId::regoperator) unsupported("a reference to an operator");
-  if (kind == TypeId::regprocedure) return function_with_signature(session, text);
+  if (kind == TypeId::regprocedure) return function_with_signature(session, text, usage);
   const QualifiedName wanted = read_qualified_name(text);
   if (!wanted.database.empty() && wanted.database != session.settings.database())
     unsupported("a reference to another database");
@@ -169,8 +166,8 @@ uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text
     return static_cast<uint32_t>(require_namespace(wanted.name));
   }
   if (!wanted.schema.empty()) require_namespace(wanted.schema);
-  if (kind == TypeId::regproc) return find_any_function(session, wanted, std::nullopt);
-  if (const std::optional<uint32_t> oid = find_class(session, wanted)) return *oid;
+  if (kind == TypeId::regproc) return find_any_function(session, wanted, std::nullopt, usage);
+  if (const std::optional<uint32_t> oid = find_class(session, wanted, usage)) return *oid;
   fail(sqlstate::undefined_table, R"(relation "{}{}{}" does not exist)", wanted.schema,
        wanted.schema.empty() ? "" : ".", wanted.name);
 }
@@ -207,7 +204,7 @@ std::string name_of_object(SessionState& session, TypeId kind, uint32_t oid) {
 }
 
 std::optional<uint32_t> find_class(const SessionState& session, std::string_view text) {
-  return find_class(session, read_qualified_name(text));
+  return find_class(session, read_qualified_name(text), NeedsUsage::yes);
 }
 
 std::optional<bool> is_class_visible(const SessionState& session, uint32_t oid) {

@@ -11,7 +11,7 @@
 namespace spillway::sql::system {
 
 // These two are FunctionHost's find_object() and object_name().
-uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text);
+uint32_t oid_of_object(SessionState& session, TypeId kind, std::string_view text, NeedsUsage usage);
 std::string name_of_object(SessionState& session, TypeId kind, uint32_t oid);
 
 // The relation that this text names, which is a table, an index, a sequence or a view.

@@ -40,8 +40,9 @@ class DeclaredCatalog final : public SystemCatalog {
     return found == routines_.end() ? std::span<const Routine>() : found->second;
   }
 
-  uint32_t find_object(SessionState& session, TypeId kind, std::string_view name) const override {
-    return oid_of_object(session, kind, name);
+  uint32_t find_object(SessionState& session, TypeId kind, std::string_view name,
+                       NeedsUsage usage) const override {
+    return oid_of_object(session, kind, name, usage);
   }
 
   std::string object_name(SessionState& session, TypeId kind, uint32_t oid) const override {

@@ -92,7 +92,13 @@ class PartitionRows final : public Rows {
     }
   }
 
+  // Before the partition is read, since the conditions of its scan may use it.
+  void set_tableoid(const Run& run) {
+    row_.back() = Value::of_integer(static_cast<int64_t>(plan_.map.partitions()[run.place]->id));
+  }
+
   bool advance(Run& run) {
+    if (run.is_reading) set_tableoid(run);
     while (!run.is_reading || !run.rows->next()) {
       run.is_reading = run.next < run.end;
       if (!run.is_reading) return false;
@@ -101,9 +107,9 @@ class PartitionRows final : public Rows {
       const PartitionMap::Place place = places_[run.next++];
       if (!run.rows || run.place != place) run.rows = plan_.scans[place]->open(execution_);
       run.place = place;
+      set_tableoid(run);
       run.rows->start();
     }
-    row_.back() = Value::of_integer(static_cast<int64_t>(plan_.map.partitions()[run.place]->id));
     return true;
   }
 

@@ -131,6 +131,10 @@ class Binder {
   // Whether an operand of the node that is being bound says COLLATE "C", whose only letters are ASCII's.
   bool has_c_collation() const { return has_c_collation_; }
   void set_has_c_collation(bool has) { has_c_collation_ = has; }
+  void set_in_view(bool is_in_view) { is_in_view_ = is_in_view; }
+  // Those that it has cast to regclass or its kin, outside views.
+  const std::vector<std::pair<TypeId, std::string_view>>& quoted_names() const { return quoted_names_; }
+
   // See TimeContext::is_stored_text.
   void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
 
@@ -149,6 +153,8 @@ class Binder {
   Arena& arena_;
   ParameterTypes& parameters_;
   const EnumCatalog* enums_;
+  std::vector<std::pair<TypeId, std::string_view>> quoted_names_;
+  bool is_in_view_ = false;
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
   bool reads_stored_text_ = false;
