@@ -10,7 +10,7 @@ Such a name is looked up at each reading, and the lookup asked the reader for US
 
 ## Fix
 
-CREATE VIEW asks the author. Inside a view, the cast of a quoted name asks nobody.
+CREATE VIEW asks the author. Inside a view, the cast of a quoted name asks nobody. Defaults and checks had the same mistake, and have the same fix.
 
 ## Tests
 

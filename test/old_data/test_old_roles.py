@@ -9,6 +9,7 @@ import pytest
 from psycopg import errors
 
 from harness import Cluster
+from harness.marks import known_bug
 
 from .fixture import HERE
 
@@ -96,6 +97,12 @@ def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_othe
     upgraded.sql(f"REVOKE {group} FROM {user}")
     upgraded.run("switchover")
     assert upgraded.sql("INSERT INTO own.bait DEFAULT VALUES RETURNING who") == [(user,)]
+
+
+@known_bug("what a writer of 0.3.0 has defined")
+def test_a_writers_materialized_view_is_not_refreshed_with_the_administrators_rights(upgraded):
+    with pytest.raises(errors.InsufficientPrivilege):
+        upgraded.sql("REFRESH MATERIALIZED VIEW planted")
 
 
 if __name__ == "__main__":

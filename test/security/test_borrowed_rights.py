@@ -184,6 +184,7 @@ def cascade_into_a_trigger(as_, time, body, planted):
     as_.tenant.execute(f"""{CHILD} INSERT INTO child VALUES (1); CREATE SEQUENCE invoice START 1000; CREATE TABLE kept (id serial, n int);
         GRANT USAGE ON SCHEMA tenant TO clerk; SET check_function_bodies = off;
         CREATE FUNCTION rewind() RETURNS bigint LANGUAGE sql AS $$ SELECT setval('tenant.invoice', 1) $$;
+        CREATE FUNCTION rewind(bigint, int) RETURNS bigint LANGUAGE sql AS 'SELECT tenant.rewind()';
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$;
         CREATE TRIGGER t {time} UPDATE ON child FOR EACH ROW EXECUTE FUNCTION note()""")
     as_.clerk.execute(f"""{planted}; GRANT USAGE ON SCHEMA clerk TO tenant; GRANT ALL ON ALL TABLES IN SCHEMA clerk TO tenant;
@@ -203,6 +204,8 @@ PLANTED = {
     "nextval": (LOG, "CREATE TABLE log (n bigint DEFAULT nextval('tenant.invoice'))"),
     "check": (LOG, "CREATE TABLE log (n int CHECK (tenant.rewind() > 0))"),
     "view": ("PERFORM n FROM log", f"CREATE VIEW log AS SELECT {REWIND} AS n"),
+    "parameter": ("PERFORM audit()", "CREATE FUNCTION audit(n bigint DEFAULT tenant.rewind()) RETURNS int LANGUAGE sql AS 'SELECT 1'"),
+    "aggregate": ("PERFORM total(1)", "CREATE AGGREGATE total(int) (SFUNC = tenant.rewind, STYPE = bigint)"),
     "cast": ("PERFORM 1::amount", "CREATE DOMAIN amount AS int CHECK (tenant.rewind() > 0)"),
     "variable": ("DECLARE v amount := 1; BEGIN END", "CREATE DOMAIN amount AS int CHECK (tenant.rewind() > 0)"),
 }
@@ -243,6 +246,14 @@ def test_a_name_in_a_view_takes_usage_of_its_author_and_not_of_its_reader(as_, n
     for statement in f"SELECT {name} FROM shown", f"CREATE VIEW own AS SELECT {name} AS a":
         with pytest.raises(errors.InsufficientPrivilege):
             as_.clerk.execute(statement)
+
+
+def test_a_name_in_a_default_takes_usage_of_its_author_and_not_of_the_writer(as_):
+    create = "CREATE TABLE typed (a text DEFAULT 'tenant.told'::regtype::text)"
+    as_.admin.execute(f"{create}; GRANT ALL ON typed TO clerk")
+    assert value_of(as_.clerk, "INSERT INTO typed DEFAULT VALUES RETURNING a") == "tenant.told"
+    with pytest.raises(errors.InsufficientPrivilege):
+        as_.clerk.execute(create)
 
 
 def test_a_materialized_view_has_only_its_creators_rights(as_):

@@ -343,11 +343,22 @@ Respellings lock_all_referenced(SessionState& session, const ast::Expr& expressi
   return ids;
 }
 
+void require_usage_for_quoted_name(SessionState& session, TypeId kind, std::string_view name) try {
+  if (!id_in(name) && name != "-") session.find_object(kind, name);
+} catch (const SqlError& error) {
+  if (!is_for_missing_object(error)) throw;
+}
+
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution) {
   Respellings respellings = lock_all_referenced(execution.session(), written, table);
   respell_time_literals(bound, execution.time(), respellings);
   sql::visit(bound, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::cast && is_object_reference(node.type)) {
+      const Expression& name = node.argument(0);
+      if (name.kind == ExpressionKind::constant && name.type.is(TypeId::text) && !name.constant.is_null())
+        require_usage_for_quoted_name(execution.session(), node.type.id, name.constant.bytes());
+    }
     const StoredCall* call = StoredCall::of(node);
     if (call == nullptr || call->position() == 0) return true;
     const StoredFunction& function = call->function();

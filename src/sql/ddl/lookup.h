@@ -112,4 +112,8 @@ void require_no_pending_checks(const SessionState& session, const Table& table);
 // change of names.
 void require_no_open_query(SessionState& session, const Table& table);
 
+// For a name that a view, a default or a check casts to regclass or its kin. Those who use it are not asked.
+// The name need not mean anything yet.
+void require_usage_for_quoted_name(SessionState& session, TypeId kind, std::string_view name);
+
 }  // namespace spillway::sql

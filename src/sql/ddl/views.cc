@@ -58,22 +58,12 @@ std::unique_ptr<Analysis> analyze(const ast::SelectStmt& query, SessionState& se
   throw;
 }
 
-// Its readers are not asked for USAGE. A name need not mean anything until the view is read.
-void require_usage_for_quoted_names(const Binder& binder, SessionState& session) {
-  for (const auto& [kind, name] : binder.quoted_names()) {
-    try {
-      session.find_object(kind, name);
-    } catch (const SqlError& error) {
-      if (!is_for_missing_object(error)) throw;
-    }
-  }
-}
-
 // The text with each literal that depends on the session replaced by what it means now.
 std::string with_fixed_literals(std::string_view text, Execution& execution) {
   const ParseTree tree(text);
   const std::unique_ptr<Analysis> analysis = analyze(select_in(tree), execution.session());
-  require_usage_for_quoted_names(analysis->planner.binder(), execution.session());
+  for (const auto& [kind, name] : analysis->planner.binder().quoted_names())
+    require_usage_for_quoted_name(execution.session(), kind, name);
   Respellings values;
   for (const Expression* literal : analysis->planner.binder().time_literals())
     respell_time_literals(*literal, execution.time(), values);

@@ -307,7 +307,7 @@ uint32_t SessionState::find_object(TypeId kind, std::string_view name) {
   return system_catalog.find_object(*this, kind, name, NeedsUsage::yes);
 }
 
-uint32_t SessionState::find_object_of_view(TypeId kind, std::string_view name) {
+uint32_t SessionState::find_stored_object(TypeId kind, std::string_view name) {
   return system_catalog.find_object(*this, kind, name, NeedsUsage::no);
 }
 

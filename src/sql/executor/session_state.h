@@ -126,7 +126,7 @@ class SessionState final : public FunctionHost {
     return client ? std::optional(std::pair(client->host, client->port)) : std::nullopt;
   }
   uint32_t find_object(TypeId kind, std::string_view name) override;
-  uint32_t find_object_of_view(TypeId kind, std::string_view name) override;
+  uint32_t find_stored_object(TypeId kind, std::string_view name) override;
   std::string object_name(TypeId kind, uint32_t oid) override;
 
   const SystemCatalog& system_catalog;

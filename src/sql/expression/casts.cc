@@ -344,9 +344,9 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
               immutable, arena);
 }
 
-const Expression* make_reference_of_view(const Expression* name, Type to, Arena& arena) {
+const Expression* make_stored_reference(const Expression* name, Type to, Arena& arena) {
   Expression cast = *make_cast(name, to, Coercion::explicit_cast, arena);
-  cast.evaluator = look_up_once_if_possible<name_to_reference<&FunctionHost::find_object_of_view>>;
+  cast.evaluator = look_up_once_if_possible<name_to_reference<&FunctionHost::find_stored_object>>;
   return make_node(cast, cast.arguments, arena);
 }
 

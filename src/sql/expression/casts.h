@@ -17,8 +17,8 @@ bool can_cast(Type from, Type to, Coercion coercion);
 // The operand's type must be known, and the cast must exist. It enforces the modifier of `to`.
 const Expression* make_cast(const Expression* operand, Type to, Coercion coercion, Arena& arena);
 
-// The cast to regclass or its kin of a name that a view has quoted.
-const Expression* make_reference_of_view(const Expression* name, Type to, Arena& arena);
+// The cast to regclass or its kin of a name that a view, a default or a check has quoted.
+const Expression* make_stored_reference(const Expression* name, Type to, Arena& arena);
 
 // Reads a quoted literal. One whose meaning depends on the time or the session's zone is read again
 // for each statement, because sessions share plans.

@@ -44,8 +44,8 @@ class FunctionHost {
   virtual std::optional<std::pair<std::string, uint16_t>> client_address() { return std::nullopt; }
   // For regclass and its kin. Finding fails if the name means nothing, and naming never does.
   virtual uint32_t find_object(TypeId kind, std::string_view name) = 0;
-  // For a name in a view, which needs no USAGE on its schema: the view's author had that.
-  virtual uint32_t find_object_of_view(TypeId kind, std::string_view name) { return find_object(kind, name); }
+  // For a name in a definition, which needs no USAGE on its schema: the author had that.
+  virtual uint32_t find_stored_object(TypeId kind, std::string_view name) { return find_object(kind, name); }
   virtual std::string object_name(TypeId kind, uint32_t oid) = 0;
 };
 

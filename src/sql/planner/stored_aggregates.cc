@@ -125,6 +125,10 @@ const Expression* bind_stored_aggregate(const ast::FunctionCall& call,
                                 aggregate.parameters[i].declared.type, Coercion::explicit_cast));
   }
   bind_parts(aggregate, *fold, planner);
+  if (call.name.schema.empty() && planner.view_context().view == nullptr)
+    planner.plan().found_by_path.insert(chosen);
+  planner.note_stored_code(fold->step);
+  if (fold->finish != nullptr) planner.note_stored_code(fold->finish);
   const Type type = (fold->finish != nullptr ? fold->finish : fold->step)->type;
   Expression node = *make_external(*planner.plan().externals.emplace_back(std::move(fold)), chosen->name,
                                    type, {&collected, 1}, planner.arena());

@@ -73,7 +73,7 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     const Expression* name = coerce_unknown(expression, {TypeId::text, Type::no_modifier, type.is_array});
     const bool is_quoted =
         expression.kind == ExpressionKind::constant && !expression.constant.is_null() && !type.is_array;
-    if (is_quoted && is_in_view_) return make_reference_of_view(name, type, arena_);
+    if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
     if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
     return make_cast(name, type, Coercion::explicit_cast, arena_);
   }
