@@ -62,6 +62,8 @@ std::unique_ptr<Analysis> analyze(const ast::SelectStmt& query, SessionState& se
 std::string with_fixed_literals(std::string_view text, Execution& execution) {
   const ParseTree tree(text);
   const std::unique_ptr<Analysis> analysis = analyze(select_in(tree), execution.session());
+  for (const auto& [kind, name] : analysis->planner.binder().quoted_names())
+    require_usage_for_quoted_name(execution.session(), kind, name);
   Respellings values;
   for (const Expression* literal : analysis->planner.binder().time_literals())
     respell_time_literals(*literal, execution.time(), values);
