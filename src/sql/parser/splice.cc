@@ -9,7 +9,13 @@
 namespace spillway::sql {
 
 void Splicer::replace(size_t begin, size_t end, std::string replacement) {
-  replacements_[begin] = {end, std::move(replacement)};
+  replacements_[{begin, Edit::replacement}] = {end, std::move(replacement)};
+}
+
+void Splicer::insert(size_t offset, std::string_view text) {
+  Replacement& insertion = replacements_[{offset, Edit::insertion}];
+  insertion.end = offset;
+  insertion.text += text;
 }
 
 void Splicer::replace_string(size_t offset, std::string_view value) {
@@ -43,7 +49,8 @@ size_t Splicer::end_of_name(size_t offset) const {
 std::string Splicer::result() const {
   std::string result;
   size_t done = 0;
-  for (const auto& [begin, replacement] : replacements_) {
+  for (const auto& [place, replacement] : replacements_) {
+    const size_t begin = place.first;
     result.append(text_.substr(done, std::max(begin, done) - done)).append(replacement.text);
     done = replacement.end;
   }

@@ -13,6 +13,8 @@ class Splicer {
 
   // The offsets are those of the original text, and the parts must not overlap.
   void replace(size_t begin, size_t end, std::string replacement);
+  // It comes before a replacement that begins there, and after what was inserted there earlier.
+  void insert(size_t offset, std::string_view text);
   // Gives the string constant that begins there another value.
   void replace_string(size_t offset, std::string_view value);
   // Where the name that begins there ends. It may be qualified.
@@ -21,6 +23,8 @@ class Splicer {
   std::string result() const;
 
  private:
+  enum class Edit : bool { insertion, replacement };
+
   struct Replacement {
     size_t end;
     std::string text;
@@ -30,7 +34,7 @@ class Splicer {
   size_t end_of_item(size_t offset) const;
 
   std::string_view text_;
-  std::map<size_t, Replacement> replacements_;
+  std::map<std::pair<size_t, Edit>, Replacement> replacements_;
 };
 
 }  // namespace spillway::sql

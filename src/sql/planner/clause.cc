@@ -61,6 +61,7 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   for (const ast::SelectItem& target : targets) {
     if (const auto* star = target.value->as<ast::Star>()) {
       expand_star(star->table, bound);
+      if (ViewUses* uses = planner_.view_context().uses) uses->note_star(*star, names_);
     } else if (const auto* field = target.value->as<ast::FieldSelect>();
                field != nullptr && field->field.empty()) {
       expand_row(*field->row, bound);
@@ -78,6 +79,8 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
 
 void Clause::expand_row(const ast::Expr& written, NamedValues& targets) {
   const Expression* row = with_written_fields(written, bind(written));
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && written_row(written))
+    uses->expanded_rows.emplace_back(table_named_by(written));
   const std::vector<CompositeField> fields = planner_.binder().fields_in(*row);
   if (fields.empty()) fail(sqlstate::wrong_object_type, "record type has not been registered");
   for (size_t i = 0; i < fields.size(); ++i)
@@ -117,6 +120,13 @@ const Names* Clause::names_with_table(std::string_view table) const {
 }
 
 std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
+  std::optional<std::vector<RowMember>> members = written_row(node);
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && members && node.is<ast::Star>())
+    uses->note_star(*node.as<ast::Star>(), *names_with_table(table_named_by(node)));
+  return members;
+}
+
+std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node) {
   std::string_view table;
   if (const auto* star = node.as<ast::Star>()) table = star->table;
   if (const auto* name = node.as<ast::ColumnRef>(); name != nullptr && name->table.empty()) {
@@ -136,7 +146,7 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
 }
 
 std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
-  std::optional<std::vector<RowMember>> written = whole_row(node);
+  std::optional<std::vector<RowMember>> written = written_row(node);
   const Names* names = written ? names_with_table(table_named_by(node)) : nullptr;
   if (!written || names == nullptr || names->present_columns(table_named_by(node)).empty()) return written;
 
@@ -152,7 +162,7 @@ const Expression* Clause::with_written_fields(const ast::Expr& node, const Expre
   const Names* names =
       node.is<ast::Star>() || node.is<ast::ColumnRef>() ? names_with_table(table_named_by(node)) : nullptr;
   if (names == nullptr || names->present_columns(table_named_by(node)).empty()) return row;
-  const std::optional<std::vector<RowMember>> members = whole_row(node);
+  const std::optional<std::vector<RowMember>> members = written_row(node);
   return members ? make_anonymous_row(*members, planner_.arena()) : row;
 }
 

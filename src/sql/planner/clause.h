@@ -73,6 +73,7 @@ class Clause : public Scope {
   Planner& planner_;
 
  private:
+  std::optional<std::vector<RowMember>> written_row(const ast::Expr& node);
   void expand_star(std::string_view table, NamedValues& targets);
   void expand_row(const ast::Expr& written, NamedValues& targets);
   bool has_column(std::string_view table, std::string_view name) const;

@@ -15,6 +15,7 @@
 #include "sql/planner/select.h"
 #include "sql/planner/subquery_lookahead.h"
 #include "sql/planner/system_relations.h"
+#include "sql/planner/views.h"
 #include "sql/planner/with.h"
 
 namespace spillway::sql {
@@ -237,6 +238,10 @@ bool FromClause::may_join_on(Expressions arguments) const {
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
+  if (ViewUses* uses = planner_.view_context().uses;
+      uses != nullptr && function.call->is<ast::FunctionCall>())
+    uses->calls_in_from[function.call->as<ast::FunctionCall>()->name.position - 1] =
+        !function.alias.name.empty();
   bool is_scalar = false;
   Part part = beside_left_items([&] {
     TableFunction planned = plan_table_function(function, planner_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/tree.h"
+#include "sql/parser/identifiers.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -84,6 +85,32 @@ std::span<const NamedValue> Names::columns(std::string_view alias) const {
   const Aliased* table = find_table(alias);
   if (table == nullptr) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", alias);
   return table->columns;
+}
+
+std::string Names::select_list(std::string_view alias) const {
+  std::string list;
+  for (const NamedValue& column : columns(alias)) {
+    if (column.is_hidden) continue;
+    check_for_interrupts();
+    const auto is_same = [&](const NamedValue& own) {
+      return own.value == column.value && own.name == column.name;
+    };
+    const auto table = std::ranges::find_if(
+        tables_, [&](const Aliased& each) { return std::ranges::any_of(each.columns, is_same); });
+    const bool is_merged = table == tables_.end();  // By USING.
+    if (std::ranges::count(is_merged ? unqualified_ : table->columns, column.name, &NamedValue::name) > 1 ||
+        (!is_merged && std::ranges::count(tables_, table->alias, &Aliased::alias) > 1))
+      return {};
+    list += fmt::format("{}{}{}", list.empty() ? "" : ", ",
+                        is_merged ? "" : quote_identifier(table->alias) + ".", quote_identifier(column.name));
+  }
+  return list;
+}
+
+std::vector<std::string> Names::aliases() const {
+  std::vector<std::string> all;
+  for (const Aliased& table : tables_) all.push_back(table.alias);
+  return all;
 }
 
 const NamedValue* Names::find(std::string_view alias, std::string_view name) const {

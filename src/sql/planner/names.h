@@ -82,6 +82,9 @@ class Names {
   bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }
   // What * or alias.* stands for. Fails with 42P01 on an unknown alias.
   std::span<const NamedValue> columns(std::string_view alias = {}) const;
+  // The same as a select list. Empty if one of the columns has no name that means it alone.
+  std::string select_list(std::string_view alias) const;
+  std::vector<std::string> aliases() const;
   // Null if there is no such table or column. `alias` may be empty.
   const NamedValue* find(std::string_view alias, std::string_view name) const;
 

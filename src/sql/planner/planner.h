@@ -54,7 +54,7 @@ struct CommonTableName {
 struct ViewContext {
   const StoredView* view = nullptr;    // Null for the statement's own text, and for a view of the system's.
   const ViewContext* outer = nullptr;  // That of the text that reads the view.
-  ViewUses* uses = nullptr;            // Only for the query of a view that is being defined.
+  ViewUses* uses = nullptr;            // Only for the query of a view that is being defined or printed.
 };
 
 class Planner final : public EnumCatalog {

@@ -104,8 +104,7 @@ const Expression* bind_stored_aggregate(const ast::FunctionCall& call,
   reject(!chosen->is_aggregate(), "a function with the name and the number of arguments of an aggregate");
   const StoredFunction aggregate = instance_for_call(*chosen, call, given);
   planner.require(*chosen, Privileges::execute);
-  if (ViewUses* uses = planner.view_context().uses)
-    uses->types.push_back({static_cast<uint32_t>(call.name.position - 1), chosen->id});
+  note_call_in_view(aggregate, call, given, planner);
 
   const bool needs_row =
       given.size() > 1 || given.front()->type.is_array || given.front()->type.is(TypeId::unknown);

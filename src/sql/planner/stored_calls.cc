@@ -73,6 +73,9 @@ std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& ca
       std::ranges::find(view->types, static_cast<uint32_t>(call.name.position - 1), &TypeBinding::offset);
   const auto* bound =
       binding == view->types.end() ? nullptr : planner.schema().find<StoredFunction>(binding->type);
+  if (ViewUses* uses = planner.view_context().uses;
+      uses != nullptr && binding == view->types.end() && call.name.schema.empty() && call.name.position > 0)
+    uses->builtin_calls[call.name.position - 1] = call.name.name;
   return bound == nullptr ? std::vector<const StoredFunction*>() : std::vector{bound};
 }
 
@@ -98,6 +101,27 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   const std::optional<Routine> chosen =
       choose_routine(ExpressionKind::function, call.name.name, candidates, arguments);
   return chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+}
+
+void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& call, Expressions arguments,
+                       Planner& planner) {
+  ViewUses* uses = planner.view_context().uses;
+  if (uses == nullptr) return;
+  const ArgumentMatch match = ArgumentMatch::of(instance, call).value();
+  const std::vector<const FunctionParameter*> parameters = instance.arguments();
+  ViewUses::Call noted;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const FunctionParameter& parameter = *parameters[match.places[i]];
+    const bool is_spread = match.is_spread && parameter.mode == ParameterMode::variadic;
+    const DeclaredType wanted{match.types[i], is_spread ? ObjectId{} : parameter.declared.domain};
+    const bool is_exact = arguments[i]->type.unmodified() == wanted.type.unmodified() &&
+                          arguments[i]->domain == raw(wanted.domain);
+    noted.conversions.push_back(is_exact ? std::nullopt : std::optional(wanted));
+    noted.spread += is_spread ? 1 : 0;
+  }
+  const auto offset = static_cast<uint32_t>(call.name.position - 1);
+  uses->types.push_back({offset, instance.id});
+  uses->stored_calls[offset] = std::move(noted);
 }
 
 const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
@@ -135,8 +159,7 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   Plan& plan = planner.plan();
   plan.calls_functions = true;
   plan.needs_view |= function.volatility == Volatility::stable;
-  if (ViewUses* uses = planner.view_context().uses)
-    uses->types.push_back({static_cast<uint32_t>(call.name.position - 1), function.id});
+  note_call_in_view(function, call, arguments, planner);
   // PostgreSQL computes such a call when it plans it, and keeps the plans of a function for the session.
   const bool is_constant =
       function.volatility == Volatility::immutable && !function.returns_set &&

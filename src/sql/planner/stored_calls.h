@@ -21,6 +21,10 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
 const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
                                    Expressions arguments, Scope& scope, Planner& planner);
 
+// If a view is being defined or printed (ViewUses).
+void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& call, Expressions arguments,
+                       Planner& planner);
+
 // The function with the types that these arguments give it, if it is polymorphic.
 StoredFunction instance_for_call(const StoredFunction& function, const ast::FunctionCall& call,
                                  Expressions arguments);

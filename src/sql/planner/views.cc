@@ -78,6 +78,12 @@ NamedValues as_bound(const NamedValues& columns, const RelationBinding& binding)
   return bound;
 }
 
+void ViewUses::note_star(const ast::Star& star, const Names& names) {
+  if (star.position == 0) return;
+  stars[star.position - 1] = {star.table.empty() ? names.aliases() : std::vector{std::string(star.table)},
+                              names.select_list(star.table)};
+}
+
 void ViewUses::note_relation(const ast::TableRef& reference, ObjectId relation, std::string_view schema,
                              const NamedValues& columns) {
   RelationBinding binding{static_cast<uint32_t>(reference.table.position - 1), !reference.alias.name.empty(),

@@ -1,8 +1,10 @@
 // Planning the query of a view (catalog/stored_view.h) as part of a statement that reads it.
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "sql/catalog/user_type.h"
 #include "sql/planner/names.h"
 #include "sql/planner/select.h"
 
@@ -40,13 +42,24 @@ class ViewScope {
 // One that has been dropped keeps its place, and has no value.
 NamedValues as_bound(const NamedValues& columns, const RelationBinding& binding);
 
-// What the query of a new view uses. The planner notes it.
+// What the query of a view uses, when it is defined or printed. The planner notes it.
 struct ViewUses {
   struct Mention {
     RelationBinding binding;
     NamedValues columns;
   };
 
+  struct Star {
+    std::vector<std::string> tables;
+    std::string select_list;  // Empty if it cannot be written out.
+  };
+
+  struct Call {
+    std::vector<std::optional<DeclaredType>> conversions;  // For each argument, as they are written.
+    size_t spread = 0;  // How many of the last ones make up a variadic parameter.
+  };
+
+  void note_star(const ast::Star& star, const Names& names);
   void note_relation(const ast::TableRef& reference, ObjectId relation, std::string_view schema,
                      const NamedValues& columns);
   void note_literals_in(const ast::Expr& expression);
@@ -55,6 +68,12 @@ struct ViewUses {
   std::vector<const ast::Literal*> relation_literals;
   std::vector<TypeBinding> types;
   std::vector<ObjectId> keys;  // The primary keys that its GROUP BY relies on.
+  // These are by offset.
+  std::map<uint32_t, Star> stars;
+  std::map<uint32_t, Call> stored_calls;
+  std::map<uint32_t, bool> calls_in_from;         // Whether each has an alias.
+  std::map<uint32_t, std::string> builtin_calls;  // Those without a schema.
+  std::vector<std::string> expanded_rows;         // The t of each (t).*
 };
 
 }  // namespace spillway::sql

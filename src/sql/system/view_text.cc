@@ -9,9 +9,11 @@
 
 #include "sql/catalog/references.h"
 #include "sql/catalog/stored_function.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/parser/identifiers.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/splice.h"
+#include "sql/planner/views.h"
 
 namespace spillway::sql::system {
 
@@ -29,14 +31,19 @@ std::map<int16_t, std::string_view> column_names(const Object& relation) {
   return names;
 }
 
+// As opposed to a cancel or a lack of memory.
+bool is_fault_of_query(const SqlError& error) {
+  return std::ranges::any_of(std::array{"0A", "22", "42", "54"},
+                             [&](std::string_view kind) { return error.state.code.starts_with(kind); });
+}
+
 class ViewWriter {
  public:
   ViewWriter(const StoredView& view, SessionState& session)
       : view_(view), session_(session), splicer_(view.query) {
     Lexer lexer(view.query);
     for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
-      const bool is_count = !tokens_.empty() && tokens_.back().is('(');
-      takes_any_column_ |= token.is("natural") || token.is("table") || (token.is('*') && !is_count);
+      has_natural_join_ |= token.is("natural");
       // The Lexer ends a name at a doubled quote.
       if (token.kind == TokenKind::quoted_name && !tokens_.empty() && tokens_.back().kind == token.kind &&
           tokens_.back().text.end() == token.text.begin()) {
@@ -45,14 +52,22 @@ class ViewWriter {
       }
       tokens_.push_back(token);
     }
+    tokens_.push_back({.text = std::string_view(view.query).substr(view.query.size())});
     for (const Token& token : tokens_) {
       if (is_name(token)) names_.insert(name_in(token));
     }
   }
 
   std::string text() {
+    bind();
     for (const RelationBinding& binding : view_.bindings) rewrite(binding);
     for (const TypeBinding& binding : view_.types) rewrite(binding);
+    for (const auto& [offset, star] : uses_.stars) rewrite(offset, star);
+    for (const auto& [offset, name] : uses_.builtin_calls) {
+      if (!find_functions(*session_.catalog.schema(), session_.search_path(), {.name = name}).empty() &&
+          name_in(*token_at(offset)) == name)
+        splicer_.insert(offset, after_space(offset, "pg_catalog."));
+    }
     for (const uint32_t offset : view_.id_offsets) {
       const std::string_view digits = std::string_view(view_.query).substr(offset + 1);
       const ObjectId id = id_in(digits.substr(0, digits.find('\''))).value_or(ObjectId{});
@@ -65,10 +80,46 @@ class ViewWriter {
         continue;
       splicer_.replace(offset_of(tokens_[i]), offset_of(tokens_[i + 2]), "");
     }
-    return splicer_.result();
+    if (!renames_outputs_) return splicer_.result();
+    // A dump gives no names after CREATE VIEW. The query may end in a comment.
+    std::vector<std::string> names;
+    for (const ViewColumn& column : view_.columns) names.push_back(quote_identifier(column.name));
+    return fmt::format("SELECT * FROM ({}\n) renamed({})", splicer_.result(), fmt::join(names, ", "));
   }
 
  private:
+  // The name of a relation with all that belongs to it: TABLE, ONLY and the alias.
+  struct Mention {
+    size_t begin = 0;
+    size_t end = 0;
+    bool is_query = false;  // TABLE t
+    std::string alias;
+    std::vector<std::string> columns = {};
+  };
+
+  // How the columns that a relation has differ from those that the query knows.
+  struct Columns {
+    std::vector<std::string> aliases;  // For all that it has.
+    size_t known = 0;                  // Those come first.
+    bool needs_aliases = false;
+  };
+
+  // Binds the query as a reader would. One that cannot be read must still be dumped.
+  void bind() try {
+    Plan plan;
+    session_.set_context_of(plan);
+    ParameterTypes none{.may_grow = false};
+    Planner planner(plan, none);
+    const ViewScope scope(planner, view_);
+    planner.view_context().uses = &uses_;
+    renames_outputs_ = !std::ranges::equal(bind_query(scope.query(), planner)->columns, view_.columns, {},
+                                           &ResultColumn::name, &ViewColumn::name);
+    is_bound_ = true;
+  } catch (const SqlError& error) {
+    if (!is_fault_of_query(error)) throw;
+    uses_ = {};
+  }
+
   static bool is_name(const Token& token) {
     return token.kind == TokenKind::word || token.kind == TokenKind::quoted_name;
   }
@@ -81,14 +132,140 @@ class ViewWriter {
 
   size_t offset_of(const Token& token) const { return token.text.data() - view_.query.data(); }
 
+  size_t end_of(const Token& token) const { return offset_of(token) + token.text.size(); }
+
+  // The first that begins there or later. The last one stands for the end.
+  const Token* token_at(size_t offset) const {
+    return &*std::ranges::lower_bound(tokens_, offset, {},
+                                      [this](const Token& token) { return offset_of(token); });
+  }
+
+  // A star or a name in quotes needs no space around it, and what takes its place may.
+  std::string after_space(size_t offset, const std::string& text) const {
+    const Token* next = token_at(offset);
+    return next != tokens_.data() && next[-1].kind == TokenKind::word && end_of(next[-1]) == offset
+               ? " " + text
+               : text;
+  }
+
+  void replace(size_t begin, size_t end, const std::string& text) {
+    splicer_.replace(begin, end,
+                     after_space(begin, text) + (absl::ascii_isalpha(view_.query[end]) ? " " : ""));
+  }
+
   void rewrite(const TypeBinding& binding) {
     const Schema& schema = *session_.catalog.schema();
+    const SearchPath& path = session_.search_path();
     const Object* named = schema.holder_of(binding.type);
     if (named == nullptr) return;
+    const size_t end = splicer_.end_of_name(binding.offset);
     const auto* function = named->as<StoredFunction>();
-    splicer_.replace(binding.offset, splicer_.end_of_name(binding.offset),
-                     function != nullptr ? sql::name_of_function(schema, session_.search_path(), *function)
-                                         : name_of_user_type(schema, session_.search_path(), *named));
+    if (function == nullptr) return replace(binding.offset, end, name_of_user_type(schema, path, *named));
+
+    const std::string qualified = qualified_name(schema, function->parent, function->name);
+    const bool has_builtin = is_postgres_function(function->name) || !routines_named(function->name).empty();
+    const std::string name = has_builtin ? qualified : sql::name_of_function(schema, path, *function);
+    replace(binding.offset, end, name);
+    const ast::ObjectName printed{name == qualified ? name_of_namespace(schema, function->parent) : "",
+                                  function->name};
+    // A call that was bound twice is listed twice.
+    const auto call = uses_.stored_calls.extract(binding.offset);
+    if (call && find_functions(schema, path, printed).size() > 1)
+      cast_arguments(token_at(end), call.mapped());
+    if (const auto has_alias = uses_.calls_in_from.extract(binding.offset))
+      keep_field_names(*function, token_at(end), has_alias.mapped());
+  }
+
+  // A function in FROM that returns a relation's rows has that relation's columns. `next` opens its
+  // arguments.
+  void keep_field_names(const StoredFunction& function, const Token* next, bool has_alias) {
+    const auto row = std::ranges::find(view_.rows, function.result.definition(), &RowBinding::definition);
+    if (row == view_.rows.end() || !function.result.type.is(TypeId::record)) return;
+    std::vector<RelationBinding::Column> known;
+    for (int16_t number = 0; const ViewColumn& field : row->fields) known.push_back({++number, field.name});
+    std::map<int16_t, std::string_view> present;
+    const std::vector<CompositeField> fields =
+        row_fields_in(*session_.catalog.schema(), function.result.type);
+    for (int16_t number = 0; const CompositeField& field : fields) present[++number] = field.name;
+
+    while (!next->is(')')) next = end_of_argument(next + 1);
+    next += next[1].is("with") && next[2].is("ordinality") ? 3 : 1;
+    Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = function.name};
+    if (has_alias) read_alias(next, mention);
+    Columns columns = compare_columns(std::move(present), known, mention);
+    if (mention.columns.size() > known.size()) {  // The last names the ordinality.
+      columns.needs_aliases |= fields.size() > known.size();
+      columns.aliases.push_back(quote_identifier(mention.columns.back()));
+    }
+    if (columns.needs_aliases)
+      replace(mention.begin, mention.end,
+              fmt::format(" {}({})", quote_identifier(mention.alias), fmt::join(columns.aliases, ", ")));
+  }
+
+  // Arguments of just the parameters' types fit no overload better.
+  void cast_arguments(const Token* separator, const ViewUses::Call& call) {
+    const bool is_distinct = separator[1].is("distinct");
+    for (size_t left = call.conversions.size(); const std::optional<DeclaredType>& type : call.conversions) {
+      const Token* first = separator + 1;
+      if (first->is("variadic") || first->is("distinct") || first->is("all")) ++first;
+      if ((first[1].is('=') && first[2].is('>')) || (first[1].is(':') && first[2].is('='))) first += 3;
+      separator = end_of_argument(first);
+      if (left-- == call.spread) splicer_.insert(offset_of(*first), "VARIADIC ARRAY[");
+      if (type) cast({first, separator}, *type);
+      if (type && is_distinct) cast_in_order({first, separator}, *type);
+    }
+    if (call.spread > 0) splicer_.insert(end_of(separator[-1]), "]");
+  }
+
+  // With DISTINCT, each key of an aggregate's ORDER BY must repeat an argument.
+  void cast_in_order(std::span<const Token> argument, const DeclaredType& type) {
+    const Token* separator = &argument.back() + 1;
+    while (separator->is(',')) separator = end_of_argument(separator + 1);
+    if (!separator->is("order")) return;
+    for (++separator; !separator->is(')'); separator = end_of_argument(separator + 1)) {
+      const Token* end = end_of_argument(separator + 1);
+      if (end[-2].is("nulls")) end -= 2;
+      if (end[-1].is("asc") || end[-1].is("desc")) --end;
+      const std::span key(separator + 1, end);
+      if (std::ranges::equal(key, argument, {}, name_in, name_in)) cast(key, type);
+    }
+  }
+
+  void cast(std::span<const Token> value, const DeclaredType& type) {
+    splicer_.insert(offset_of(value.front()), after_space(offset_of(value.front()), "CAST("));
+    splicer_.insert(end_of(value.back()), fmt::format(" AS {})", name_of_type(*session_.catalog.schema(),
+                                                                              session_.search_path(), type)));
+  }
+
+  static const Token* end_of_argument(const Token* token) {
+    for (int depth = 0; token->kind != TokenKind::end; ++token) {
+      if (depth == 0 && (token->is(',') || token->is(')') || (token->is("order") && token[1].is("by"))))
+        break;
+      if (token->is('(') || token->is('[')) ++depth;
+      if (token->is(')') || token->is(']')) --depth;
+    }
+    return token;
+  }
+
+  void rewrite(size_t offset, const ViewUses::Star& star) {
+    const auto has_grown = [&](const RowBinding& row) {
+      return row_fields_in(*session_.catalog.schema(), {TypeId::record, static_cast<int32_t>(row.definition)})
+                 .size() > row.fields.size();
+    };
+    const auto is_wider = [&](const std::string& table) { return widened_.contains(table); };
+    if (star.select_list.empty() ||
+        (std::ranges::none_of(star.tables, is_wider) && std::ranges::none_of(view_.rows, has_grown)))
+      return;
+    const Token* last = token_at(offset);
+    while (!last->is('*')) ++last;
+    replace(offset, end_of(*last), star.select_list);
+  }
+
+  bool can_expand_stars_of(const std::string& table) const {
+    return is_bound_ && std::ranges::count(uses_.expanded_rows, table) == 0 &&
+           std::ranges::none_of(uses_.stars, [&](const auto& star) {
+             return star.second.select_list.empty() && std::ranges::count(star.second.tables, table) > 0;
+           });
   }
 
   void rewrite(const RelationBinding& binding) {
@@ -98,63 +275,104 @@ class ViewWriter {
                                ? relation->parent
                                : system_namespace_named(binding.schema).value_or(pg_catalog_id);
     const std::string_view name = relation != nullptr ? relation->name : binding.name;
-    const std::optional<std::string> columns =
-        relation != nullptr ? old_columns(*relation, binding) : std::nullopt;
     const bool has_moved =
         name != binding.name || name_of_namespace(*session_.catalog.schema(), space) != binding.schema;
+    const Mention mention = mention_of(binding);
+    const Columns columns = relation != nullptr && relation->kind() != ObjectKind::sequence
+                                ? compare_columns(column_names(*relation), binding.columns, mention)
+                                : Columns();
+    const bool is_wider = columns.aliases.size() > columns.known;
+    // The last resort, since a subquery has no key and no system columns.
+    const bool needs_subquery = is_wider && !can_expand_stars_of(mention.alias);
+    const bool needs_select = needs_subquery || (is_wider && mention.is_query);
+    if (is_wider && !needs_select) widened_.insert(mention.alias);
 
     std::string text = session_.relation_name(space, name);
-    size_t begin = binding.offset;
-    if (columns) text = fmt::format("(SELECT {} FROM {})", *columns, text);
-    if (columns || has_moved) {
-      if (!binding.has_alias) {
-        text += " " + quote_identifier(binding.name);
-        aliased_.emplace(binding.schema, binding.name);
-      }
-      // Only a bare name may follow ONLY, which means nothing, or TABLE.
-      auto first = std::ranges::lower_bound(tokens_, begin, {},
-                                            [this](const Token& token) { return offset_of(token); });
-      if (first != tokens_.begin() && first[-1].is("only")) begin = offset_of(*--first);
-      if (first != tokens_.begin() && first[-1].is("table")) {
-        begin = offset_of(first[-1]);
-        text = "SELECT * FROM " + text;
-      }
+    if (!needs_select && !columns.needs_aliases && (!has_moved || binding.has_alias))
+      return replace(binding.offset, splicer_.end_of_name(binding.offset), text);
+
+    if (!binding.has_alias) aliased_.emplace(binding.schema, binding.name);
+    text += " " + quote_identifier(mention.alias);
+    if (columns.needs_aliases && !columns.aliases.empty())
+      text += fmt::format("({})", fmt::join(columns.aliases, ", "));
+    if (needs_select || mention.is_query) {
+      const std::string known =
+          fmt::format("{}", fmt::join(std::span(columns.aliases).first(columns.known), ", "));
+      text = fmt::format("SELECT {} FROM {}", is_wider ? known : "*", text);
+      if (!mention.is_query) text = fmt::format("({}) {}", text, quote_identifier(mention.alias));
     }
-    const size_t end = splicer_.end_of_name(binding.offset);
-    // A name in quotes needs no space around it, and the new one may.
-    if (begin > 0 && absl::ascii_isalpha(view_.query[begin - 1])) text.insert(0, " ");
-    if (absl::ascii_isalpha(view_.query[end])) text += " ";
-    splicer_.replace(begin, end, std::move(text));
+    replace(mention.begin, mention.end, text);
   }
 
-  // A select list that gives the columns as the query knows them. Nothing if the relation itself will do.
-  std::optional<std::string> old_columns(const Object& relation, const RelationBinding& binding) const {
-    if (relation.kind() == ObjectKind::sequence) return std::nullopt;
-    std::map<int16_t, std::string_view> now = column_names(relation);
+  Mention mention_of(const RelationBinding& binding) const {
+    Mention mention{.alias = binding.name};
+    const Token* first = token_at(binding.offset);
+    const Token* next = token_at(splicer_.end_of_name(binding.offset));
+    if (first - tokens_.data() > 1 && first[-1].is('(') && first[-2].is("only")) {
+      --first;
+      ++next;
+    }
+    if (first[-1].is("only")) --first;
+    if (next->is('*')) ++next;
+    mention.is_query = first[-1].is("table");
+    mention.begin = offset_of(mention.is_query ? first[-1] : *first);
+    mention.end = end_of(next[-1]);
+    if (binding.has_alias) read_alias(next, mention);
+    return mention;
+  }
+
+  void read_alias(const Token* next, Mention& mention) const {
+    if (next->is("as")) ++next;
+    mention.alias = name_in(*next++);
+    if (next->is('(')) {
+      for (; !next->is(')'); next = end_of_argument(next + 1)) mention.columns.push_back(name_in(next[1]));
+      ++next;
+    }
+    mention.end = end_of(next[-1]);
+  }
+
+  Columns compare_columns(std::map<int16_t, std::string_view> present,
+                          std::span<const RelationBinding::Column> known, const Mention& mention) {
     const auto matters = [&](std::string_view name) {
-      return takes_any_column_ || names_.contains(std::string(name));
+      return has_natural_join_ || names_.contains(std::string(name));
     };
-    bool is_needed = false;
-    std::vector<std::string> list;
-    for (const auto& [number, name] : binding.columns) {
-      const auto found = now.extract(number);
-      if (found && found.mapped() == name) {
-        list.push_back(quote_identifier(name));
-        continue;
-      }
-      // An alias may list the columns, and so count one that has been dropped.
-      is_needed |= found ? matters(name) || matters(found.mapped()) : has_column_aliases(binding);
-      list.push_back(
-          fmt::format("{} AS {}", found ? quote_identifier(found.mapped()) : "NULL", quote_identifier(name)));
+    const bool has_star =
+        !is_bound_ || mention.is_query || !uses_.stars.empty() || !uses_.expanded_rows.empty();
+    Columns columns;
+    for (size_t place = 0; place < known.size(); ++place) {
+      const bool is_listed = place < mention.columns.size();
+      const std::string& name = is_listed ? mention.columns[place] : known[place].name;
+      const auto found = present.extract(known[place].number);
+      if (found) columns.aliases.push_back(quote_identifier(name));
+      // The alias's own list may count one that has been dropped.
+      columns.needs_aliases |= found ? !is_listed && found.mapped() != name &&
+                                           (has_star || matters(name) || matters(found.mapped()))
+                                     : is_listed;
     }
-    for (const auto& [number, added] : now) is_needed |= matters(added);
-    return is_needed ? std::optional(fmt::format("{}", fmt::join(list, ", "))) : std::nullopt;
+    columns.known = columns.aliases.size();
+    for (const auto& [number, added] : present) {
+      const bool is_in_the_way =
+          matters(added) || std::ranges::count(columns.aliases, quote_identifier(added)) > 0;
+      columns.needs_aliases |= is_in_the_way;
+      columns.aliases.push_back(is_in_the_way ? unused_name() : quote_identifier(added));
+    }
+    return columns;
   }
 
-  bool has_column_aliases(const RelationBinding& binding) const {
-    Lexer lexer(std::string_view(view_.query).substr(splicer_.end_of_name(binding.offset)));
-    if (lexer.next().is("as")) lexer.next();
-    return binding.has_alias && lexer.next().is('(');
+  // No column of any relation has it, so not even NATURAL can match it.
+  std::string unused_name() {
+    if (taken_.empty()) {
+      taken_ = names_;
+      for (const RelationBinding& binding : view_.bindings) {
+        for (const auto& column : binding.columns) taken_.insert(column.name);
+        if (const Object* relation = session_.catalog.schema()->holder_of(binding.relation)) {
+          for (const auto& [number, name] : column_names(*relation)) taken_.emplace(name);
+        }
+      }
+    }
+    for (;;) {
+      if (std::string name = fmt::format("unused_{}", ++unused_names_); !taken_.contains(name)) return name;
+    }
   }
 
   const StoredView& view_;
@@ -162,7 +380,13 @@ class ViewWriter {
   Splicer splicer_;
   std::vector<Token> tokens_;
   std::set<std::string> names_;  // All that the query mentions.
-  bool takes_any_column_ = false;
+  bool has_natural_join_ = false;
+  ViewUses uses_;  // Its pointers end with bind().
+  bool is_bound_ = false;
+  bool renames_outputs_ = false;
+  std::set<std::string> widened_;  // The aliases whose star has come to stand for more.
+  std::set<std::string> taken_;
+  size_t unused_names_ = 0;
   std::set<std::pair<std::string, std::string>> aliased_;
 };
 

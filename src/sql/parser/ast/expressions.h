@@ -44,6 +44,7 @@ struct ColumnRef {
 // * or table.*
 struct Star {
   std::string_view table;
+  int32_t position = 0;  // Counted from 1. Zero if it was not written, as in TABLE t.
 };
 
 // The word DEFAULT in VALUES or SET.
