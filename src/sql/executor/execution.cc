@@ -44,6 +44,10 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   session_.catalog.require_snapshot_of(plan.tables);
   if (!view_) take_view(plan);
   session_.rights.require_all(plan.requirements, plan.approvals);
+  if (plan.calls_functions) {
+    for (const StoredFunction* function : plan.displacing_functions)
+      session_.rights.require_trust_in(*function, session_.functions().running());
+  }
 }
 
 void Execution::start_helping(const Execution& owner, ScanShare& share) {

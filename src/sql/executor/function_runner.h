@@ -47,6 +47,8 @@ class FunctionRunner {
   virtual int trigger_depth() const = 0;
   // That of the innermost running function. Null if that is no trigger's.
   virtual const TriggerFiring* firing() const = 0;
+  // The innermost running function that is stored, as a DO block is not. Null if there is none.
+  virtual const StoredFunction* running() const = 0;
   // For CREATE FUNCTION: it fails on the mistakes that PostgreSQL finds without running the body.
   virtual void validate(const StoredFunction& function) = 0;
 };

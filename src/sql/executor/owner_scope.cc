@@ -84,6 +84,11 @@ bool SessionRights::may_be_planted(const StoredFunction& function, const Executi
   return any_caller(would_gain) || would_gain(shared_authority_of(login_role())->authority);
 }
 
+void SessionRights::require_trust_in(const StoredFunction& function, const StoredFunction* caller) {
+  if (caller != nullptr && !shared_authority_of(owner_of(function))->authority.may_become(owner_of(*caller)))
+    fail_permission_denied(function);
+}
+
 SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Execution* statement) {
   constexpr size_t most_remembered = 32;
   const RunsAs declared = function.is_security_definer ? RunsAs::owner : RunsAs::invoker;

@@ -59,6 +59,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<std::unique_ptr<External>> externals;
   std::vector<std::shared_ptr<const SystemRelation>> computed_relations;  // Sequences and transition tables.
   std::vector<std::shared_ptr<const Object>> function_instances;
+  // Those that it calls in place of built-in ones (SessionRights::require_trust_in).
+  std::vector<const StoredFunction*> displacing_functions;
 
   std::string text;
   std::map<const Index*, IndexFormat> index_formats;  // Of those that are not simple.

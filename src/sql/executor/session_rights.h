@@ -84,6 +84,9 @@ class SessionRights final : private ObjectObserver {
   // or OS3.
   enum class RunsAs : uint8_t { invoker, owner, confined_owner };
   RunsAs role_for(const StoredFunction& function, const Execution* statement);
+  // For a function that the body of `caller`, which may be null, would call in place of a built-in one. Fails
+  // with 42501 unless its owner could have written that body.
+  void require_trust_in(const StoredFunction& function, const StoredFunction* caller);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // As Settings::set(), but it fails, and changes nothing, if that would name a role which the user may not
   // be.

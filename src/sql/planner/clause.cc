@@ -28,11 +28,15 @@ namespace spillway::sql {
 
 namespace {
 
+Type row_type_of(std::span<const NamedValue> columns) {
+  return {TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+}
+
 // It has the row type of the table or view that the columns come from, if they are just that one's.
 const Expression* row_of_relation(std::span<const RowMember> members, std::span<const NamedValue> columns,
                                   Planner& planner) {
   const Expression* row = make_anonymous_row(members, planner.arena());
-  const Type named{TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+  const Type named = row_type_of(columns);
   if (!named.has_named_rows() || planner.view_context().outer != nullptr ||
       planner.row_fields(named) != fields_of_constructor(*row))
     return row;
@@ -386,7 +390,20 @@ bool Clause::has_stored_functions(const ast::FunctionCall& call) {
 
 const Expression* Clause::stored_call(const ast::FunctionCall& call, Expressions arguments,
                                       std::span<const Routine> rivals) {
-  const StoredFunction* chosen = choose_stored_function(call, arguments, rivals, planner_);
+  // A whole row has no named type in a view, but the choice goes by that type.
+  std::vector<const Expression*> typed(arguments.begin(), arguments.end());
+  for (size_t i = 0;
+       i < typed.size() && planner_.view_context().uses != nullptr && planner_.view_context().view == nullptr;
+       ++i) {
+    if (std::ranges::none_of(rivals, &Routine::is_stand_in) || !written_row(call.arguments[i])) continue;
+    const std::string_view table = table_named_by(call.arguments[i]);
+    const std::span<const NamedValue> columns = names_with_table(table)->columns(table);
+    const Type named = row_type_of(columns);
+    if (named.has_named_rows() &&
+        std::ranges::equal(planner_.row_fields(named), columns, {}, &CompositeField::name, &NamedValue::name))
+      typed[i] = make_column(0, named, table, planner_.arena());
+  }
+  const StoredFunction* chosen = choose_stored_function(call, typed, rivals, planner_);
   if (chosen == nullptr) return nullptr;
   if (chosen->is_procedure)
     fail(sqlstate::wrong_object_type, "{} is a procedure, and needs CALL", chosen->name);

@@ -20,16 +20,19 @@ struct Overload {
 
 // Of those that take the same types, the first on the search path hides the others. Within one schema, a
 // plain one hides a variadic or polymorphic one.
-bool is_hidden_among(const Overload& overload, std::span<const Overload> all,
-                     std::span<const Routine> rivals) {
+bool is_hidden_among(const Overload& overload, std::span<const Overload> all) {
   const auto hides = [&](const Overload& other) {
     if (other.match.types != overload.match.types) return false;
     if (other.function->parent != overload.function->parent) return &other < &overload;
     return std::pair(overload.function->is_polymorphic(), overload.match.is_spread) >
            std::pair(other.function->is_polymorphic(), other.match.is_spread);
   };
-  return std::ranges::any_of(all, hides) ||
-         std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0;
+  return std::ranges::any_of(all, hides);
+}
+
+bool precedes_builtins(const StoredFunction& function, const SearchPath& path) {
+  const std::vector<ObjectId> order = path.searched();
+  return std::ranges::find(order, function.parent) < std::ranges::find(order, pg_catalog_id);
 }
 
 // What anyelement stands for. Unlike for built-in routines, the arguments must agree exactly, and it may be
@@ -82,6 +85,8 @@ std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& ca
 const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expressions arguments,
                                              std::span<const Routine> rivals, Planner& planner) {
   if (arguments.size() > max_function_parameters) return nullptr;
+  // The choice was made when that text was stored.
+  if (call.is_in_stored_text || planner.view_context().view != nullptr) rivals = {};
   std::vector<Overload> overloads;
   for (const StoredFunction* function : stored_candidates(call, planner)) {
     std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call);
@@ -94,13 +99,27 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   Routines candidates(rivals.begin(), rivals.end());
   for (const Overload& overload : overloads) {
     check_for_interrupts(static_cast<int32_t>(overloads.size()));
-    if (is_hidden_among(overload, overloads, rivals)) continue;
+    if (is_hidden_among(overload, overloads)) continue;
+    if (std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0) {
+      if (!call.name.schema.empty() || !precedes_builtins(*overload.function, planner.plan().search_path))
+        continue;
+      std::erase_if(candidates, [&](const Routine& rival) {
+        return rival.stored_function == 0 && rival.parameters == overload.match.types;
+      });
+    }
     candidates.push_back({.parameters = overload.match.types,
                           .stored_function = static_cast<uint32_t>(overload.function->id)});
   }
   const std::optional<Routine> chosen =
       choose_routine(ExpressionKind::function, call.name.name, candidates, arguments);
-  return chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+  const auto* function =
+      chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+  const auto is_displaced = [&](const Routine& rival) {
+    return rival.is_stand_in || rival.parameters == chosen->parameters;
+  };
+  if (function != nullptr && std::ranges::any_of(rivals, is_displaced))
+    planner.plan().displacing_functions.push_back(function);
+  return function;
 }
 
 void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& call, Expressions arguments,

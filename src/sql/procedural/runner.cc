@@ -89,10 +89,9 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
                                    frame.parsed().program.may_end_transaction &&
                                    (function.is_procedure || function.id == ObjectId{}) && role == invoker &&
                                    function.settings.empty() && session_.block.belongs_to_statement();
-  const absl::Cleanup back = [this,
-                              outer = std::exchange(innermost_, {invocation.firing, may_end_transaction})] {
-    innermost_ = outer;
-  };
+  const StoredFunction* stored = function.id == ObjectId{} ? innermost_.stored : &function;
+  const absl::Cleanup back = [this, outer = std::exchange(innermost_, {invocation.firing, may_end_transaction,
+                                                                       stored})] { innermost_ = outer; };
   const Value result = Interpreter(frame, invocation, arena, may_end_transaction).run();
   if (caller != nullptr && frame.has_written()) caller->note_nested_writes();
   settings.end();

@@ -18,6 +18,7 @@ class Runner final : public FunctionRunner {
   Value call(const Invocation& invocation, Arena& arena) override;
   int trigger_depth() const override { return trigger_depth_; }
   const TriggerFiring* firing() const override { return innermost_.firing; }
+  const StoredFunction* running() const override { return innermost_.stored; }
   void validate(const StoredFunction& function) override;
 
  private:
@@ -30,6 +31,7 @@ class Runner final : public FunctionRunner {
   struct RunningCall {
     const TriggerFiring* firing = nullptr;
     bool may_end_transaction = true;  // It is a procedure or a DO, and so are all its callers.
+    const StoredFunction* stored = nullptr;
   };
 
   uint64_t version() const { return session_.settings.version() + session_.rights.version(); }

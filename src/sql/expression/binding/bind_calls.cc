@@ -40,6 +40,43 @@ ast::FunctionCall with_all_units(ast::FunctionCall call, Arena& arena) {
   return call;
 }
 
+// The likes of nextval and concat are in no list of routines. These are their parameters in PostgreSQL, for a
+// choice between them and a user's functions.
+Routines stand_ins_for(std::string_view name, Expressions arguments) {
+  Routines found;
+  const auto is = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, name) > 0;
+  };
+  const auto add = [&](std::vector<Type> parameters) {
+    if (parameters.size() == arguments.size())
+      found.push_back({.parameters = std::move(parameters), .is_stand_in = true});
+  };
+  const auto add_variadic = [&](std::vector<Type> parameters, Type rest) {
+    parameters.resize(std::max(arguments.size(), parameters.size() + 1), rest);
+    add(std::move(parameters));
+  };
+  const Type first = arguments.empty() ? Type(unknown) : arguments.front()->type;
+  const bool builds_json =
+      is({"json_build_array", "json_build_object", "jsonb_build_array", "jsonb_build_object"});
+  if (is({"to_json", "to_jsonb", "quote_literal", "quote_nullable"}) ||
+      (name == "row_to_json" && first.is(record)) || (name == "array_to_json" && first.is_array))
+    add({any_value});
+  if (is({"quote_literal", "quote_nullable", "format"})) add({text});
+  if (builds_json || name == "lastval") add({});
+  if (builds_json || is({"concat", "num_nulls", "num_nonnulls"})) add_variadic({}, any_value);
+  if (is({"concat_ws", "format"})) add_variadic({text}, any_value);
+  if (is({"json_extract_path", "json_extract_path_text"})) add_variadic({json}, text);
+  if (is({"jsonb_extract_path", "jsonb_extract_path_text"})) add_variadic({jsonb}, text);
+  if (is({"nextval", "currval"})) add({regclass});
+  if (name == "setval") {
+    add({regclass, int8});
+    add({regclass, int8, boolean});
+  }
+  if (is({"pg_get_serial_sequence", "pg_notify"})) add({text, text});
+  if (name == "pg_sleep") add({float8});
+  return found;
+}
+
 }  // namespace
 
 std::optional<Type> conversion_named(std::string_view name) {
@@ -72,7 +109,7 @@ const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
     if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
   }
   const size_t earlier_set_calls = set_calls_;
-  const bool is_stored = !is_postgres_function(name) && scope_.has_stored_functions(call);
+  const bool is_stored = scope_.has_stored_functions(call);
   const Operands arguments = is_stored ? bind_all(call.arguments) : bind_arguments(name, call.arguments);
   const size_t set_calls_in_arguments = set_calls_ - earlier_set_calls;
   const Expression* result = call_any_function(call, arguments);
@@ -91,13 +128,8 @@ const Expression* NodeBinder::call_any_function(const ast::FunctionCall& call, E
   const bool has_builtins = may_be_builtin(call.name) || is_extension_function(name);
   if (scope_.has_stored_functions(call)) {
     std::span<const Routine> rivals = of_system.empty() && has_builtins ? routines_named(name) : of_system;
-    // The likes of nextval and concat have no list of overloads. A user's function must not capture their
-    // calls.
-    const bool is_hidden =
-        rivals.empty() && has_builtins && call.is_positional() && is_postgres_function(name);
-    if (is_hidden) {
-      if (const Expression* special = call_unlisted_function(name, arguments)) return special;
-    }
+    const Routines stand_ins = has_builtins ? stand_ins_for(name, arguments) : Routines();
+    if (rivals.empty()) rivals = stand_ins;
     if (!call.is_positional()) rivals = {};
     if (const Expression* stored = scope_.stored_call(call, arguments, rivals)) {
       if (stored->kind == ExpressionKind::column) ++set_calls_;

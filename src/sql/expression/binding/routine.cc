@@ -74,8 +74,9 @@ std::optional<Type> only_known_type(Expressions arguments) {
 }
 
 bool accepts(const Routine& routine, Expressions arguments) {
-  return std::ranges::equal(arguments, routine.parameters, [](const Expression* argument, Type parameter) {
-    return can_cast(argument->type, parameter, Coercion::implicit);
+  return std::ranges::equal(arguments, routine.parameters, [&](const Expression* argument, Type parameter) {
+    return (routine.is_stand_in && parameter == any_value) ||
+           can_cast(argument->type, parameter, Coercion::implicit);
   });
 }
 

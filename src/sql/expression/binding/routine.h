@@ -22,6 +22,8 @@ struct Expr;
 // type of the arguments in their places.
 inline constexpr Type any_element = TypeId::unknown;
 inline constexpr Type any_array = any_element.array();
+// In a choice only: it takes each value as it is, and fits none exactly.
+inline constexpr Type any_value = TypeId::void_type;
 
 struct Routine {
   std::string_view name;
@@ -39,6 +41,7 @@ struct Routine {
   RowSuccessor successor = nullptr;          // If each value of the set is made from the one before.
   Evaluator unicode_evaluator = nullptr;     // In place of the evaluator, under CaseRules::unicode.
   uint32_t stored_function = 0;              // The OID of the one that it stands for in a choice.
+  bool is_stand_in = false;                  // For a built-in function that is bound by code of its own.
 };
 
 using Routines = std::vector<Routine>;
