@@ -22,6 +22,7 @@
 
 namespace spillway::sql {
 
+struct StoredFunction;
 class OperationList;
 class PartitionMap;
 class SystemCatalog;
