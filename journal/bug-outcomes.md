@@ -85,7 +85,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | query-2 | Open: "groups of a pattern" |
 | query-3 | Open, no test yet |
 | query-4 | Open, no test yet |
-| query-5 | Open: "hidden overloads" |
+| query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md). Its kin are open: "overloads of aggregates" |
 | query-6 | Open, no test yet |
 | query-7 | Open, no test yet |
 | query-8 | Open, no test yet |
@@ -120,10 +120,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md). Open for PREPARE and SET CONSTRAINTS: "types without USAGE" |
 | rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md). A long refusal is still cut, with no test |
 | rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
-| schema-1 | Open: "a restored view calls an overload" |
-| schema-2 | Open: "dump of a grouped view" |
+| schema-1 | Fixed: [A restored view called another function](bugs/sql-restored-view-calls-another-function.md). Its kin are open: "views that cannot be printed" |
+| schema-2 | Fixed: [After ADD COLUMN, a dump with a grouped view could not be restored](bugs/sql-grouped-view-cannot-be-restored.md). Its kin are open: "views that cannot be printed" |
 | schema-3 | Open, no test yet |
-| schema-4 | Open: "pg_catalog last" |
+| schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md). Its kin are open: "overloads of aggregates" |
 | schema-5 | Open, no test yet |
 | stress-1 | Open: "pending work of foreign keys" |
 | wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |

@@ -156,12 +156,16 @@ def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn)
     pytest.param("""CREATE FUNCTION fee(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';
                     CREATE VIEW v AS SELECT fee(100);
                     CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'""",
-                 id="overload", marks=known_bug("a restored view calls an overload")),
+                 id="overload"),
     pytest.param("""CREATE TABLE account (id int PRIMARY KEY, name text); CREATE TABLE entry (account int, amount int);
                     INSERT INTO account VALUES (1, 'cash'); INSERT INTO entry VALUES (1, 5);
                     CREATE VIEW v AS SELECT a.id, a.name, sum(amount) FROM account a JOIN entry e ON e.account = a.id GROUP BY a.id;
                     ALTER TABLE account ADD amount int""",
-                 id="new column", marks=known_bug("dump of a grouped view"))])
+                 id="new column"),
+    pytest.param("""CREATE TABLE t (id int PRIMARY KEY, name text);
+                    CREATE FUNCTION one() RETURNS t LANGUAGE sql AS $$SELECT 1, 'cash'$$;
+                    CREATE VIEW v AS SELECT (one()).name; ALTER TABLE t RENAME name TO title""",
+                 id="renamed field", marks=known_bug("views that cannot be printed"))])
 def test_a_restored_view_means_what_it_meant_before_a_migration(dsn, schema):
     source, target = new_database(dsn, "migrated"), new_database(dsn, "restored")
     psql(source, schema)
