@@ -134,7 +134,7 @@ void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& 
     const bool is_spread = match.is_spread && parameter.mode == ParameterMode::variadic;
     const DeclaredType wanted{match.types[i], is_spread ? ObjectId{} : parameter.declared.domain};
     const bool is_exact = arguments[i]->type.unmodified() == wanted.type.unmodified() &&
-                          arguments[i]->domain == raw(wanted.domain);
+                          arguments[i]->domain == static_cast<uint32_t>(wanted.domain);
     noted.conversions.push_back(is_exact ? std::nullopt : std::optional(wanted));
     noted.spread += is_spread ? 1 : 0;
   }
@@ -159,8 +159,8 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
     std::vector<const Expression*> given;
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (match.places[i] != place) continue;
-      const Expression* argument =
-          planner.binder().infer_domain(arguments[i], {type, parameter->is_input() ? raw(domain) : 0});
+      const Expression* argument = planner.binder().infer_domain(
+          arguments[i], {type, parameter->is_input() ? static_cast<uint32_t>(domain) : 0});
       given.push_back(planner.binder().coerce(argument, match.types[i], Coercion::implicit));
     }
     ++place;
