@@ -85,7 +85,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | query-2 | Open: "groups of a pattern" |
 | query-3 | Fixed: [`VALUES (t.*)` in a query gave one record](bugs/sql-star-in-values.md) |
 | query-4 | Fixed: [Two outputs of one column became one key of grouping sets](bugs/sql-outputs-as-grouping-keys.md) |
-| query-5 | Open: "hidden overloads" |
+| query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md). Its kin are open: "overloads of aggregates" |
 | query-6 | Fixed: [A whole row with two columns of one name failed with 42702](bugs/sql-whole-row-with-equal-names.md) |
 | query-7 | Fixed: [`to_timestamp` ignored the precision of FF1 to FF5, and a lone TZM](bugs/sql-template-precision.md) |
 | query-8 | Fixed: [A backslash did not escape a quote in a template](bugs/sql-template-backslash.md) |
@@ -107,8 +107,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | election-4 | Open: "a primary beside a trusted copy" |
 | election-5 | Open: "power cut after a second restore" |
 | election-6 | Open: "old copies that met a primary" |
-| owners-1 to owners-3, owners-5 to owners-7 | Open, no test yet |
-| owners-4 | Open: "tableoid in a condition" |
+| owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md). Open in part: "what a writer of 0.3.0 has defined" |
+| owners-2 | Fixed: [After the upgrade, a REVOKE left the rights in place](bugs/rights-upgrade-outlasted-a-revoke.md) |
+| owners-3 | Fixed: [After the upgrade, the administrator could not refresh its own view](bugs/rights-upgrade-took-the-administrators-tables.md) |
+| owners-4 | Fixed: [`tableoid` was NULL in WHERE](bugs/sql-tableoid-was-null-in-where.md) |
+| owners-5 | Fixed: [A cascade lent the child's owner's rights to the caller's table](bugs/rights-cascade-lent-the-owners-rights.md) |
+| owners-6 | Fixed: [Cascades that PostgreSQL allows got 42501](bugs/rights-cascade-refused-what-was-not-planted.md) |
+| owners-7 | Fixed: [A view that quoted a name in a closed schema could not be read](bugs/rights-view-named-a-closed-schema.md) |
 | slots-1 | Open: "a partition's generated key" |
 | slots-2 | Open: "a publication that is made anew" |
 | slots-3 | Open: "a backlog older than its publication" |
@@ -125,10 +130,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md). Open for PREPARE and SET CONSTRAINTS: "types without USAGE" |
 | rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md). A long refusal is still cut, with no test |
 | rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
-| schema-1 | Open: "a restored view calls an overload" |
-| schema-2 | Open: "dump of a grouped view" |
+| schema-1 | Fixed: [A restored view called another function](bugs/sql-restored-view-calls-another-function.md). Its kin are open: "views that cannot be printed" |
+| schema-2 | Fixed: [After ADD COLUMN, a dump with a grouped view could not be restored](bugs/sql-grouped-view-cannot-be-restored.md). Its kin are open: "views that cannot be printed" |
 | schema-3 | Fixed: [ALTER TABLE ONLY disabled a trigger in the partitions too](bugs/sql-only-disables-partition-triggers.md) |
-| schema-4 | Open: "pg_catalog last" |
+| schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md). Its kin are open: "overloads of aggregates" |
 | schema-5 | Fixed: [A prepared statement's enum label changed its meaning after RENAME VALUE](bugs/sql-prepared-enum-label.md) |
 | stress-1 | Open: "pending work of foreign keys" |
 | wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |

@@ -113,6 +113,11 @@ void SessionRights::refuse_planted_expressions(const Plan& plan) {
   }
 }
 
+void SessionRights::require_trust_in(const StoredFunction& function, const StoredFunction* caller) {
+  if (caller != nullptr && !shared_authority_of(owner_of(function))->authority.may_become(owner_of(*caller)))
+    fail_permission_denied(function);
+}
+
 SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Invocation& call) {
   constexpr size_t most_remembered = 32;
   const RunsAs declared = function.is_security_definer ? RunsAs::owner : RunsAs::invoker;

@@ -28,11 +28,15 @@ namespace spillway::sql {
 
 namespace {
 
+Type row_type_of(std::span<const NamedValue> columns) {
+  return {TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+}
+
 // It has the row type of the table or view that the columns come from, if they are just that one's.
 const Expression* row_of_relation(std::span<const RowMember> members, std::span<const NamedValue> columns,
                                   Planner& planner) {
   const Expression* row = make_anonymous_row(members, planner.arena());
-  const Type named{TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+  const Type named = row_type_of(columns);
   if (!named.has_named_rows() || planner.view_context().outer != nullptr ||
       planner.row_fields(named) != fields_of_constructor(*row))
     return row;
@@ -61,6 +65,7 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   for (const ast::SelectItem& target : targets) {
     if (const auto* star = target.value->as<ast::Star>()) {
       expand_star(star->table, bound);
+      if (ViewUses* uses = planner_.view_context().uses) uses->note_star(*star, names_);
     } else if (const auto* field = target.value->as<ast::FieldSelect>();
                field != nullptr && field->field.empty()) {
       expand_row(*field->row, bound);
@@ -78,6 +83,8 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
 
 void Clause::expand_row(const ast::Expr& written, NamedValues& targets) {
   const Expression* row = with_written_fields(written, bind(written));
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && written_row(written))
+    uses->expanded_rows.emplace_back(table_named_by(written));
   const std::vector<CompositeField> fields = planner_.binder().fields_in(*row);
   if (fields.empty()) fail(sqlstate::wrong_object_type, "record type has not been registered");
   for (size_t i = 0; i < fields.size(); ++i)
@@ -117,6 +124,13 @@ const Names* Clause::names_with_table(std::string_view table) const {
 }
 
 std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
+  std::optional<std::vector<RowMember>> members = written_row(node);
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && members && node.is<ast::Star>())
+    uses->note_star(*node.as<ast::Star>(), *names_with_table(table_named_by(node)));
+  return members;
+}
+
+std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node) {
   std::string_view table;
   if (const auto* star = node.as<ast::Star>()) table = star->table;
   if (const auto* name = node.as<ast::ColumnRef>(); name != nullptr && name->table.empty()) {
@@ -136,7 +150,7 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
 }
 
 std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
-  std::optional<std::vector<RowMember>> written = whole_row(node);
+  std::optional<std::vector<RowMember>> written = written_row(node);
   const Names* names = written ? names_with_table(table_named_by(node)) : nullptr;
   if (!written || names == nullptr || names->present_columns(table_named_by(node)).empty()) return written;
 
@@ -152,7 +166,7 @@ const Expression* Clause::with_written_fields(const ast::Expr& node, const Expre
   const Names* names =
       node.is<ast::Star>() || node.is<ast::ColumnRef>() ? names_with_table(table_named_by(node)) : nullptr;
   if (names == nullptr || names->present_columns(table_named_by(node)).empty()) return row;
-  const std::optional<std::vector<RowMember>> members = whole_row(node);
+  const std::optional<std::vector<RowMember>> members = written_row(node);
   return members ? make_anonymous_row(*members, planner_.arena()) : row;
 }
 
@@ -376,7 +390,20 @@ bool Clause::has_stored_functions(const ast::FunctionCall& call) {
 
 const Expression* Clause::stored_call(const ast::FunctionCall& call, Expressions arguments,
                                       std::span<const Routine> rivals) {
-  const StoredFunction* chosen = choose_stored_function(call, arguments, rivals, planner_);
+  // A whole row has no named type in a view, but the choice goes by that type.
+  std::vector<const Expression*> typed(arguments.begin(), arguments.end());
+  for (size_t i = 0;
+       i < typed.size() && planner_.view_context().uses != nullptr && planner_.view_context().view == nullptr;
+       ++i) {
+    if (std::ranges::none_of(rivals, &Routine::is_stand_in) || !written_row(call.arguments[i])) continue;
+    const std::string_view table = table_named_by(call.arguments[i]);
+    const std::span<const NamedValue> columns = names_with_table(table)->columns(table);
+    const Type named = row_type_of(columns);
+    if (named.has_named_rows() &&
+        std::ranges::equal(planner_.row_fields(named), columns, {}, &CompositeField::name, &NamedValue::name))
+      typed[i] = make_column(0, named, table, planner_.arena());
+  }
+  const StoredFunction* chosen = choose_stored_function(call, typed, rivals, planner_);
   if (chosen == nullptr) return nullptr;
   if (chosen->is_procedure)
     fail(sqlstate::wrong_object_type, "{} is a procedure, and needs CALL", chosen->name);
