@@ -281,3 +281,11 @@ It prints a line of JSON for each second, and then one for the whole run:
 | `unresolved` | Transactions that had not succeeded `--patience` (60) seconds after the end |
 | `errors` | Failures that were retried, by SQLSTATE or cause |
 | `wrong` | Wrong answers, errors that no fault explains, and the audit's complaints |
+
+## The rig's zones
+
+Each zone with a database node has a pool of `--memory-nodes` and `--remote-memory`. A node that is added later goes to the zone with the fewest of its kind, and
+a replaced storage node's successor stays in its zone. The nodes of the Nth zone call each other at `127.0.0.N`.
+
+Clients, operators' commands and monitoring ports are in no zone. The delay applies between nodes, and from nodes to etcd, but not
+among etcd's own members. The worker that opened a connection holds the messages back, which counts as its CPU time.

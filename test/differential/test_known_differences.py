@@ -7,31 +7,22 @@ from harness.marks import known_bug
 from .twins import Twins
 
 
-def case(bug, *statements, strict=True):
-    return pytest.param(statements, id=bug, marks=known_bug(bug, strict=strict))
+def case(bug, *statements):
+    return pytest.param(statements, id=bug, marks=known_bug(bug))
 
 
 @pytest.mark.parametrize("statements", [
     case("groups of a pattern", "SELECT regexp_match('Mrs Smith', '^(Mr|Mrs) ?(.*)$')"),
     case("lazy patterns", "SELECT substring('12345' from '[0-9]+?|none')"),
-    case("hidden overloads",
-         "CREATE TYPE card AS (holder text, number text)",
-         "CREATE FUNCTION to_json(card) RETURNS json LANGUAGE sql AS 'SELECT to_json($1.holder)'",
-         "SELECT to_json(ROW('Ann', '4111')::card)"),
-    case("pg_catalog last",
-         "CREATE SCHEMA books; CREATE FUNCTION books.lower(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$",
-         "SET search_path = books, pg_catalog",
-         "SELECT lower('X')"),
+    case("overloads of aggregates",
+         "CREATE FUNCTION count(int) RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'",
+         "SELECT count(1)"),
     case("old fields in a view",
          "CREATE TABLE t (a int); INSERT INTO t VALUES (1)",
          "CREATE FUNCTION one() RETURNS t LANGUAGE sql AS 'SELECT * FROM t'",
          "CREATE VIEW v AS SELECT to_jsonb(o) FROM one() o",
          "ALTER TABLE t ADD b int DEFAULT 2",
          "TABLE v"),
-    case("tableoid in a condition",
-         "CREATE TABLE t (k int) PARTITION BY LIST (k); CREATE TABLE p PARTITION OF t FOR VALUES IN (1)",
-         "CREATE TABLE q PARTITION OF t DEFAULT; INSERT INTO t VALUES (1), (2)",
-         "SELECT k FROM t WHERE tableoid = 'p'::regclass", strict=False),
     case("domains in a record",
          "CREATE DOMAIN amount AS int CHECK (VALUE > 0); CREATE TABLE t (v amount); INSERT INTO t VALUES (1)",
          "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM t; r.v := -1; END'"),

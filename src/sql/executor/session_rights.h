@@ -4,10 +4,8 @@
 //   SR2. While no right changes, checking a plan compares a few words and takes no lock.
 //   SR3. The settings only name the role. Whether the user may be that role is decided here, each time that
 //        rights change. If it may not, the session may do nothing until it takes another role.
-//   SR4. An upgrade gives the administrator's tables to a role (catalog/role_upgrade.h), whose members can
-//   then
-//        put triggers on them. So when a superuser reaches a function of theirs, that runs as its owner,
-//        confined.
+//   SR4. When a superuser reaches a function of a role that an upgrade has marked (catalog/role_upgrade.h),
+//        that runs as its owner, confined. No change of memberships ends this.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -28,6 +26,8 @@ namespace spillway::sql {
 
 class Execution;
 class OwnerScope;
+struct Invocation;
+struct Plan;
 struct StoredFunction;
 
 class SessionRights final : private ObjectObserver {
@@ -80,10 +80,17 @@ class SessionRights final : private ObjectObserver {
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
-  // For a call by `statement`. It is the owner by SECURITY DEFINER, and the owner in a confined scope by SR4
-  // or OS3.
+  // It is the owner by SECURITY DEFINER, and the owner in a confined scope by SR4 or OS3.
   enum class RunsAs : uint8_t { invoker, owner, confined_owner };
-  RunsAs role_for(const StoredFunction& function, const Execution* statement);
+  RunsAs role_for(const StoredFunction& function, const Invocation& call);
+  void require_nothing_planted(const Plan& plan) {
+    if (scope_ != nullptr) [[unlikely]] {
+      refuse_planted_expressions(plan);
+    }
+  }
+  // For a function that the body of `caller`, which may be null, would call in place of a built-in one. Fails
+  // with 42501 unless its owner could have written that body.
+  void require_trust_in(const StoredFunction& function, const StoredFunction* caller);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // As Settings::set(), but it fails, and changes nothing, if that would name a role which the user may not
   // be.
@@ -93,8 +100,9 @@ class SessionRights final : private ObjectObserver {
 
   // That of the innermost confined scope. Empty if there is none.
   std::string_view confined_owner() const;
-  // The same, but only if that statement has opened the scope itself, and so outlasts it.
-  std::string_view confined_owner_in(const Execution& statement) const;
+  // For one that `statement` queues. Empty for the caller, unless that only loses rights by acting as the
+  // owner of a confined scope that the statement has opened.
+  std::string_view role_for_after_trigger(const StoredFunction& function, const Execution& statement);
   void require_unconfined(std::string_view deed) const;
 
   // ---- Changes. Each locks its row until the transaction ends.
@@ -117,7 +125,8 @@ class SessionRights final : private ObjectObserver {
 
   // owner_scope.cc, for OS3. The callers are the roles that have opened the scopes.
   bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
-  bool may_be_planted(const StoredFunction& function, const Execution* statement);
+  bool may_be_planted(const Object& object);
+  void refuse_planted_expressions(const Plan& plan);
 
   std::string_view login_role() const;
   std::string_view current_role() const;

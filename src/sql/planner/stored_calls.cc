@@ -20,16 +20,19 @@ struct Overload {
 
 // Of those that take the same types, the first on the search path hides the others. Within one schema, a
 // plain one hides a variadic or polymorphic one.
-bool is_hidden_among(const Overload& overload, std::span<const Overload> all,
-                     std::span<const Routine> rivals) {
+bool is_hidden_among(const Overload& overload, std::span<const Overload> all) {
   const auto hides = [&](const Overload& other) {
     if (other.match.types != overload.match.types) return false;
     if (other.function->parent != overload.function->parent) return &other < &overload;
     return std::pair(overload.function->is_polymorphic(), overload.match.is_spread) >
            std::pair(other.function->is_polymorphic(), other.match.is_spread);
   };
-  return std::ranges::any_of(all, hides) ||
-         std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0;
+  return std::ranges::any_of(all, hides);
+}
+
+bool precedes_builtins(const StoredFunction& function, const SearchPath& path) {
+  const std::vector<ObjectId> order = path.searched();
+  return std::ranges::find(order, function.parent) < std::ranges::find(order, pg_catalog_id);
 }
 
 // What anyelement stands for. Unlike for built-in routines, the arguments must agree exactly, and it may be
@@ -73,12 +76,17 @@ std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& ca
       std::ranges::find(view->types, static_cast<uint32_t>(call.name.position - 1), &TypeBinding::offset);
   const auto* bound =
       binding == view->types.end() ? nullptr : planner.schema().find<StoredFunction>(binding->type);
+  if (ViewUses* uses = planner.view_context().uses;
+      uses != nullptr && binding == view->types.end() && call.name.schema.empty() && call.name.position > 0)
+    uses->builtin_calls[call.name.position - 1] = call.name.name;
   return bound == nullptr ? std::vector<const StoredFunction*>() : std::vector{bound};
 }
 
 const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expressions arguments,
                                              std::span<const Routine> rivals, Planner& planner) {
   if (arguments.size() > max_function_parameters) return nullptr;
+  // The choice was made when that text was stored.
+  if (call.is_in_stored_text || planner.view_context().view != nullptr) rivals = {};
   std::vector<Overload> overloads;
   for (const StoredFunction* function : stored_candidates(call, planner)) {
     std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call);
@@ -91,13 +99,48 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   Routines candidates(rivals.begin(), rivals.end());
   for (const Overload& overload : overloads) {
     check_for_interrupts(static_cast<int32_t>(overloads.size()));
-    if (is_hidden_among(overload, overloads, rivals)) continue;
+    if (is_hidden_among(overload, overloads)) continue;
+    if (std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0) {
+      if (!call.name.schema.empty() || !precedes_builtins(*overload.function, planner.plan().search_path))
+        continue;
+      std::erase_if(candidates, [&](const Routine& rival) {
+        return rival.stored_function == 0 && rival.parameters == overload.match.types;
+      });
+    }
     candidates.push_back({.parameters = overload.match.types,
                           .stored_function = static_cast<uint32_t>(overload.function->id)});
   }
   const std::optional<Routine> chosen =
       choose_routine(ExpressionKind::function, call.name.name, candidates, arguments);
-  return chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+  const auto* function =
+      chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
+  const auto is_displaced = [&](const Routine& rival) {
+    return rival.is_stand_in || rival.parameters == chosen->parameters;
+  };
+  if (function != nullptr && std::ranges::any_of(rivals, is_displaced))
+    planner.plan().displacing_functions.push_back(function);
+  return function;
+}
+
+void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& call, Expressions arguments,
+                       Planner& planner) {
+  ViewUses* uses = planner.view_context().uses;
+  if (uses == nullptr) return;
+  const ArgumentMatch match = ArgumentMatch::of(instance, call).value();
+  const std::vector<const FunctionParameter*> parameters = instance.arguments();
+  ViewUses::Call noted;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const FunctionParameter& parameter = *parameters[match.places[i]];
+    const bool is_spread = match.is_spread && parameter.mode == ParameterMode::variadic;
+    const DeclaredType wanted{match.types[i], is_spread ? ObjectId{} : parameter.declared.domain};
+    const bool is_exact = arguments[i]->type.unmodified() == wanted.type.unmodified() &&
+                          arguments[i]->domain == static_cast<uint32_t>(wanted.domain);
+    noted.conversions.push_back(is_exact ? std::nullopt : std::optional(wanted));
+    noted.spread += is_spread ? 1 : 0;
+  }
+  const auto offset = static_cast<uint32_t>(call.name.position - 1);
+  uses->types.push_back({offset, instance.id});
+  uses->stored_calls[offset] = std::move(noted);
 }
 
 const Expression* make_stored_call(const StoredFunction& function, const ast::FunctionCall& call,
@@ -135,15 +178,21 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   Plan& plan = planner.plan();
   plan.calls_functions = true;
   plan.needs_view |= function.volatility == Volatility::stable;
-  if (ViewUses* uses = planner.view_context().uses)
-    uses->types.push_back({static_cast<uint32_t>(call.name.position - 1), function.id});
+  note_call_in_view(function, call, arguments, planner);
   // PostgreSQL computes such a call when it plans it, and keeps the plans of a function for the session.
   const bool is_constant =
       function.volatility == Volatility::immutable && !function.returns_set &&
       planner.variables() != nullptr &&
       std::ranges::all_of(inputs, [](const Expression* input) { return input->depends_on.none(); });
-  const External& external = *plan.externals.emplace_back(
-      std::make_unique<StoredCall>(function, call.is_in_stored_text ? 0 : call.name.position, is_constant));
+  const bool is_own_text = !call.is_in_stored_text && planner.view_context().view == nullptr;
+  const bool is_qualified = is_own_text && !call.name.schema.empty();
+  if (is_own_text && !is_qualified &&
+      std::ranges::any_of(function.parameters, [](const FunctionParameter& each) {
+        return !each.default_text.empty() || each.declared.domain != ObjectId{};
+      }))
+    plan.found_by_path.insert(&function);
+  const External& external = *plan.externals.emplace_back(std::make_unique<StoredCall>(
+      function, call.is_in_stored_text ? 0 : call.name.position, is_constant, is_qualified));
   Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
   node.index = static_cast<uint32_t>(function.id);
   // Even an immutable one needs the session, which the planner's folding of constants lacks.

@@ -76,7 +76,7 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (function.id != ObjectId{} && !function.returns_trigger)
     session_.rights.require(function, Privileges::execute);
   using enum SessionRights::RunsAs;
-  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation.caller);
+  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation);
   std::optional<Settings::ActingAs> definer;
   if (role == owner) definer.emplace(session_.settings, session_.rights.owner_of(function));
   std::unique_ptr<OwnerScope> confined;  // Not on the stack, which bounds how deep calls nest.
@@ -89,10 +89,9 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
                                    frame.parsed().program.may_end_transaction &&
                                    (function.is_procedure || function.id == ObjectId{}) && role == invoker &&
                                    function.settings.empty() && session_.block.belongs_to_statement();
-  const absl::Cleanup back = [this,
-                              outer = std::exchange(innermost_, {invocation.firing, may_end_transaction})] {
-    innermost_ = outer;
-  };
+  const StoredFunction* stored = function.id == ObjectId{} ? innermost_.stored : &function;
+  const absl::Cleanup back = [this, outer = std::exchange(innermost_, {invocation.firing, may_end_transaction,
+                                                                       stored})] { innermost_ = outer; };
   const Value result = Interpreter(frame, invocation, arena, may_end_transaction).run();
   if (caller != nullptr && frame.has_written()) caller->note_nested_writes();
   settings.end();
