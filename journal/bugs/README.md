@@ -271,6 +271,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Upgraded sequences looked unused, and could spoil a dump](sql-upgraded-sequences.md) |
 |  | [A variable escaped its domain, and a time had a day](sql-values-that-a-type-lacks.md) |
 |  | [A whole row with two columns of one name failed with 42702](sql-whole-row-with-equal-names.md) |
+|  | [A built-in function won although the search path put pg_catalog last](sql-builtin-wins-over-the-search-path.md) |
+|  | [After ADD COLUMN, a dump with a grouped view could not be restored](sql-grouped-view-cannot-be-restored.md) |
+|  | [A user's overload of to_json or concat was never called](sql-overload-of-to-json-never-called.md) |
+|  | [A restored view called another function](sql-restored-view-calls-another-function.md) |
+|  | [`tableoid` was NULL in WHERE](sql-tableoid-was-null-in-where.md) |
 
 ## Clients and the library
 
@@ -381,6 +386,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A refused SET ROLE was logged as if the session had that role](rights-audit-named-a-refused-role.md) |
 |  | [A new user read every table, and a writer could drop any](rights-new-user-read-everything.md) |
 |  | [CREATE AGGREGATE reached a function in a schema without USAGE](rights-schema-without-usage.md) |
+|  | [A cascade lent the child's owner's rights to the caller's table](rights-cascade-lent-the-owners-rights.md) |
+|  | [Cascades that PostgreSQL allows got 42501](rights-cascade-refused-what-was-not-planted.md) |
+|  | [After the upgrade, a REVOKE left the rights in place](rights-upgrade-outlasted-a-revoke.md) |
+|  | [After the upgrade, the administrator could not refresh its own view](rights-upgrade-took-the-administrators-tables.md) |
+|  | [After the upgrade, a former writer could become a superuser](rights-upgraded-writer-became-a-superuser.md) |
+|  | [A view that quoted a name in a closed schema could not be read](rights-view-named-a-closed-schema.md) |
 
 ## Found by checking the promises
 
