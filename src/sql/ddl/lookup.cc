@@ -9,9 +9,11 @@
 #include "sql/ddl/functions.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/executor/function_runner.h"
+#include "sql/executor/system_catalog.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 

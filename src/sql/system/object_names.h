@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/executor/session_state.h"
+#include "sql/executor/system_catalog.h"
 #include "sql/expression/binding/routine.h"
 
 namespace spillway::sql::system {
