@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/ids.h"
 #include "sql/catalog/schema.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/arrays.h"
