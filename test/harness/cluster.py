@@ -21,7 +21,7 @@ SPILLWAY = Path(os.environ.get("SPILLWAY", ROOT / "build" / "spillway"))
 SMALL = dict(memory_nodes=2, local_cache="16MiB", remote_memory="256MiB", log_limit="256MiB", database_workers=3)
 
 # A cluster hides the death of a node from its clients, so the logs are searched for one.
-BUG = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called)(.*\n){1,80}", re.IGNORECASE)
+BUG = re.compile(r"^.*(Sanitizer|runtime error:|check failed|terminate called)(.*\n){1,80}", re.IGNORECASE | re.MULTILINE)
 
 
 def run_spillway(*arguments, check=True):
