@@ -127,7 +127,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | schema-5 | Open, no test yet |
 | stress-1 | Open: "pending work of foreign keys" |
 | wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |
-| wire-2 | Open: "callable statements" |
+| wire-2 | Fixed: [JDBC's CallableStatement could not read a result or an OUT parameter](bugs/sql-void-parameters-of-jdbc.md) |
 | wire-3 | Fixed: [Under load a cancelled write committed](bugs/waits-cancel-at-the-turnstile.md) |
 | wire-4 | Open: "notifications of a bulk write" |
 | wire-5 | Open: "a body that computes" |

@@ -1,7 +1,5 @@
 from pathlib import Path
 
-from harness.marks import known_bug
-
 from .tools import parts, run
 
 
@@ -22,6 +20,5 @@ def test_an_updatable_result_set_writes_the_right_column_after_another_was_dropp
     assert java("Credit.java", dsn) == "fee 1, balance 120"
 
 
-@known_bug("callable statements")
 def test_a_callable_statement_reads_results_and_out_parameters(dsn):
     assert java("Calls.java", dsn).splitlines() == ["5", "10", "[5]"]

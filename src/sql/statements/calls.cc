@@ -5,6 +5,7 @@
 #include "sql/executor/action.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/stored_calls.h"
 #include "sql/types/composite.h"
@@ -28,7 +29,15 @@ std::unique_ptr<Command> plan_call(const ast::CallStmt& statement, Planner& plan
   const Names none;
   Clause clause(planner, none, "CALL arguments");
   std::vector<const Expression*> arguments;
-  for (const ast::Expr& argument : call.arguments) arguments.push_back(clause.bind(argument));
+  std::vector<size_t> voids;  // JDBC sends a parameter of that type for each OUT parameter.
+  for (const ast::Expr& argument : call.arguments) {
+    const Expression* value = clause.bind(argument);
+    if (argument.is<ast::ParameterRef>() && value->type.is(TypeId::void_type)) {
+      voids.push_back(arguments.size());
+      value = make_constant(TypeId::unknown, Value::null(), planner.arena());
+    }
+    arguments.push_back(value);
+  }
   reject(!planner.plan().subqueries.empty(), "a subquery in an argument of CALL");
   const StoredFunction* procedure = choose_stored_function(call, arguments, {}, planner);
   if (procedure == nullptr)
@@ -39,6 +48,8 @@ std::unique_ptr<Command> plan_call(const ast::CallStmt& statement, Planner& plan
   for (const CompositeField& field : procedure->outputs())
     (columns ? *columns : columns.emplace()).push_back({std::string(field.name), field.type});
   const std::vector<size_t> places = ArgumentMatch::of(*procedure, call).value().places;
+  if (std::ranges::any_of(voids, [&](size_t i) { return procedure->arguments()[places[i]]->is_input(); }))
+    fail(sqlstate::undefined_function, "procedure {} takes no input of type void", procedure->name);
   std::vector<const Expression*> outputs;
   for (size_t place = 0; const FunctionParameter* parameter : procedure->arguments()) {
     const auto given = std::ranges::find(places, place++);

@@ -87,6 +87,17 @@ std::optional<Type> conversion_named(std::string_view name) {
 }
 
 const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
+  // JDBC sends a parameter of type void for the result, and for each OUT parameter.
+  const auto is_output = [&](const ast::Expr& argument) {
+    return argument.is<ast::ParameterRef>() && bind(argument)->type.is(void_type);
+  };
+  if (call.argument_names.empty() && std::ranges::any_of(call.arguments, is_output)) {
+    std::vector<ast::Expr> inputs(call.arguments.begin(), call.arguments.end());
+    std::erase_if(inputs, is_output);
+    ast::FunctionCall shorter = call;
+    shorter.arguments = {inputs.data(), inputs.size()};
+    return bind(shorter);
+  }
   const std::string_view name = call.name.name;
   const bool is_builtin =
       may_be_builtin(call.name) &&
