@@ -88,7 +88,7 @@ Expr Transformer::literal(const PgQuery__AConst& constant) {
     case PG_QUERY__A__CONST__VAL_FVAL:
       return make<Expr>(ast::Literal{number, 0, text(constant.fval->fval), offset});
     case PG_QUERY__A__CONST__VAL_SVAL:
-      return make<Expr>(ast::Literal{string, 0, text(constant.sval->sval), offset});
+      return make<Expr>(ast::Literal{string, 0, text(constant.sval->sval), offset, is_stored_text_});
     default:
       unsupported("a bit string");
   }
@@ -104,7 +104,7 @@ Expr Transformer::column(const PgQuery__ColumnRef& reference) {
     return make<Expr>(ast::ColumnRef{from_end(2), from_end(1), from_end(0)});
   }
   reject(parts.size() > 2, "a star qualified by a schema");
-  return make<Expr>(ast::Star{from_end(1)});
+  return make<Expr>(ast::Star{from_end(1), reference.location + 1});
 }
 
 Expr Transformer::indirection(const PgQuery__AIndirection& path) {
