@@ -93,6 +93,11 @@ bool SessionRights::may_be_planted(const Object& object) {
   return any_caller(would_gain) || would_gain(shared_authority_of(login_role())->authority);
 }
 
+void SessionRights::require_trust_in(const StoredFunction& function, const StoredFunction* caller) {
+  if (caller != nullptr && !shared_authority_of(owner_of(function))->authority.may_become(owner_of(*caller)))
+    fail_permission_denied(function);
+}
+
 // OS3. Unlike a function, an expression cannot run as another role than its statement.
 void SessionRights::refuse_planted_expressions(const Plan& plan) {
   if (scope_->statement_ != nullptr && &scope_->statement_->plan() == &plan) return;
@@ -111,11 +116,6 @@ void SessionRights::refuse_planted_expressions(const Plan& plan) {
     error.hint = "It belongs to the caller, who also chooses the search path. Name it with its schema.";
     throw error;
   }
-}
-
-void SessionRights::require_trust_in(const StoredFunction& function, const StoredFunction* caller) {
-  if (caller != nullptr && !shared_authority_of(owner_of(function))->authority.may_become(owner_of(*caller)))
-    fail_permission_denied(function);
 }
 
 SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, const Invocation& call) {
