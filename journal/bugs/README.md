@@ -276,6 +276,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A user's overload of to_json or concat was never called](sql-overload-of-to-json-never-called.md) |
 |  | [A restored view called another function](sql-restored-view-calls-another-function.md) |
 |  | [`tableoid` was NULL in WHERE](sql-tableoid-was-null-in-where.md) |
+|  | [JDBC's CallableStatement could not read a result or an OUT parameter](sql-void-parameters-of-jdbc.md) |
 
 ## Clients and the library
 
