@@ -16,6 +16,8 @@ and left out. Leaving out every doubtful long row would have been simpler, but w
 
 Each doubtful row that is kept is checked against NOT NULL, the valid CHECKs and the domains. If one fails, the command refuses, as it does for a unique key.
 
+That checksum cost sound rows, and [was replaced](repair-deleted-sound-long-rows.md).
+
 ## What is left
 
 The checksum has 16 bits, so one such mix in 65,536 goes unnoticed. A row in a range that was named may still lack one whole change and have a later one, which the guide says. The bounds of a partition are not checked.

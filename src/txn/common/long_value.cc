@@ -19,11 +19,11 @@ constexpr size_t most_compressed_part_bytes = 128 * KiB;
 constexpr size_t chunk_indexes_of_a_piece = 1 << 16;
 static_assert(max_value_bytes / (page::max_entry_bytes - page::max_key_bytes - 1) < chunk_indexes_of_a_piece);
 
-constexpr uint32_t checksum_in_revision = 0xffff0000;
+enum class PieceChecksum : uint32_t { none = 0 };  // LV4.
 
 struct PartedHeader {
   uint32_t body_bytes;
-  uint32_t revision;  // LV2 and LV4: the lower half counts, and the upper half is a checksum.
+  uint32_t revision;  // LV2.
   uint16_t part_count;
   uint16_t is_body_in_row;
 };
@@ -46,6 +46,7 @@ struct StoredPart {
 
   PartHeader header;
   Bytes stored;  // Empty if it is in chunks, and stays there.
+  PieceChecksum checksum = PieceChecksum::none;
 };
 
 // A chunked value is one without parts, whose body is not in its row.
@@ -59,6 +60,7 @@ struct Outline {
 
   PartedHeader header{};
   Bytes body;
+  PieceChecksum body_checksum = PieceChecksum::none;
   absl::InlinedVector<StoredPart, 2> parts;
 };
 
@@ -85,6 +87,12 @@ std::optional<Outline> outline_of(Bytes stored_value) {
   for (StoredPart& part : outline.parts) {
     if (part.header.is_in_row != 0) part.stored = in.get_raw(part.header.stored_bytes);
   }
+  if (tag_of(stored_value) == Tag::parted && !in.at_end()) {
+    if (outline.header.is_body_in_row == 0) outline.body_checksum = in.get<PieceChecksum>();
+    for (StoredPart& part : outline.parts) {
+      if (part.header.is_in_row == 0) part.checksum = in.get<PieceChecksum>();
+    }
+  }
   if (!in.ok() || outline.whole_bytes() > max_value_bytes) return std::nullopt;
   return outline;
 }
@@ -100,6 +108,13 @@ Result<bool> append_chunks(Bytes key, ChunkRun run, ReadChunk read_chunk, std::s
     out.append(payload_of(chunk));
   }
   return out.size() == end;
+}
+
+Result<bool> agrees_with_chunks(Bytes key, ChunkRun run, PieceChecksum checksum, ReadChunk read_chunk) {
+  if (checksum == PieceChecksum::none) return true;
+  std::string bytes;
+  ASSIGN_OR_RETURN(const bool is_whole, append_chunks(key, run, read_chunk, bytes));
+  return is_whole && PieceChecksum{crc32c(bytes)} == checksum;
 }
 
 Result<bool> append_part(Bytes key, StoredPart part, ReadChunk read_chunk, std::string& out) {
@@ -165,22 +180,27 @@ Outline cut_into_parts(Bytes value, const ValueLayout* layout, const Outline& ol
   return outline;
 }
 
-// A writer that leaves some chunks unchanged has not read them, so its checksum will not match.
-uint32_t next_revision(const Outline& outline, const PackedValue& packed) {
-  const bool keeps_chunks =
-      std::ranges::any_of(outline.parts, [](const StoredPart& part) { return part.stored.empty(); });
-  uint32_t checksum = keeps_chunks ? outline.header.revision : 0;
-  for (const PackedValue::Piece& piece : packed.new_pieces) checksum = crc32c(piece.bytes, checksum);
-  return (checksum & checksum_in_revision) | ((outline.header.revision + 1) & ~checksum_in_revision);
+bool needs_chunks(const Outline& outline, size_t room_bytes) {
+  size_t bytes = outline.body.size();
+  for (const StoredPart& part : outline.parts) {
+    if (part.stored.empty()) return true;
+    bytes += part.stored.size();
+  }
+  return bytes > room_bytes;
 }
 
 void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
   const size_t room_bytes = page::max_entry_bytes - row_prefix.size() - key.size() - sizeof(PartedHeader) -
                             outline.parts.size() * sizeof(PartHeader) - sizeof(Tag);
+  const size_t most_checksum_bytes = (outline.parts.size() + 1) * sizeof(PieceChecksum);
+  const size_t reserved_bytes =
+      needs_chunks(outline, room_bytes) ? std::min(most_checksum_bytes, room_bytes) : 0;
   std::string in_row;
+  std::string checksums;
   const auto place = [&](Bytes bytes, ChunkRun chunks) -> uint16_t {
-    if (in_row.size() + bytes.size() > room_bytes) {
+    if (in_row.size() + bytes.size() > room_bytes - reserved_bytes) {
       packed.new_pieces.push_back({chunks.first_index, bytes});
+      Encoder(checksums).put(PieceChecksum{crc32c(bytes)});
       return 0;
     }
     in_row.append(bytes);
@@ -188,10 +208,14 @@ void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
   };
   outline.header.is_body_in_row = place(outline.body, outline.body_chunks());
   for (StoredPart& part : outline.parts) {
-    if (!part.stored.empty()) part.header.is_in_row = place(part.stored, part.chunks());
+    if (part.stored.empty()) {
+      Encoder(checksums).put(part.checksum);
+    } else {
+      part.header.is_in_row = place(part.stored, part.chunks());
+    }
   }
-  if (!packed.new_pieces.empty()) outline.header.revision = next_revision(outline, packed);
-  packed.stored_value.reserve(page::max_entry_bytes - room_bytes + in_row.size());
+  if (checksums.size() <= reserved_bytes) in_row += checksums;
+  if (!packed.new_pieces.empty()) ++outline.header.revision;
   Encoder out(packed.stored_value);
   out.put(outline.header);
   for (const StoredPart& part : outline.parts) out.put(part.header);
@@ -258,11 +282,11 @@ Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk 
                      read_chunk(chunks.key(chunks.count_for(outline->header.body_bytes)), bytes));
     return !goes_on;
   }
-  for (const ChunkRun run : chunk_runs_of(stored_value)) {
-    ASSIGN_OR_RETURN(const bool is_whole, append_chunks(key, run, read_chunk, bytes));
-    if (!is_whole) return false;
+  for (const StoredPart& part : outline->parts) {
+    ASSIGN_OR_RETURN(const bool agrees, agrees_with_chunks(key, part.chunks(), part.checksum, read_chunk));
+    if (!agrees) return false;
   }
-  return bytes.empty() || ((crc32c(bytes) ^ outline->header.revision) & checksum_in_revision) == 0;
+  return agrees_with_chunks(key, outline->body_chunks(), outline->body_checksum, read_chunk);
 }
 
 Result<std::optional<PackedValue>> pack_value(Bytes key, Bytes value, const ValueLayout* layout,

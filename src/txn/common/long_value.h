@@ -6,8 +6,9 @@
 //   part's chunks are named by its number, so no change to one piece moves the chunks of another. LV2. The
 //   row changes whenever one of its chunks does. LV3. A stored value may have been forged. None leads outside
 //   its bytes, or to a value beyond the limit.
-//   LV4. The row of a parted value has a checksum of its chunks, if they were last written all together. Only
-//   a repair reads it.
+//   LV4. The row of a parted value ends with a checksum for each piece in chunks, which only a repair
+//   compares.
+//        A piece has none if 0.3.0 or earlier wrote it, or if the key and the headers fill the row.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -38,7 +39,7 @@ size_t size_of_long_value(Bytes stored_value);
 using ReadChunk = absl::FunctionRef<Result<bool>(Bytes chunk_key, std::string& stored_chunk)>;
 Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, ReadChunk read_chunk);
 
-// For a row that may have missed a change which its chunks have had. False unless that is ruled out (LV4).
+// For a row that may have missed a change which its chunks have had. False if that shows (LV4).
 Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk read_chunk);
 
 // Shorter values gain too little for the time that every reader would pay (journal/long-columns.md).

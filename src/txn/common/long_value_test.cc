@@ -22,6 +22,15 @@ struct Lines final : ValueLayout {
   }
 };
 
+void store_chunks(const PackedValue& packed, std::map<std::string, std::string, std::less<>>& tree) {
+  ChunkKeys chunks("key");
+  for (auto [index, bytes] : packed.new_pieces) {
+    for (size_t at = 0; at < bytes.size(); at += chunks.chunk_bytes())
+      tree[std::string(chunks.key(index++))] =
+          std::string(bytes.substr(at, chunks.chunk_bytes())) + raw(Tag::whole);
+  }
+}
+
 TEST(LongValue, ComesBackWholeOrWithoutSomePartsAndNoForgeryLeadsBeyondItsBounds) {
   io::Random random(1);
   std::string noise(6000, 'a');
@@ -34,13 +43,7 @@ TEST(LongValue, ComesBackWholeOrWithoutSomePartsAndNoForgeryLeadsBeyondItsBounds
   ASSERT_EQ(packed.new_pieces.size(), 2);
 
   std::map<std::string, std::string, std::less<>> tree;
-  ChunkKeys chunks("key");
-  for (auto [index, bytes] : packed.new_pieces) {
-    for (size_t at = 0; at < bytes.size(); at += chunks.chunk_bytes()) {
-      tree.emplace(chunks.key(index++),
-                   std::string(bytes.substr(at, chunks.chunk_bytes())) + raw(Tag::whole));
-    }
-  }
+  store_chunks(packed, tree);
   const auto unpack = [&](std::string stored, PartSet unwanted) {
     const auto read_chunk = [&](Bytes key, std::string& chunk) -> Result<bool> {
       const auto found = tree.find(key);
@@ -63,6 +66,40 @@ TEST(LongValue, ComesBackWholeOrWithoutSomePartsAndNoForgeryLeadsBeyondItsBounds
     EXPECT_LE(outcome.value_or("").size(), max_value_bytes);
   }
   EXPECT_GT(refusals, 1000);
+}
+
+TEST(LongValue, OnlyAChecksumThatDiffersCountsAgainstARow) {
+  io::Random random(1);
+  const auto line = [&] {
+    std::string noise(6000, 'a');
+    for (char& letter : noise) letter = static_cast<char>(letter + random.below(26));
+    return noise + "\n";
+  };
+  const Lines layout;
+  std::map<std::string, std::string, std::less<>> tree;
+  const auto write = [&](const std::string& value, Bytes old, PartSet unchanged) {
+    const PackedValue packed = must(pack_value("key", value, &layout, old, unchanged)).value();
+    store_chunks(packed, tree);
+    return packed.stored_value;
+  };
+  const auto is_kept = [&](Bytes stored) {
+    return must(are_chunks_of_one_version("key", stored, [&](Bytes key, std::string& chunk) -> Result<bool> {
+      chunk = tree.at(std::string(key));
+      return true;
+    }));
+  };
+  const std::string inserted = write(line() + line(), {}, 0);
+  std::string without_checksums = inserted;  // As 0.3.0 writes it.
+  without_checksums.erase(inserted.size() - sizeof(Tag) - 2 * sizeof(uint32_t), 2 * sizeof(uint32_t));
+  EXPECT_TRUE(is_kept(inserted));
+  EXPECT_TRUE(is_kept(without_checksums));
+
+  const std::string updated = write(line() + "?\n", inserted, 0b10);
+  EXPECT_TRUE(is_kept(updated));
+  EXPECT_FALSE(is_kept(inserted));
+  EXPECT_TRUE(is_kept(write("\n?\n", updated, 0b10)));
+  EXPECT_TRUE(is_kept(write(line() + "?\n", without_checksums, 0b10)));
+  EXPECT_FALSE(is_kept(updated));
 }
 
 }  // namespace
