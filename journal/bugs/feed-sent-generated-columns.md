@@ -10,7 +10,7 @@ The feed described and sent every column.
 
 ## Fix
 
-One function lists the published columns for the description and for the rows. It leaves out generated ones, unless they are part of the primary key.
+One function lists the published columns for the description and for the rows. It leaves out generated ones, unless they are part of the primary key. That exception [was a mistake](feed-generated-key-shifted-values.md).
 
 ## Tests
 

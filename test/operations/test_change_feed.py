@@ -188,6 +188,17 @@ def test_generated_columns_are_left_out(cluster, feed):
     assert list(map(rows_in, changes)) == [{"N": ["1", None, "5", "9"]}, {"O": ["1", None, "5", "9"]}]
 
 
+@pytest.mark.parametrize("via_root", [False, True])
+def test_a_table_with_a_generated_column_in_its_key_is_known_by_its_other_columns(cluster, feed, via_root):
+    cluster.sql(f"""CREATE TABLE keyed (a int, g int GENERATED ALWAYS AS (a * 100) STORED, amount int) PARTITION BY RANGE (a);
+                    CREATE TABLE keyed_part PARTITION OF keyed (PRIMARY KEY (g)) DEFAULT; ALTER PUBLICATION p ADD TABLE keyed;
+                    ALTER PUBLICATION p SET (publish_via_partition_root = {via_root})""")
+    feed.start("s", "p")
+    cluster.sql("INSERT INTO keyed (a, amount) VALUES (2, 3); DELETE FROM keyed")
+    assert next_changes(feed) == [("I", {"N": ["2", "3"]}), ("D", {"O": ["2", "3"]})]
+    cluster.sql("DROP TABLE keyed")
+
+
 def test_a_change_that_goes_by_its_partitioned_table_has_that_tables_identity(cluster, feed):
     cluster.sql("""CREATE TABLE whole (id int, amount int) PARTITION BY RANGE (id);
                    CREATE TABLE part PARTITION OF whole (PRIMARY KEY (id)) DEFAULT;

@@ -8,6 +8,7 @@ import pytest
 from chaos.connection import Refused
 from chaos.feed import Consumer, rows_in
 from harness import eventually
+from harness.marks import known_bug
 from harness.wire import Wire
 
 MAKE_SLOT = "SELECT pg_create_logical_replication_slot('{}', 'pgoutput')"
@@ -127,3 +128,66 @@ def test_a_publication_that_was_gone_for_a_while_leaves_no_silent_hole(books):
         books.sql(statement)
     with pytest.raises(Refused, match="55000"):
         fed(books)
+
+
+MAKE_P = "CREATE PUBLICATION p FOR TABLE u, last_word"
+
+
+def test_drop_owned_leaves_no_silent_hole(books):
+    books.sql("CREATE ROLE own; GRANT CREATE ON DATABASE spillway TO own; ALTER PUBLICATION p OWNER TO own")
+    for statement in "DROP OWNED BY own", "INSERT INTO u VALUES (1)", MAKE_P:
+        books.sql(statement)
+    with pytest.raises(Refused, match="55000"):
+        fed(books)
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO u VALUES (2)", "TRUNCATE u", "DO $$ BEGIN DELETE FROM u; END $$"])
+def test_a_write_between_its_transactions_drop_and_create_leaves_no_silent_hole(books, write):
+    books.sql(f"INSERT INTO u VALUES (1); DROP PUBLICATION p; {write}; {MAKE_P}; INSERT INTO u VALUES (3)")
+    with pytest.raises(Refused, match="55000"):
+        fed(books)
+
+
+def test_nor_does_a_copy_between_them(books):
+    with books.connect() as migration:
+        migration.execute("BEGIN; DROP PUBLICATION p")
+        with migration.cursor().copy("COPY u FROM STDIN") as copy:
+            copy.write_row([1])
+        migration.execute(f"{MAKE_P}; COMMIT")
+    with pytest.raises(Refused, match="55000"):
+        fed(books)
+
+
+@pytest.mark.parametrize("middle", [
+    f"DROP PUBLICATION p; INSERT INTO t VALUES (2); ALTER TABLE u ALTER id TYPE bigint; {MAKE_P}",
+    "SAVEPOINT s; DROP PUBLICATION p; INSERT INTO u VALUES (2); ROLLBACK TO s"])
+def test_a_transaction_whose_dropped_publication_has_missed_nothing_comes_whole(books, middle):
+    books.sql(f"BEGIN; INSERT INTO u VALUES (1); {middle}; INSERT INTO u VALUES (3); COMMIT")
+    assert fed(books) == [["N1", "N3"]]
+
+
+@known_bug("a backlog that nothing published", case="t")
+@pytest.mark.parametrize("table", ["t", "u"])
+def test_a_backlog_that_is_older_than_its_publication_leaves_no_silent_hole(books, table):
+    books.sql(f"INSERT INTO {table} VALUES (1)")
+    books.sql(f"CREATE PUBLICATION q FOR TABLE {table}, last_word")
+    with pytest.raises(Refused, match="55000"):
+        fed(books, publication="q")
+
+
+@pytest.mark.parametrize(("table", "publications", "transactions"), [("t", "q", []), ("u", "p,q", [["N1"]])])
+def test_a_backlog_that_a_new_publication_does_not_need_stops_nobody(books, table, publications, transactions):
+    books.sql("INSERT INTO u VALUES (1)")
+    books.sql(f"CREATE PUBLICATION q FOR TABLE {table}, last_word")
+    assert fed(books, publication=publications) == transactions
+
+
+@known_bug("a gap that is none")
+def test_a_slot_that_is_younger_than_its_publication_meets_no_gap(books):
+    with books.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO u VALUES (1)")
+        books.sql("DROP PUBLICATION p")
+        writer.execute("INSERT INTO u VALUES (2)")
+        books.sql("CREATE PUBLICATION p FOR TABLE last_word")
+        run_beside(books, MAKE_SLOT.format("new"), writer, "COMMIT")
+    assert fed(books, "new") == []

@@ -14,6 +14,7 @@ class TableFiller final : public RowSink {
  public:
   TableFiller(Execution& execution, const Table& table)
       : writer_(table, {}, {}), entries_(execution, table, EntryQueue::Expected::several) {
+    execution.session().block.note_write(table.lock_tree());
     writer_.publish_as(PublishedTable::of(*execution.session().catalog.schema(), table));
   }
 

@@ -182,6 +182,9 @@ class Dropper {
       drop_columns_of_dropped_types(holder);
     }
     for (const ObjectId id : objects_) {
+      if (const auto* publication = schema().find<Publication>(id);
+          publication != nullptr && publication->parent == session_.database())
+        session_.block.captured_changes(session_).gaps().note_own_drop(*publication);
       const auto* table = schema().find<Table>(id);
       if (table == nullptr) continue;
       require_no_open_query(session_, *table);

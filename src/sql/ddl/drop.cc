@@ -179,6 +179,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution) {
     require_no_open_query(session, *table);
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
     outdate_snapshots_of_whole(*table, session);
+    session.block.note_write(table->lock_tree());
     if (const auto published = PublishedTable::of(*session.catalog.schema(), *table))
       session.block.captured_changes(session).add_truncation(*published, statement.cascade,
                                                              statement.restart_identity);

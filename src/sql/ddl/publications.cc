@@ -130,7 +130,7 @@ void change_publication(const ast::PublicationStmt& statement, Execution& execut
     const auto old = is_new ? nullptr : lock_publication(name, statement.if_exists, database, session);
     if (statement.action == PublicationAction::drop) {
       if (!old) continue;
-      session.block.captured_changes(session).gaps().note_own_drop(old->name);
+      session.block.captured_changes(session).gaps().note_own_drop(*old);
       session.catalog.remove({&old->id, 1});
     } else if (statement.action == PublicationAction::set_owner) {
       change_owner(*old, role_named(session, statement.owner).name, session);

@@ -30,6 +30,21 @@ void PublicationGaps::follow(const Schema& old, const Schema& now) {
   }
 }
 
+void PublicationGaps::note_own_drop(const Publication& publication) {
+  OwnDrop drop{publication.name, publication.id, {}, publication.has_all_tables};
+  for (const Table* table : tables_published_differently(*session_.catalog.schema(), &publication, nullptr))
+    drop.lock_trees.insert(table->lock_tree());
+  dropped_.push_back(std::move(drop));
+}
+
+void PublicationGaps::note_write(TreeId lock_tree) {
+  for (OwnDrop& drop : dropped_) {
+    drop.has_missed_writes |=
+        (drop.has_all_tables || drop.lock_trees.contains(lock_tree)) &&
+        find_publication(*session_.catalog.schema(), session_.database(), drop.publication) == nullptr;
+  }
+}
+
 void PublicationGaps::forget_undone_writes() {
   std::erase_if(overtaken_,
                 [this](const OvertakenWrite& write) { return !is_written(write.tree, write.lock_tree); });
@@ -45,16 +60,18 @@ std::set<std::string> PublicationGaps::settle() const {
     }
     marked.insert(write.publication);
   }
-  for (const std::string& name : dropped_) {
-    if (find_publication(*session_.catalog.schema(), session_.database(), name) == nullptr)
-      marked.insert(name);
+  for (const OwnDrop& drop : dropped_) {
+    const Publication* present =
+        find_publication(*session_.catalog.schema(), session_.database(), drop.publication);
+    if (present == nullptr || (drop.has_missed_writes && present->id != drop.id))
+      marked.insert(drop.publication);
   }
   return marked;
 }
 
 void PublicationGaps::clear() {
   overtaken_ = {};
-  dropped_.clear();
+  std::vector<OwnDrop>().swap(dropped_);
 }
 
 }  // namespace spillway::sql

@@ -6,12 +6,15 @@
 //        publication that goes on existing fails with 40001.
 //   GA3. CREATE and DROP PUBLICATION wait for nobody. Such a transaction is marked in the feed, and so is the
 //        one that drops. A consumer of that publication gets an error there. A new slot begins after them.
+//   GA4. One that drops a publication and makes it again is marked only if it writes to its tables in
+//   between.
 #pragma once
 
 #include <set>
 #include <string>
 #include <vector>
 
+#include "sql/catalog/publication.h"
 #include "sql/catalog/schema.h"
 
 namespace spillway::sql {
@@ -24,7 +27,9 @@ class PublicationGaps {
 
   // The session has gone from one committed schema to the other.
   void follow(const Schema& old, const Schema& now);
-  void note_own_drop(std::string publication) { dropped_.insert(std::move(publication)); }
+  void note_own_drop(const Publication& publication);
+  // Before a statement writes to the table with that lock tree (GA4).
+  void note_write(TreeId lock_tree);
   // After a rollback to a savepoint. A new slot does not wait for writes that were taken back.
   void forget_undone_writes();
 
@@ -41,11 +46,19 @@ class PublicationGaps {
     TreeId lock_tree;
   };
 
+  struct OwnDrop {
+    std::string publication;
+    ObjectId id;
+    std::set<TreeId> lock_trees;
+    bool has_all_tables;
+    bool has_missed_writes = false;
+  };
+
   bool is_written(TreeId tree, TreeId lock_tree) const;
 
   SessionState& session_;
   std::vector<OvertakenWrite> overtaken_;
-  std::set<std::string> dropped_;
+  std::vector<OwnDrop> dropped_;
 };
 
 }  // namespace spillway::sql

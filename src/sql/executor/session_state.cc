@@ -277,6 +277,7 @@ Status SessionState::lock_tables(const Plan& plan) {
     // plan.
     const bool writes = may_write && std::ranges::count(plan.written_tables, table) > 0;
     RETURN_IF_ERROR(transaction.lock_tree(table, writes ? LockMode::write : LockMode::shared));
+    if (writes) block.note_write(table);
   }
   return {};
 }

@@ -108,6 +108,9 @@ class TransactionBlock {
   void preload() const {
     if (captured_) preload_object(*captured_);
   }
+  void note_write(TreeId lock_tree) {
+    if (captured_) captured_->gaps().note_write(lock_tree);
+  }
   CapturedChanges& captured_changes(SessionState& session) {
     if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
     return *captured_;

@@ -20,11 +20,15 @@ namespace {
 // payment would otherwise write the whole profiles of its wallet and its merchant.
 constexpr size_t least_omitted_bytes = 128;
 
+// A part of a key would not tell a consumer which row is meant.
 bool is_known_by_whole_row(const Table& table) {
-  return table.has_full_identity || table.primary_key() == nullptr;
+  const Index* const key = table.primary_key();
+  return table.has_full_identity || key == nullptr ||
+         std::ranges::any_of(
+             key->columns, [&](const IndexColumn& part) { return table.columns[part.column].is_generated; });
 }
 
-// A subscriber computes the generated ones itself. But it could not find a row without all of its key.
+// A subscriber computes the generated ones itself.
 std::vector<PublishedColumn> published_columns(const Table& table, bool by_whole_row) {
   std::vector<PublishedColumn> columns;
   const Index* const key = table.primary_key();
@@ -32,7 +36,7 @@ std::vector<PublishedColumn> published_columns(const Table& table, bool by_whole
     const Column& column = table.columns[position];
     const bool is_in_key =
         key != nullptr && std::ranges::count(key->columns, position, &IndexColumn::column) > 0;
-    if (is_in_key || !column.is_generated)
+    if (!column.is_generated)
       columns.push_back({column.type, static_cast<uint16_t>(position), is_in_key || by_whole_row});
   }
   return columns;
@@ -69,6 +73,11 @@ TableDescription::Relation describe_relation(const Schema& schema, const Table& 
 
 }  // namespace
 
+bool TableDescription::is_older_than(std::string_view publication) const {
+  return !listings.empty() && listings.back().publication.empty() &&
+         std::ranges::count(listings, publication, &Listing::publication) == 0;
+}
+
 std::string TableDescription::encode() const {
   std::string bytes;
   Encoder out(bytes);
@@ -100,13 +109,16 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
   const auto* space = schema.find<Namespace>(table.parent);
   if (space == nullptr) return nullptr;
   TableDescription description;
+  bool is_published = false;
   for (const Publication* publication : publications_of(schema, space->parent)) {
     const bool is_as_whole = publication->shows_as_whole(table);
-    if (!is_as_whole && !publication->shows(table)) continue;
-    description.listings.push_back({publication->name, publication->actions, is_as_whole});
+    const bool has_it = is_as_whole || publication->shows(table);
+    is_published |= has_it;
+    description.listings.push_back({publication->name, has_it ? publication->actions : "", is_as_whole});
     if (is_as_whole) std::erase(description.listings.back().actions, 'T');  // It would empty the whole.
   }
-  if (description.listings.empty()) return nullptr;
+  if (!is_published) return nullptr;
+  description.listings.emplace_back();
   bool by_whole_row = is_known_by_whole_row(table);
   if (table.is_partition()) {
     const Table& whole = partitioned_table_of(schema, table);

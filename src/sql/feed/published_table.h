@@ -32,11 +32,14 @@ struct TableDescription {
     bool is_as_whole = false;
   };
 
+  bool is_older_than(std::string_view publication) const;
   std::string encode() const;
   static TableDescription decode(Bytes bytes);
 
   Relation own;
   Relation whole;  // The partitioned table, for a partition.
+  // One for each publication of its time, without actions if that left the table out. The last has no name,
+  // and says that the list is complete. 0.3.0 listed only those that had the table.
   std::vector<Listing> listings;
 };
 

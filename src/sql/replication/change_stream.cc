@@ -27,7 +27,7 @@ constexpr io::Duration patience_with_consumer = 60s;
 class ChangeStream {
  public:
   ChangeStream(SessionState& session, const ReplicationSlot& slot, FeedPosition start,
-               std::vector<std::string> publications)
+               FeedReader::Publications publications)
       : session_(session),
         slots_(session.workspace.replication_slots()),
         slot_(slot.name),
@@ -135,14 +135,18 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (start > slots.log().settled())
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
          to_string(start));
+  FeedReader::Publications tables_of;
   for (const std::string& publication : publications) {
-    if (find_publication(*session.catalog.schema(), slot.database, publication) == nullptr)
-      fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", publication);
+    const Schema& schema = *session.catalog.schema();
+    const Publication* found = find_publication(schema, slot.database, publication);
+    if (found == nullptr) fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", publication);
+    std::set<ObjectId>& tables = tables_of[publication];
+    for (const Table* table : tables_published_differently(schema, nullptr, found)) tables.insert(table->id);
   }
   // It runs for months, so it is no transaction and has no timeout.
   session.block.rollback();
   session.transaction.begin_statement();
-  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(publications)).run();
+  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(tables_of)).run();
 }
 
 }  // namespace spillway::sql

@@ -24,7 +24,7 @@ constexpr size_t most_known_tables = 4096;
   SqlError error(
       sqlstate::object_not_in_prerequisite_state,
       fmt::format(
-          R"(publication "{}" lacks changes, since it was made or dropped during the transaction that ends at {})",
+          R"(publication "{}" lacks changes, since it did not exist throughout the transaction that ends at {})",
           publication, to_string(end)));
   error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
   throw error;
@@ -41,7 +41,7 @@ void FeedReader::write_message(FeedPosition position, Append append) {
 }
 
 FeedReader::FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-                       std::vector<std::string> publications, FeedPosition start)
+                       Publications publications, FeedPosition start)
     : slots_(slots),
       slot_(slot.name),
       database_(slot.database),
@@ -206,7 +206,7 @@ void FeedReader::make_room_for_next_change() {
 void FeedReader::take_change(Bytes change) {
   if (change.size() > sizeof(DescriptionId) && load<DescriptionId>(change.data()) == DescriptionId::gap) {
     const Bytes publication = change.substr(sizeof(DescriptionId));
-    if (std::ranges::count(publications_, publication) > 0) fail_at_gap(publication, end_);
+    if (publications_.contains(publication)) fail_at_gap(publication, end_);
     return;
   }
   if (change.size() < sizeof(DescriptionId) + 2) fail_damaged_feed();
@@ -253,9 +253,14 @@ FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
 
   KnownTable table{description.own, description.whole.id};
   for (const auto& [publication, actions, is_as_whole] : description.listings) {
-    if (std::ranges::count(publications_, publication) == 0) continue;
+    if (!publications_.contains(publication)) continue;
     table.actions += actions;
     if (is_as_whole) table.relation = description.whole;
+  }
+  for (const auto& [publication, tables] : publications_) {
+    if (table.actions.empty() && tables.contains(description.own.id) &&
+        description.is_older_than(publication))
+      fail_at_gap(publication, end_);
   }
   if (table.relation.id == table.whole) std::erase(table.actions, 'T');
   if (table.relation.messages.empty()) fail_damaged_feed();

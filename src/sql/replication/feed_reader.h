@@ -24,9 +24,12 @@ class FeedReader {
     std::set<std::pair<ObjectId, ObjectId>> tables;
   };
 
+  // For each name, the tables that it has at the reader's start.
+  using Publications = std::map<std::string, std::set<ObjectId>, std::less<>>;
+
   // It begins with the first transaction that ends after `start`.
   FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-             std::vector<std::string> publications, FeedPosition start);
+             Publications publications, FeedPosition start);
 
   // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the slot is lost,
   // and is of no use after any failure. The messages say that they were sent `now`.
@@ -62,7 +65,7 @@ class FeedReader {
   ReplicationSlots& slots_;
   const std::string slot_;
   const ObjectId database_;
-  const std::vector<std::string> publications_;
+  const Publications publications_;
   Transaction transaction_;
   std::optional<View> view_;  // These three, while a segment is read.
   TreeId tree_{};             // That of the piece in hand.
