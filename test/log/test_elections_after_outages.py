@@ -1,0 +1,207 @@
+"""Outages after which the keepers' disks are old, empty, damaged or restored. Proof of a loss forbids a primary, and nothing else does."""
+import json
+import shutil
+import signal
+import subprocess
+
+import psycopg
+import pytest
+
+from harness import eventually
+from harness.marks import known_bug
+from harness.operators_word import confirm, wait_until_status_says
+from harness.rig import Rig
+
+pytestmark = pytest.mark.slow
+
+KEEPERS, DATABASE, STANDBY = (1, 2, 3), 11, 12
+DATABASES = DATABASE, STANDBY
+
+
+@pytest.fixture
+def rig():
+    with Rig() as rig:
+        yield rig
+
+
+def create(rig):
+    rig.add_keepers(KEEPERS, "--log-limit", "64MiB")
+    rig.add_database(DATABASE)
+    rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int PRIMARY KEY)")
+    rig.wait_until_healthy(4)
+
+
+def kill(rig, *numbers, how=signal.SIGKILL):
+    for number in numbers:
+        rig.kill(number, how)
+
+
+def start(rig, *numbers):
+    for number in numbers:
+        rig.start(number)
+
+
+def copy(rig, *numbers, how=signal.SIGKILL):
+    kill(rig, *numbers, how=how)
+    for number in numbers:
+        shutil.copytree(rig.data[number], rig.directory / f"old-{number}")
+        rig.start(number)
+
+
+def put_back(rig, *numbers):
+    for number in numbers:
+        shutil.rmtree(rig.data[number])
+        (rig.directory / f"old-{number}").rename(rig.data[number])
+
+
+def vouch(rig, *numbers):
+    for number in numbers:
+        if number in rig.processes:
+            rig.kill(number)
+        rig.start(number, "--trust-disk")
+        confirm(rig.data[number])
+
+
+def memory(rig, number):
+    return json.loads((rig.data[number] / "roster.json").read_text())
+
+
+def wait_until_it_remembers(rig, number):
+    """The first save may have been under way. An idle log moves on by its ticks."""
+    points = set()
+    eventually(lambda: points.add(memory(rig, number).get("durable", {}).get("position", 0)) or len(points) > 2)
+
+
+def commit(rig):
+    rig.sql_somewhere([DATABASE], "INSERT INTO t SELECT generate_series(1, 100) ON CONFLICT DO NOTHING")
+    wait_until_it_remembers(rig, DATABASE)
+
+
+def rows(rig, *numbers):
+    return rig.sql_somewhere(numbers, "SELECT count(*) FROM t")[0][0]
+
+
+def assert_refuses_or_has_every_row(rig):
+    def outcome():
+        if any("old copies" in node["trouble"] for node in rig.status()["nodes"] if node["name"].endswith(f".{DATABASE}")):
+            return "refused"
+        return rig.sql(DATABASE, "SELECT count(*) FROM t")
+    assert eventually(outcome, tolerate=psycopg.OperationalError) in ("refused", [(100,)])
+
+
+@known_bug("empty directory overrules a proof")
+def test_an_empty_directory_does_not_overrule_a_proof_of_age(rig):
+    create(rig)
+    copy(rig, 1)
+    rig.wait_until_healthy(4)
+    rig.kill(2)
+    commit(rig)
+    kill(rig, DATABASE, 1, 3)
+    put_back(rig, 1)
+    rig.data[3].rename(rig.directory / "not-mounted")
+    start(rig, 1, 2, DATABASE)
+    wait_until_status_says(rig, "--trust-disk")
+    vouch(rig, 1, 2)
+    rig.start(3)
+    assert_refuses_or_has_every_row(rig)
+    vouch(rig, 3)
+    assert rows(rig, DATABASE) == 0
+
+
+@known_bug("damaged control file and a power cut")
+def test_a_power_cut_with_one_damaged_control_file_heals(rig):
+    create(rig)
+    commit(rig)
+    kill(rig, DATABASE, *KEEPERS)
+    control = rig.data[1] / "log/control"
+    control.write_bytes(b"\xff" * control.stat().st_size)
+    start(rig, *KEEPERS, DATABASE)
+    assert rows(rig, DATABASE) == 100
+
+
+@known_bug("copies from before the first primary")
+def test_copies_from_before_the_first_primary_elect_nobody(rig):
+    rig.add_keepers(KEEPERS, "--log-limit", "64MiB")
+    copy(rig, *KEEPERS)
+    rig.add_database(DATABASE)
+    rig.wait_until_healthy(4)
+    rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int PRIMARY KEY)")
+    commit(rig)
+    kill(rig, DATABASE, *KEEPERS)
+    put_back(rig, *KEEPERS)
+    start(rig, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+
+
+@known_bug("primary beside a trusted copy", strict=False)
+def test_a_copy_that_is_vouched_for_serves_beside_a_running_primary(rig):
+    rig.add_keepers(KEEPERS, "--log-limit", "16MiB")
+    rig.add_database(DATABASE)
+    rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (0)")
+    rig.add_database(STANDBY)
+    copy(rig, *KEEPERS, how=signal.SIGTERM)
+    rig.wait_until_healthy(5)
+    for batch in range(1, 41):
+        rig.sql_somewhere(DATABASES, f"INSERT INTO t SELECT {batch} * 1000 + g, repeat('y', 1000) FROM generate_series(0, 999) g "
+                                     "ON CONFLICT DO NOTHING")
+    eventually(lambda: rig.run("switchover", check=False).returncode == 0)  # So the primary lacks that log in memory.
+    rig.wait_until_healthy(5)
+    rig.sql_somewhere(DATABASES, "UPDATE t SET v = 'given up' WHERE id = 0")
+    kill(rig, *KEEPERS)
+    put_back(rig, *KEEPERS)
+    vouch(rig, *KEEPERS)
+    rig.sql_somewhere(DATABASES, "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", timeout_s=40)
+    assert rig.sql_somewhere(DATABASES, "SELECT id, v FROM t ORDER BY id") == [(0, None), (1, None)]
+
+
+@known_bug("power cut after a second restore", strict=False)
+def test_a_power_cut_after_a_second_restore_heals(rig):
+    def restore():
+        for number in KEEPERS:
+            shutil.rmtree(rig.data[number])
+            subprocess.run([*rig._commands[number], "--create", ",".join(map(rig.address, KEEPERS)), "--restore", backup], check=True)
+        start(rig, *KEEPERS, DATABASE)
+        assert rows(rig, DATABASE) == 0
+
+    backup = rig.directory / "backup"
+    with Rig() as source:
+        create(source)
+        source.run("backup", "--to", backup)
+    rig.add_keepers(KEEPERS, "--log-limit", "64MiB")
+    kill(rig, *KEEPERS)
+    rig.add_database(DATABASE)
+    rig.kill(DATABASE)
+    restore()
+    rig.add_database(STANDBY)
+    rig.wait_until_healthy(5)
+    rig.kill(DATABASE, signal.SIGTERM)
+    assert rows(rig, STANDBY) == 0
+    wait_until_it_remembers(rig, STANDBY)
+    kill(rig, STANDBY, *KEEPERS, how=signal.SIGTERM)
+    restore()
+    commit(rig)
+    kill(rig, *KEEPERS, DATABASE)
+    start(rig, STANDBY, DATABASE)
+    wait_until_status_says(rig, "storage node")
+    start(rig, *KEEPERS)
+    assert rows(rig, *DATABASES) == 100
+
+
+@known_bug("old copies that met the primary", strict=False)
+def test_old_copies_that_met_the_primary_elect_nobody(rig):
+    create(rig)
+    for number in KEEPERS:
+        copy(rig, number)
+        rig.wait_until_healthy(4)
+    rig.add_database(STANDBY)
+    commit(rig)
+    rig.kill(DATABASE)
+    assert rows(rig, STANDBY) == 100
+    wait_until_it_remembers(rig, STANDBY)
+    kill(rig, *KEEPERS)
+    put_back(rig, *KEEPERS)
+    start(rig, *KEEPERS)
+    eventually(lambda: "old copies" in rig.log(STANDBY))
+    rig.kill(STANDBY)
+    rig.start(DATABASE)
+    assert_refuses_or_has_every_row(rig)
