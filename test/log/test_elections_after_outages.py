@@ -14,7 +14,7 @@ from harness.rig import Rig
 
 pytestmark = pytest.mark.slow
 
-KEEPERS, DATABASE, STANDBY = (1, 2, 3), 11, 12
+KEEPERS, DATABASE, STANDBY, ETCD = (1, 2, 3), 11, 12, 99
 DATABASES = DATABASE, STANDBY
 
 
@@ -154,8 +154,9 @@ def test_a_copy_that_is_vouched_for_serves_beside_a_running_primary(rig):
     assert rig.sql_somewhere(DATABASES, "SELECT id, v FROM t ORDER BY id") == [(0, None), (1, None)]
 
 
-@known_bug("power cut after a second restore", strict=False)
-def test_a_power_cut_after_a_second_restore_heals(rig):
+@known_bug("power cut after a second restore", "etcd_wiped", strict=False)
+@pytest.mark.parametrize("wipes_etcd", [False, True], ids=["etcd_kept", "etcd_wiped"])
+def test_a_power_cut_after_a_second_restore_heals(rig, wipes_etcd):
     def restore():
         for number in KEEPERS:
             shutil.rmtree(rig.data[number])
@@ -178,6 +179,10 @@ def test_a_power_cut_after_a_second_restore_heals(rig):
     assert rows(rig, STANDBY) == 0
     wait_until_it_remembers(rig, STANDBY)
     kill(rig, STANDBY, *KEEPERS, how=signal.SIGTERM)
+    if wipes_etcd:
+        rig.kill(ETCD)
+        shutil.rmtree(rig.directory / "etcd")
+        rig.start(ETCD)
     restore()
     commit(rig)
     kill(rig, *KEEPERS, DATABASE)

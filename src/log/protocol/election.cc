@@ -45,6 +45,9 @@ bool stands_by(const Ballot& ballot, const TimelinePoint& point) {
   return (has_stayed(ballot) || ballot.report.synced >= point.position) && ballot.lineage.includes(point);
 }
 
+// It was just created or restored. What others remember is of another log, and only raises the epoch (RL3).
+bool has_had_no_writer(const Membership& membership) { return membership.epoch == Epoch{}; }
+
 // EL6. Nobody could check what it says of the time before.
 void forget_before(Lineage& lineage, Lsn start) {
   std::vector<Lineage::Timeline>& timelines = lineage.timelines;
@@ -64,8 +67,9 @@ Election::Election(WriterId writer, Members seeds, MembershipCheck check)
 
 Members Election::nodes() const {
   Members nodes = membership_.voters.empty() ? seeds_ : membership_.voting_members();
+  if (!needs_recollections() || has_had_no_writer(membership_)) return nodes;
   for (const Recollection& known : recollections_) {
-    if (!needs_recollections() || !known.keepers.is_newer_than(membership_)) continue;
+    if (!known.keepers.is_newer_than(membership_)) continue;
     for (const io::Address& node : known.keepers.voting_members()) {
       if (!includes(nodes, node)) nodes.push_back(node);
     }
@@ -73,8 +77,7 @@ Members Election::nodes() const {
   return nodes;
 }
 
-// A log that has had no writer was just created or restored, and what others remember is of another.
-bool Election::needs_recollections() const { return membership_.epoch != Epoch{} && !is_vouched_for(); }
+bool Election::needs_recollections() const { return !membership_.voters.empty() && !is_vouched_for(); }
 
 void Election::on_recollections(const std::vector<Recollection>& recollections) {
   has_asked_others_ = true;
@@ -154,7 +157,8 @@ bool Election::has_proof() const {
 // The word for a bare majority is what an operator gives when a keeper is gone, in the belief that nothing
 // is lost. So it does not overrule a proof to the contrary.
 std::string Election::find_proof_of_age() const {
-  if (!needs_recollections() || !roll_.is_proof_by_address(membership_)) return {};
+  if (!needs_recollections() || has_had_no_writer(membership_) || !roll_.is_proof_by_address(membership_))
+    return {};
   std::vector<const Ballot*> ballots;
   bool is_overruled = true;
   for (const io::Address& node : membership_.voting_members()) {
@@ -180,7 +184,7 @@ std::string Election::find_objection() const {
   if (std::string proof = find_proof_of_age(); !proof.empty()) return proof;
   if (!has_proof()) return {};
   if (!has_asked_others_) return "waiting to hear what etcd and the database nodes remember of the log";
-  if (roll_.has_admitted_majority(membership_)) return {};
+  if (has_had_no_writer(membership_) || roll_.has_admitted_majority(membership_)) return {};
   // A joint step that none of them shows may never have been sent. If it was, the newcomer knows.
   for (const Recollection& known : recollections_) {
     const Membership& next = known.keepers;

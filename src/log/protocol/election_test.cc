@@ -350,6 +350,19 @@ TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGive
   EXPECT_EQ(election.mandate()->epoch(), Epoch{9});
 }
 
+TEST(Election, TheFirstWriterOfARestoredLogAsksWhichEpochsAreRemembered) {
+  MemoryRecord record;
+  Election election(me, members, MembershipCheck({.record = &record}, cluster, {}));
+  Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
+  for (Voter* voter : {&a, &b, &c}) voter->ballot.membership = {.voters = members};
+  canvass(election, {&a, &b, &c});
+  ASSERT_FALSE(election.mandate());
+  ASSERT_TRUE(election.needs_recollections());
+  election.on_recollections({{.keepers = {.epoch = Epoch{8}, .voters = nodes_called("def")}}});
+  canvass(election, {&a, &b, &c});
+  EXPECT_EQ(election.mandate().value().epoch(), Epoch{9});
+}
+
 // A user was dropped at position 900 of timeline 7.
 class ElectionAfterADrop : public testing::Test {
  protected:
