@@ -133,7 +133,6 @@ def test_copies_from_before_the_first_primary_elect_nobody(rig):
     assert_refuses_or_has_every_row(rig)
 
 
-@known_bug("primary beside a trusted copy", strict=False)
 def test_a_copy_that_is_vouched_for_serves_beside_a_running_primary(rig):
     rig.add_keepers(KEEPERS, "--log-limit", "16MiB")
     rig.add_database(DATABASE)

@@ -244,8 +244,7 @@ bool CommitTracker::has_lost_inheritance() const {
 bool CommitTracker::has_lost_log_before(Lsn oldest) const {
   return std::ranges::all_of(membership_.voting_members(), [&](const io::Address& node) {
     const Lsn end = report_of(node).received;  // The writer can always send its own marker.
-    return is_connected(node) && !is_voting(node) && end < std::min(oldest, durable_) &&
-           end != inherited_end_;
+    return is_connected(node) && end < std::min(oldest, durable_) && end != inherited_end_;
   });
 }
 
