@@ -191,7 +191,6 @@ def test_a_power_cut_after_a_second_restore_heals(rig, wipes_etcd):
     assert rows(rig, *DATABASES) == 100
 
 
-@known_bug("old copies that met the primary", strict=False)
 def test_old_copies_that_met_the_primary_elect_nobody(rig):
     create(rig)
     for number in KEEPERS:

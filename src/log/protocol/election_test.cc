@@ -339,6 +339,9 @@ TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemember
   EXPECT_FALSE(elects({first, {.timeline = TimelineId{9}, .position = Lsn{600}}}));
   EXPECT_FALSE(elects({.keepers = {.epoch = Epoch{2}, .voters = members}}));
   EXPECT_TRUE(elects({{.voters = members}, {.timeline = TimelineId{9}, .position = Lsn{600}}}));  // RL3.
+  EXPECT_TRUE(elects({{.voters = members}, {.position = Lsn{901}}}));
+  EXPECT_TRUE(elects({{.voters = members}, {.timeline = TimelineId{7}, .position = Lsn{900}}}));
+  EXPECT_FALSE(elects({{.voters = members}, {.timeline = TimelineId{7}, .position = Lsn{901}}}));
 }
 
 TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGivesUp) {

@@ -20,7 +20,11 @@ bool has_missed_a_replacement(const Membership& shown, const Membership& known) 
 
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {
-  if (keepers.epoch < shown.epoch) return {};  // RL3.
+  // RL3. A later epoch alone gives nothing up: old copies adopt that of a running writer, without its log.
+  const auto continues_it = [&](const Ballot* one) {
+    return one->membership.epoch == shown.epoch && one->lineage.includes(durable);
+  };
+  if (keepers.epoch < shown.epoch && std::ranges::none_of(ballots, continues_it)) return {};
   if (has_missed_a_replacement(shown, keepers))
     return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
   if (keepers.epoch > shown.epoch &&
