@@ -108,14 +108,18 @@ def test_an_empty_directory_does_not_overrule_a_proof_of_age(rig):
     assert rows(rig, DATABASE) == 0
 
 
-@known_bug("damaged control file and a power cut")
-def test_a_power_cut_with_one_damaged_control_file_heals(rig):
+@known_bug("damaged control file and a power cut", "by_itself")
+@pytest.mark.parametrize("has_operator", [False, True], ids=["by_itself", "as_status_tells"])
+def test_a_power_cut_with_one_damaged_control_file_heals(rig, has_operator):
     create(rig)
     commit(rig)
     kill(rig, DATABASE, *KEEPERS)
     control = rig.data[1] / "log/control"
     control.write_bytes(b"\xff" * control.stat().st_size)
     start(rig, *KEEPERS, DATABASE)
+    if has_operator:
+        wait_until_status_says(rig, "log/control was damaged")
+        vouch(rig, 2, 3)
     assert rows(rig, DATABASE) == 100
 
 

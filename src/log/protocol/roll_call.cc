@@ -85,12 +85,10 @@ std::string RollCall::explain(const Membership& membership) const {
     std::erase_if(
         others, [&](const io::Address& seat) { return !counts(seat) || is_member_itself(seat, membership); });
     return fmt::format(
-        "storage node {} has another directory than it had, and too few others have kept running, so these "
-        "may be "
-        "former keepers, or old copies. Bring its disk back. Or, if you are sure that the others have their "
-        "latest "
-        "disks, start them with --trust-disk, and then remove the file remove-to-trust-disk from their "
-        "directories",
+        "storage node {} has another directory than it had, or its file log/control was damaged, and too few "
+        "others have kept running, so these may be former keepers, or old copies. If its disk is missing, "
+        "bring it back. Or, if you are sure that the others have their latest disks, start them with "
+        "--trust-disk, and then remove the file remove-to-trust-disk from their directories",
         fmt::join(others, " and "));
   }
   Members silent;
