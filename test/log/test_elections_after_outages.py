@@ -89,7 +89,6 @@ def assert_refuses_or_has_every_row(rig):
     assert eventually(outcome, tolerate=psycopg.OperationalError) in ("refused", [(100,)])
 
 
-@known_bug("empty directory overrules a proof")
 def test_an_empty_directory_does_not_overrule_a_proof_of_age(rig):
     create(rig)
     copy(rig, 1)
@@ -102,7 +101,10 @@ def test_an_empty_directory_does_not_overrule_a_proof_of_age(rig):
     start(rig, 1, 2, DATABASE)
     wait_until_status_says(rig, "--trust-disk")
     vouch(rig, 1, 2)
+    rig.kill(DATABASE)  # So that its refusal is not one from before the third answered.
     rig.start(3)
+    eventually((rig.data[3] / "log/control").exists)
+    rig.start(DATABASE)
     assert_refuses_or_has_every_row(rig)
     vouch(rig, 3)
     assert rows(rig, DATABASE) == 0

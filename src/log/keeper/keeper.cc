@@ -160,7 +160,8 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
                       state.membership,
                       state.lineage,
                       acceptor.vouches(),
-                      replica_->time()};
+                      replica_->time(),
+                      acceptor.is_trusted()};
   return send(session.channel, ballot, io::after(timing_.silence));
 }
 

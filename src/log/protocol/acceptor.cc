@@ -105,10 +105,15 @@ void Acceptor::admit() {
   state_.incomplete = false;
 }
 
+void Acceptor::admit_on_trust() {
+  is_trusted_ = true;
+  if (standing() != Standing::incomplete) admitted_ = true;
+}
+
 void Acceptor::start_afresh(Incarnation incarnation) {
   CHECK(incarnation != Incarnation{} && incarnation != incarnation_);  // AC3.
   incarnation_ = incarnation;
-  admitted_ = vouches_ = false;
+  admitted_ = vouches_ = is_trusted_ = false;
   state_.incomplete = true;
 }
 

@@ -68,7 +68,8 @@ class Acceptor {
   bool accepts(const Admit& admit) const { return follows(admit.epoch) && admit.incarnation == incarnation_; }
   void admit();
   // On the operator's word, which may be given for a copy of the disk too. So it does not vouch.
-  void admit_on_trust() { admitted_ = true; }
+  void admit_on_trust();
+  bool is_trusted() const { return is_trusted_; }
   // For a keeper that has to give up part of its log.
   void start_afresh(Incarnation incarnation);
 
@@ -86,6 +87,7 @@ class Acceptor {
   Incarnation incarnation_;
   bool admitted_ = false;
   bool vouches_ = false;
+  bool is_trusted_ = false;
   Timing timing_;
   io::Instant lease_end_;
   io::Instant writer_heard_until_;

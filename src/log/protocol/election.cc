@@ -108,7 +108,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   // EL1. It answers questions, but could not store a promise. The others' promises would depose a writer in
   // vain.
   if (is_surveying() && report.has_hung_disk()) return on_disconnect(node);
-  const bool lacks_word = report.standing == Standing::restarted;
+  const bool lacks_word = report.standing != Standing::admitted && !ballot.is_trusted;
   // EL7. What the candidate remembers may be of a history that was given up for a copy.
   const Membership& remembered = check_.known().remembered;
   const bool was_retired = remembered.is_newer_than(membership_) && remembered.is_retired(report.id) &&

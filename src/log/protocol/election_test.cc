@@ -320,6 +320,13 @@ TEST_F(ElectionAmongFormerKeepers, OnlyTheWordForEveryDiskOverrulesThat) {
   EXPECT_TRUE(elects({&a_, &old_b_, &c_}, present_));
 }
 
+TEST_F(ElectionAmongFormerKeepers, AnEmptyDirectoryNeedsThatWordToo) {
+  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  EXPECT_FALSE(elects({&a_, &b_, &c_}, present_));
+  b_.ballot.is_trusted = true;
+  EXPECT_TRUE(elects({&a_, &b_, &c_}, present_));
+}
+
 TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemembered) {
   const auto elects = [](const Recollection& known) {
     Election election(me, members);

@@ -115,8 +115,9 @@ struct Ballot {
   EpochHistory history;
   Membership membership;
   Lineage lineage;
-  bool vouches = false;    // That it has forgotten nothing of its timeline (LI1).
-  page::ClusterTime time;  // Of the latest tick that it has held.
+  bool vouches = false;     // That it has forgotten nothing of its timeline (LI1).
+  page::ClusterTime time;   // Of the latest tick that it has held.
+  bool is_trusted = false;  // The operator has given the word for its disk, even if that is empty.
 
   TimelinePoint durable_point() const { return lineage.point_at(report.durable); }
   // A point on a timeline that it has forgotten was not abandoned.
@@ -126,7 +127,7 @@ struct Ballot {
   }
   static auto fields(auto& m) {
     return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership,
-                    m.lineage, m.vouches, m.time);
+                    m.lineage, m.vouches, m.time, m.is_trusted);
   }
 };
 
