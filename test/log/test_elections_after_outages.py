@@ -12,7 +12,7 @@ from harness.marks import known_bug
 from harness.operators_word import confirm, wait_until_status_says
 from harness.rig import Rig
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
 
 KEEPERS, DATABASE, STANDBY, ETCD = (1, 2, 3), 11, 12, 99
 DATABASES = DATABASE, STANDBY
