@@ -25,7 +25,7 @@ So a record may forbid, and only the keepers themselves or a fresh act of the op
 - If most keepers restart and one has an empty disk, service waits for the operator, also with etcd up. So does a new cluster of which one keeper was never created.
 - `--trust-disk` and `--adopt-users` always need their file removed.
 - Putting back a copy of the keepers needs `--trust-disk` on each, if anybody remembers what followed.
-- A start of the whole cluster first asks etcd and the other database nodes. The time limits are 0.75 s and 0.7 s. A failover asks nobody.
+- A start of the whole cluster, a new one too, first asks etcd and the other database nodes. The time limits are 0.75 s and 0.7 s. A failover asks nobody.
 - A database node rewrites `roster.json` once a second. Nothing changes on a commit's path.
 
 ## What no protocol can tell

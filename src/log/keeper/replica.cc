@@ -38,7 +38,8 @@ Replica::Replica(io::Environment& environment, const KeeperOptions& options, Con
 void Replica::admit_on_trust() {
   if (is_being_rebuilt()) {
     spdlog::warn(
-        "--trust-disk only gives up what this node has lost: it gets no vote until it has caught up");
+        "--trust-disk is ignored, except as the word to give up commits: this node knows that it has lost "
+        "data, and gets no vote until it has caught up");
   }
   acceptor_.admit_on_trust();
 }
