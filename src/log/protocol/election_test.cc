@@ -320,6 +320,13 @@ TEST_F(ElectionAmongFormerKeepers, OnlyTheWordForEveryDiskOverrulesThat) {
   EXPECT_TRUE(elects({&a_, &old_b_, &c_}, present_));
 }
 
+TEST_F(ElectionAmongFormerKeepers, AnEmptyDirectoryNeedsThatWordToo) {
+  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  EXPECT_FALSE(elects({&a_, &b_, &c_}, present_));
+  b_.ballot.is_trusted = true;
+  EXPECT_TRUE(elects({&a_, &b_, &c_}, present_));
+}
+
 TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemembered) {
   const auto elects = [](const Recollection& known) {
     Election election(me, members);
@@ -339,6 +346,9 @@ TEST(Election, RestartedKeepersElectNobodyIfAllLackAnEpochOrAPointThatIsRemember
   EXPECT_FALSE(elects({first, {.timeline = TimelineId{9}, .position = Lsn{600}}}));
   EXPECT_FALSE(elects({.keepers = {.epoch = Epoch{2}, .voters = members}}));
   EXPECT_TRUE(elects({{.voters = members}, {.timeline = TimelineId{9}, .position = Lsn{600}}}));  // RL3.
+  EXPECT_TRUE(elects({{.voters = members}, {.position = Lsn{901}}}));
+  EXPECT_TRUE(elects({{.voters = members}, {.timeline = TimelineId{7}, .position = Lsn{900}}}));
+  EXPECT_FALSE(elects({{.voters = members}, {.timeline = TimelineId{7}, .position = Lsn{901}}}));
 }
 
 TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGivesUp) {
@@ -348,6 +358,19 @@ TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGive
   canvass(election, {&a, &b, &c});
   ASSERT_TRUE(election.mandate());
   EXPECT_EQ(election.mandate()->epoch(), Epoch{9});
+}
+
+TEST(Election, TheFirstWriterOfARestoredLogAsksWhichEpochsAreRemembered) {
+  MemoryRecord record;
+  Election election(me, members, MembershipCheck({.record = &record}, cluster, {}));
+  Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
+  for (Voter* voter : {&a, &b, &c}) voter->ballot.membership = {.voters = members};
+  canvass(election, {&a, &b, &c});
+  ASSERT_FALSE(election.mandate());
+  ASSERT_TRUE(election.needs_recollections());
+  election.on_recollections({{.keepers = {.epoch = Epoch{8}, .voters = nodes_called("def")}}});
+  canvass(election, {&a, &b, &c});
+  EXPECT_EQ(election.mandate().value().epoch(), Epoch{9});
 }
 
 // A user was dropped at position 900 of timeline 7.
