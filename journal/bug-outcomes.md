@@ -101,12 +101,12 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | retention-2 | Fixed: [An old disk outvoted a newer backup, and a restore gave the abandoned history](bugs/backup-old-disk-of-another-history.md) |
 | retention-4 | Fixed: [`--until` refused the time that was printed for a backup](bugs/backup-until-refused-the-printed-time.md) |
 | retention-5 | Fixed: [Last week's label on one server stopped incremental backups and expiry](bugs/backup-last-weeks-label.md) |
-| election-1 | Open: "an empty directory overrules a proof" |
-| election-2 | Open: "power cut with a damaged control file" |
+| election-1 | Fixed: see the index of bugs |
+| election-2 | Open: "damaged control file and a power cut" |
 | election-3 | Open: "copies from before the first primary" |
-| election-4 | Open: "a primary beside a trusted copy" |
-| election-5 | Open: "power cut after a second restore" |
-| election-6 | Open: "old copies that met a primary" |
+| election-4 | Fixed: see the index of bugs |
+| election-5 | Fixed: see the index of bugs. Open in part: "power cut after a second restore" |
+| election-6 | Fixed: see the index of bugs |
 | owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md). Open in part: "what a writer of 0.3.0 has defined" |
 | owners-2 | Fixed: [After the upgrade, a REVOKE left the rights in place](bugs/rights-upgrade-outlasted-a-revoke.md) |
 | owners-3 | Fixed: [After the upgrade, the administrator could not refresh its own view](bugs/rights-upgrade-took-the-administrators-tables.md) |
@@ -114,13 +114,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | owners-5 | Fixed: [A cascade lent the child's owner's rights to the caller's table](bugs/rights-cascade-lent-the-owners-rights.md) |
 | owners-6 | Fixed: [Cascades that PostgreSQL allows got 42501](bugs/rights-cascade-refused-what-was-not-planted.md) |
 | owners-7 | Fixed: [A view that quoted a name in a closed schema could not be read](bugs/rights-view-named-a-closed-schema.md) |
-| slots-1 | Open: "a partition's generated key" |
-| slots-2 | Open: "a publication that is made anew" |
-| slots-3 | Open: "a backlog older than its publication" |
+| slots-1 | Fixed: see the index of bugs |
+| slots-2 | Fixed: see the index of bugs |
+| slots-3 | Fixed: see the index of bugs. Open in part: "a backlog that nothing published" |
 | slots-4 | Open: "a gap that is none" |
-| slots-5 | Open: "sound long rows" |
-| slots-6 | Open, no test: the check after the upgrade never ends beside an expression that fails |
-| slots-7 | Open: "a generated key is sent" |
+| slots-5 | Fixed: see the index of bugs. Open in part, no test: a long row of an earlier release can mix two versions |
+| slots-6 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
+| slots-7 | Fixed: see the index of bugs |
 | slots-8 | Open: "machine of a dismissed newcomer" |
 | slots-9 | Open, no test: two of the longest rows in one transaction stop a consumer that may only read |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |

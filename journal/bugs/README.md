@@ -43,6 +43,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`--trust-disk` counted a second time](log-trust-disk-counted-twice.md) |
 |  | [An abort that could never end was accepted](orders-abort-without-end.md) |
 |  | [A newcomer was said to have left while it got its vote, and came back under a new primary](orders-dismissal-was-no-order.md) |
+|  | [A power cut with one damaged control file needs the operator](log-damaged-control-file-and-a-power-cut.md) |
+|  | [An empty directory overruled a proof of age](log-empty-directory-overruled-a-proof.md) |
+|  | [Old copies that had met the running primary were elected](log-old-copies-that-met-the-primary.md) |
+|  | [A power cut after a second restore needed the operator](log-power-cut-after-a-second-restore.md) |
+|  | [A running primary never made way for a copy that was vouched for](log-primary-beside-a-trusted-copy.md) |
+|  | [Six finds in the elections after outages](log-six-finds-in-elections.md) |
 
 ## Damaged and old disks
 
@@ -95,6 +101,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Rows in doubt were named in hexadecimal for many types of primary key](repair-keys-in-hexadecimal.md) |
 |  | [`release-page` deposed a sound primary, and so lost the only sound copy of the page](repair-release-deposes-a-primary.md) |
 |  | [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](repair-row-that-never-existed.md) |
+|  | [`--accept-loss` deleted the sound long rows of a leaf](repair-deleted-sound-long-rows.md) |
 
 ## Backups and the commands
 
@@ -330,6 +337,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A generated column stopped a PostgreSQL subscriber](feed-sent-generated-columns.md) |
 |  | [The feed sent half a transaction when publications or slots changed beside it](feed-sent-half-a-transaction.md) |
 |  | [Two truncations around a rename became one](feed-truncations-around-a-rename.md) |
+|  | [A subscriber that moved to a new publication lost its backlog in silence](feed-backlog-older-than-its-publication.md) |
+|  | [A slot that is younger than its publication can stop at a gap that is none](feed-gap-that-is-none.md) |
+|  | [A generated column in a partition's key shifted a subscriber's values](feed-generated-key-shifted-values.md) |
+|  | [A generated column in a primary key stopped a PostgreSQL subscriber](feed-generated-key-stopped-a-subscriber.md) |
+|  | [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](feed-hole-within-a-migration.md) |
 
 ## Security
 

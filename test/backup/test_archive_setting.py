@@ -2,6 +2,7 @@
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 from .tools import restore_and_ask
 
@@ -34,6 +35,17 @@ def test_the_archive_outlives_damage_to_the_settings_of_all_keepers(start_cluste
         damage(file)
     cluster.up()
     assert str(tmp_path / "archive") in cluster.run("configure").stdout
+
+
+@known_bug("removed settings")
+def test_keepers_whose_settings_were_removed_do_not_go_on_without_an_archive(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("configure", "--archive", tmp_path / "archive")
+    cluster.run("down")
+    for file in cluster.directory.glob("storage-*/settings*"):
+        file.unlink()
+    cluster.run("up", check=False)
+    eventually(lambda: "holds the log back" in cluster.run("status", check=False).stdout, timeout_s=5)
 
 
 def test_a_restore_says_that_the_new_cluster_has_no_archive(start_cluster, tmp_path):
