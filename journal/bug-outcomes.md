@@ -101,12 +101,12 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | retention-2 | Fixed: [An old disk outvoted a newer backup, and a restore gave the abandoned history](bugs/backup-old-disk-of-another-history.md) |
 | retention-4 | Fixed: [`--until` refused the time that was printed for a backup](bugs/backup-until-refused-the-printed-time.md) |
 | retention-5 | Fixed: [Last week's label on one server stopped incremental backups and expiry](bugs/backup-last-weeks-label.md) |
-| election-1 | Fixed: see the index of bugs |
+| election-1 | Fixed: [An empty directory overruled a proof of age](bugs/log-empty-directory-overruled-a-proof.md) |
 | election-2 | Open: "damaged control file and a power cut" |
 | election-3 | Open: "copies from before the first primary" |
-| election-4 | Fixed: see the index of bugs |
-| election-5 | Fixed: see the index of bugs. Open in part: "power cut after a second restore" |
-| election-6 | Fixed: see the index of bugs |
+| election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
+| election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |
+| election-6 | Fixed: [Old copies that had met the running primary were elected](bugs/log-old-copies-that-met-the-primary.md) |
 | owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md). Open in part: "what a writer of 0.3.0 has defined" |
 | owners-2 | Fixed: [After the upgrade, a REVOKE left the rights in place](bugs/rights-upgrade-outlasted-a-revoke.md) |
 | owners-3 | Fixed: [After the upgrade, the administrator could not refresh its own view](bugs/rights-upgrade-took-the-administrators-tables.md) |
@@ -114,13 +114,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | owners-5 | Fixed: [A cascade lent the child's owner's rights to the caller's table](bugs/rights-cascade-lent-the-owners-rights.md) |
 | owners-6 | Fixed: [Cascades that PostgreSQL allows got 42501](bugs/rights-cascade-refused-what-was-not-planted.md) |
 | owners-7 | Fixed: [A view that quoted a name in a closed schema could not be read](bugs/rights-view-named-a-closed-schema.md) |
-| slots-1 | Fixed: see the index of bugs |
-| slots-2 | Fixed: see the index of bugs |
-| slots-3 | Fixed: see the index of bugs. Open in part: "a backlog that nothing published" |
+| slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
+| slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
+| slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md). Open in part: "a backlog that nothing published" |
 | slots-4 | Open: "a gap that is none" |
-| slots-5 | Fixed: see the index of bugs. Open in part, no test: a long row of an earlier release can mix two versions |
+| slots-5 | Fixed: [`--accept-loss` deleted the sound long rows of a leaf](bugs/repair-deleted-sound-long-rows.md). Open in part, no test: a long row of an earlier release can mix two versions |
 | slots-6 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
-| slots-7 | Fixed: see the index of bugs |
+| slots-7 | Fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](bugs/feed-generated-key-stopped-a-subscriber.md) |
 | slots-8 | Open: "machine of a dismissed newcomer" |
 | slots-9 | Open, no test: two of the longest rows in one transaction stop a consumer that may only read |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |

@@ -24,3 +24,8 @@ If both files are removed from all keepers while they are down, the directories 
 ## Cost
 
 If most keepers lose both files, the log fills until the operator runs `configure`. A keeper's report of its settings has one more field.
+
+## What remains
+
+Removing both files from all keepers looks like an upgrade from 0.2.0 ("removed settings"). A draft had each keeper write an empty file `configured` after its first
+record, and take that file without a record for lost settings. It was not tested in time, and is left out.
