@@ -114,6 +114,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | owners-5 | Fixed: [A cascade lent the child's owner's rights to the caller's table](bugs/rights-cascade-lent-the-owners-rights.md) |
 | owners-6 | Fixed: [Cascades that PostgreSQL allows got 42501](bugs/rights-cascade-refused-what-was-not-planted.md) |
 | owners-7 | Fixed: [A view that quoted a name in a closed schema could not be read](bugs/rights-view-named-a-closed-schema.md) |
+| binding-1 | Fixed: [A caller's function ran with a definer's rights](bugs/rights-replacement-in-a-lone-expression.md) |
+| binding-2 | Fixed: [A polymorphic namesake beat the built-in function](bugs/sql-polymorphic-namesake.md) |
+| binding-3 | Open: "a label that outlasts its table's change". It came with the fix of schema-5, which stays, since that bug needed only the rename |
+| binding-4 | Open, no test: a view of 0.3.0 with `VALUES (t.*, ...)` is bound anew, and then means what it does in PostgreSQL. It came with the fix of query-3 |
+| binding-5 | Open: "an overload of another owner". It came with the fix of query-5 |
+| binding-6 | Open: "an overload for a row in a view" |
+| binding-7 | Open: "keys that are written alike" |
 | slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
 | slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
 | slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md). Open in part: "a backlog that nothing published" |

@@ -284,6 +284,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A restored view called another function](sql-restored-view-calls-another-function.md) |
 |  | [`tableoid` was NULL in WHERE](sql-tableoid-was-null-in-where.md) |
 |  | [JDBC's CallableStatement could not read a result or an OUT parameter](sql-void-parameters-of-jdbc.md) |
+|  | [A polymorphic namesake beat the built-in function](sql-polymorphic-namesake.md) |
 
 ## Clients and the library
 
@@ -405,6 +406,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After the upgrade, the administrator could not refresh its own view](rights-upgrade-took-the-administrators-tables.md) |
 |  | [After the upgrade, a former writer could become a superuser](rights-upgraded-writer-became-a-superuser.md) |
 |  | [A view that quoted a name in a closed schema could not be read](rights-view-named-a-closed-schema.md) |
+|  | [A caller's function ran with a definer's rights](rights-replacement-in-a-lone-expression.md) |
 
 ## Found by checking the promises
 

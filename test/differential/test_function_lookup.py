@@ -40,13 +40,14 @@ def test_a_caller_cannot_displace_a_builtin_in_the_function_of_another(twins, bo
     try:
         assert not ours(f"""
             CREATE FUNCTION public.theirs{function};
-            CREATE ROLE planter; CREATE SCHEMA planted AUTHORIZATION planter; SET ROLE planter;
-            SET search_path = planted, pg_catalog;
+            CREATE ROLE planter; CREATE SCHEMA planted AUTHORIZATION planter; GRANT USAGE ON SCHEMA public TO planter;
+            SET ROLE planter; SET search_path = planted, pg_catalog;
             CREATE FUNCTION lower(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
             CREATE FUNCTION concat(text, text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
             CREATE FUNCTION own{function}""").sqlstate
         [[answer]] = ours("SELECT own('X')").rows
         assert answer == b"mine"
-        assert ours("SELECT public.theirs('X')").sqlstate == "42501"
+        refusal = ours("SELECT public.theirs('X')")
+        assert refusal.sqlstate == "42501" and "permission denied for function" in refusal.message
     finally:
         ours("ROLLBACK")

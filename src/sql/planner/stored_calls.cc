@@ -101,7 +101,11 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   for (const Overload& overload : overloads) {
     check_for_interrupts(static_cast<int32_t>(overloads.size()));
     if (is_hidden_among(overload, overloads)) continue;
-    if (std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0) {
+    // A stand-in takes any type too, so an overload that does is no closer.
+    const bool takes_any_type = overload.function->is_polymorphic() ||
+                                std::ranges::count(overload.match.types, Type(TypeId::record)) > 0;
+    if (std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0 ||
+        (takes_any_type && std::ranges::any_of(rivals, &Routine::is_stand_in))) {
       if (!call.name.schema.empty() || !precedes_builtins(*overload.function, planner.plan().search_path))
         continue;
       std::erase_if(candidates, [&](const Routine& rival) {

@@ -140,6 +140,8 @@ class FragmentPlanner final : public Variables {
     }
     value = planner.fold(planner.binder().resolve(value));
     if (plan->slots > 0 || plan->needs_view || planner.binder().looks_up_objects()) return false;
+    // Only the start of a statement asks whether the running function may trust these.
+    if (!plan->displacing_functions.empty()) return false;
     made_.plan = std::move(plan);
     made_.expression = value;
     columns_ = {{{ast::column_name(statement.as<ast::SelectStmt>()->targets.front()), value->type}}};

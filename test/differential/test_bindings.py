@@ -1,0 +1,71 @@
+"""What names and literals are bound to. In each test, the case `control` leaves the trigger out."""
+import pytest
+
+from harness.marks import known_bug
+
+from .twins import Statement, outcome_of
+
+
+def cases(trigger, control):
+    return pytest.mark.parametrize("variant", [trigger, control], ids=["trigger", "control"])
+
+
+@cases("", "FROM generate_series(1, 1)")
+def test_a_callers_replacement_does_not_get_the_definers_rights(twins, variant):
+    def ours(text):
+        return outcome_of(twins.spillway, Statement(text))
+
+    try:
+        assert not ours(f"""BEGIN; CREATE ROLE caller; CREATE SCHEMA own AUTHORIZATION caller; GRANT USAGE ON SCHEMA public TO caller;
+            CREATE FUNCTION small(t text) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT lower(t) {variant}';
+            SET ROLE caller; SET search_path = own, pg_catalog;
+            CREATE FUNCTION lower(text) RETURNS text LANGUAGE sql AS 'SELECT current_user::text'""").sqlstate
+        outcome = ours("SELECT public.small('X')")
+        assert outcome.rows == [[b"x"]] or "permission denied for function lower" in outcome.message, outcome
+    finally:
+        ours("ROLLBACK")
+
+
+@cases("to_jsonb", "to_other")
+def test_a_builtin_hides_a_polymorphic_function_with_its_parameters(twins, variant):
+    twins.check(f"CREATE FUNCTION {variant}(anyelement) RETURNS jsonb LANGUAGE sql AS $$SELECT 'null'::jsonb$$")
+    twins.check("SELECT to_jsonb(5)")
+
+
+@known_bug("an overload of another owner", case="trigger")
+@cases("author", "CURRENT_USER")
+def test_a_body_may_call_a_builtin_that_another_role_has_overloaded(twins, variant):
+    twins.check(f"""BEGIN; CREATE ROLE author;
+        CREATE FUNCTION concat(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1 || $2';
+        ALTER FUNCTION public.concat(text, text) OWNER TO {variant};
+        CREATE FUNCTION twice(t text) RETURNS text LANGUAGE sql AS 'SELECT concat(t, t) FROM generate_series(1, 1)'""")
+    try:
+        twins.check("SELECT twice('a')")
+    finally:
+        twins.check("ROLLBACK")
+
+
+@known_bug("a label that outlasts its table's change", case="trigger")
+@cases("ALTER TABLE ticket ALTER state SET DEFAULT 'open'", "CREATE TABLE other ()")
+def test_a_prepared_label_is_read_anew_when_its_table_changes(twins, variant):
+    twins.check("CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE ticket (state state)")
+    for statement in ["PREPARE add AS INSERT INTO ticket VALUES ('open')", "EXECUTE add",
+                      "ALTER TYPE state RENAME VALUE 'open' TO 'legacy'", "ALTER TYPE state ADD VALUE 'open'", variant,
+                      "EXECUTE add", "TABLE ticket"]:
+        twins.check(statement)
+
+
+@known_bug("an overload for a row in a view", case="trigger")
+@cases("cards()", "card")
+def test_a_view_finds_the_overload_for_a_functions_row(twins, variant):
+    twins.check("""CREATE TABLE card (n int); INSERT INTO card VALUES (1);
+        CREATE FUNCTION cards() RETURNS SETOF card LANGUAGE sql AS 'TABLE card';
+        CREATE FUNCTION to_json(card) RETURNS json LANGUAGE sql AS $$SELECT '{}'::json$$""")
+    twins.check(f"CREATE VIEW shown AS SELECT to_json(c)::text FROM {variant} c")
+    twins.check("TABLE shown")
+
+
+@known_bug("keys that are written alike", case="trigger")
+@cases("q, p", "p, q")
+def test_grouping_means_the_first_of_two_equal_keys(twins, variant):
+    twins.check(f"SELECT n AS p, n AS q, grouping(n) FROM generate_series(1, 2) n GROUP BY ROLLUP ({variant})")
