@@ -121,6 +121,8 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | binding-5 | Open: "an overload of another owner". It came with the fix of query-5 |
 | binding-6 | Open: "an overload for a row in a view" |
 | binding-7 | Open: "keys that are written alike" |
+| final-1 | Open: "a backlog of a former partition". `FeedReader::table_described_by` looks only for the partition, and not for its table |
+| final-2 | Open: "a backlog of other actions". That check runs only if no action at all is published |
 | slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
 | slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
 | slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md). Open in part: "a backlog that nothing published" |
