@@ -97,7 +97,8 @@ def test_a_standby_whose_pool_is_full_gets_the_pages_that_the_primary_only_reads
     for table, rows in ("hot", hot_rows), ("cold", 20_000):  # The second pushes the first out of both pools.
         cluster.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, body text)")
         cluster.sql(f"INSERT INTO {table} SELECT n, {noise(3000)} FROM generate_series(1, {rows}) n")
-    before = pages_sent_to_the_standby()
+    # Before any read, since a slow one is still running when its pages arrive.
+    before = cluster.metrics(standby["name"])["spillway_standby_refilled_pages_total"]
     eventually(lambda: pages_sent_to_the_standby() >= before + 0.9 * hot_pages)
 
     for node in cluster.status()["nodes"]:

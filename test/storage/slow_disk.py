@@ -35,6 +35,7 @@ def mounted(image, root):
             yield root
         finally:
             unmount(root)
+            root.rmdir()  # This also ends the mount's copies in other tests' namespaces, which would keep the device busy.
     finally:
         shell("losetup", "--detach", device)
 
