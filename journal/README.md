@@ -155,6 +155,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
 - [Who is acting when stored code runs](owner-scope.md)
 - [PostgreSQL's isolation specs, run to their ends](isolation-specs.md)
+- [Dividing the match of a regular expression](dividing-a-match.md)
 
 ## Checking, and what it found
 

@@ -72,7 +72,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | outside-3 | Fixed: [One statement ended a primary that was refused a thread](bugs/sql-refused-thread-ended-the-primary.md) |
 | outside-4 | Fixed: [SIMILAR TO misread brackets that hold a class](bugs/sql-similar-to-brackets.md) |
 | outside-5 | Fixed: [An alternative with both cases of a letter lost its capital](bugs/sql-alternative-loses-its-capital.md) |
-| outside-6 | Open: "lazy patterns" |
+| outside-6 | [Fixed](bugs/sql-regex-lazy-match.md) |
 | outside-7 | Fixed: [`~*` paired other letters than PostgreSQL does](bugs/sql-regex-case-pairs.md) |
 | outside-8 | Fixed: [`--trust-disk` did not count while etcd's first member was down](bugs/log-first-member-of-etcd-down.md) |
 | outside-9 | Fixed: [`--keep 010` kept eight backups](bugs/cli-octal-numbers.md) |
@@ -82,7 +82,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | pool-1 | Fixed: [A cursor on a standby read its old snapshot through a newer schema](bugs/standby-cursor-through-a-newer-schema.md) |
 | pool-2 | Fixed: [A VOLATILE function on a standby missed acknowledged commits](bugs/standby-volatile-function-saw-one-state.md) |
 | query-1 | Fixed: [`to_timestamp` dropped a digit after quoted text](bugs/sql-template-eats-a-digit.md) |
-| query-2 | Open: "groups of a pattern" |
+| query-2 | [Fixed](bugs/sql-regex-groups.md) |
 | query-3 | Fixed: [`VALUES (t.*)` in a query gave one record](bugs/sql-star-in-values.md) |
 | query-4 | Fixed: [Two outputs of one column became one key of grouping sets](bugs/sql-outputs-as-grouping-keys.md) |
 | query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md). Its kin are open: "overloads of aggregates" |

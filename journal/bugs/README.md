@@ -285,6 +285,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`tableoid` was NULL in WHERE](sql-tableoid-was-null-in-where.md) |
 |  | [JDBC's CallableStatement could not read a result or an OUT parameter](sql-void-parameters-of-jdbc.md) |
 |  | [A polymorphic namesake beat the built-in function](sql-polymorphic-namesake.md) |
+|  | [A group of a regular expression took its first alternative](sql-regex-groups.md) |
+|  | [A pattern with a lazy quantifier took another match](sql-regex-lazy-match.md) |
 
 ## Clients and the library
 

@@ -12,8 +12,6 @@ def case(bug, *statements):
 
 
 @pytest.mark.parametrize("statements", [
-    case("groups of a pattern", "SELECT regexp_match('Mrs Smith', '^(Mr|Mrs) ?(.*)$')"),
-    case("lazy patterns", "SELECT substring('12345' from '[0-9]+?|none')"),
     case("overloads of aggregates",
          "CREATE FUNCTION count(int) RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'",
          "SELECT count(1)"),

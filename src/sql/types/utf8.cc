@@ -63,6 +63,12 @@ std::string_view first_characters(std::string_view text, size_t characters) {
   return text.substr(0, end);
 }
 
+std::string_view last_character(std::string_view text) {
+  size_t start = text.size() - 1;
+  while (start > 0 && is_continuation_byte(text[start])) --start;
+  return text.substr(start);
+}
+
 uint32_t take_code_point(std::string_view& text) {
   size_t bytes = 1;
   while (bytes < std::min<size_t>(text.size(), 4) && is_continuation_byte(text[bytes])) ++bytes;

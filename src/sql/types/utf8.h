@@ -17,6 +17,8 @@ void replace_invalid_utf8(std::string& text);
 size_t character_count(std::string_view text);
 // The first `characters` of the text, or all of it.
 std::string_view first_characters(std::string_view text, size_t characters);
+// The text must not be empty.
+std::string_view last_character(std::string_view text);
 
 // Removes the first character of a text that is not empty. The result is below 2^21.
 uint32_t take_code_point(std::string_view& text);

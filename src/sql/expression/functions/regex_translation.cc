@@ -57,24 +57,30 @@ class Translator {
 
   TranslatedRegex translate() {
     if (scanner_.rest().starts_with("***")) unsupported("a regular expression that begins with ***");
+    std::vector<RegexToken> tokens;
     while (!scanner_.done()) {
       check_size();
-      if (is_letter(scanner_.peek()) || !absl::ascii_isascii(scanner_.peek())) {
-        translate_letter();
-        continue;
-      }
-      const char character = scanner_.take(1)[0];
-      const bool is_bound = character == '{' && is_digit(scanner_.peek());
-      if (is_bound || character == '*' || character == '+' || character == '?') {
-        translate_quantifier(character);
-      } else {
-        translate_other(character);
-      }
+      const size_t start = out_.size();
+      const std::optional<Quantifier> quantifier = translate_token();
+      tokens.push_back({out_.substr(start), quantifier});
     }
-    return {std::move(out_), repetitions_, has_greedy_, has_lazy_, spells_out_cases_};
+    return {std::move(out_), std::move(tokens), repetitions_, spells_out_cases_};
   }
 
  private:
+  std::optional<Quantifier> translate_token() {
+    if (is_letter(scanner_.peek()) || !absl::ascii_isascii(scanner_.peek())) {
+      translate_letter();
+      return std::nullopt;
+    }
+    const char character = scanner_.take(1)[0];
+    const bool is_bound = character == '{' && is_digit(scanner_.peek());
+    if (is_bound || character == '*' || character == '+' || character == '?')
+      return translate_quantifier(character);
+    translate_other(character);
+    return std::nullopt;
+  }
+
   void check_size() const {
     constexpr size_t max_translated_bytes = 256 * 1024;
     reject(out_.size() > max_translated_bytes,
@@ -108,24 +114,31 @@ class Translator {
     out_ += ']';
   }
 
-  void translate_quantifier(char first) {
+  Quantifier translate_quantifier(char first) {
     if (!std::exchange(follows_atom_, false)) fail_invalid_regex("quantifier operand invalid");
     out_ += first;
+    Quantifier quantifier{.least = first == '+' ? 1U : 0U, .greed = Greed::greedy};
+    if (first == '?') quantifier.most = 1;
     if (first == '{') {
-      translate_count();
+      quantifier.least = translate_count();
       if (scanner_.skip(',')) {
         out_ += ',';
-        if (is_digit(scanner_.peek())) translate_count();
+        if (is_digit(scanner_.peek())) quantifier.most = translate_count();
+      } else {
+        quantifier.most = quantifier.least;
+        quantifier.greed = Greed::none;
       }
       if (!scanner_.skip('}')) fail_invalid_regex("invalid repetition count(s)");
       out_ += '}';
     }
-    const bool is_lazy = scanner_.skip('?');
-    if (is_lazy) out_ += '?';
-    (is_lazy ? has_lazy_ : has_greedy_) = true;
+    if (scanner_.skip('?')) {
+      out_ += '?';
+      if (quantifier.greed == Greed::greedy) quantifier.greed = Greed::lazy;
+    }
+    return quantifier;
   }
 
-  void translate_count() {
+  size_t translate_count() {
     constexpr int max_count = 1000;  // RE2's limit. PostgreSQL's is 255.
     int count = 0;
     for (const char digit : scanner_.take_while(is_digit)) {
@@ -134,6 +147,7 @@ class Translator {
     }
     out_ += std::to_string(count);
     repetitions_ = std::min<size_t>(repetitions_ * std::max(count, 1), max_count);
+    return count;
   }
 
   void translate_other(char character) {
@@ -232,8 +246,6 @@ class Translator {
   const bool is_unicode_;
   const bool is_case_sensitive_;
   const bool spells_out_cases_;
-  bool has_greedy_ = false;
-  bool has_lazy_ = false;
   std::string out_;
   bool follows_atom_ = false;
   size_t repetitions_ = 1;

@@ -2,18 +2,33 @@
 // translation is refused.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/types/letter_case.h"
 
 namespace spillway::sql {
 
+enum class Greed { none, greedy, lazy };
+
+struct Quantifier {
+  size_t least = 0;
+  std::optional<size_t> most = std::nullopt;
+  Greed greed = Greed::none;  // A single count, as in {2}, has none.
+};
+
+// A pattern for one character, an anchor, a parenthesis, a bar or a quantifier.
+struct RegexToken {
+  std::string text;
+  std::optional<Quantifier> quantifier;
+};
+
 struct TranslatedRegex {
   std::string pattern;
-  size_t repetitions = 1;   // How often the program may repeat a part of the pattern.
-  bool has_greedy = false;  // These two are about its quantifiers.
-  bool has_lazy = false;
+  std::vector<RegexToken> tokens;  // They spell the pattern.
+  size_t repetitions = 1;          // How often the program may repeat a part of the pattern.
   // It lists the cases of each letter, and RE2 must add none: beyond ASCII it would pair other letters than
   // PostgreSQL does.
   bool spells_out_cases = false;

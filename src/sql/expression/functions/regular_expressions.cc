@@ -1,4 +1,4 @@
-// The operators and functions of regular expressions. RE2 does the matching, since it never backtracks and
+// The operators and functions of regular expressions. RE2 does the searching, since it never backtracks and
 // the pattern comes from the client.
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -9,6 +9,7 @@
 
 #include "base/memory_account.h"
 #include "sql/expression/binding/routine.h"
+#include "sql/expression/functions/regex_dissector.h"
 #include "sql/expression/functions/regex_translation.h"
 #include "sql/expression/strict.h"
 #include "sql/types/array.h"
@@ -38,19 +39,28 @@ struct RegexMode {
 };
 
 struct CompiledPattern {
-  CompiledPattern(Text pattern, RegexMode its_mode, const std::string& translated,
-                  const RE2::Options& options)
-      : written(pattern), mode(its_mode), expression(translated, options) {}
-
   std::string written;
   RegexMode mode;
-  RE2 expression;
+  std::unique_ptr<RE2> expression;
+  std::unique_ptr<RegexDissector> dissector = nullptr;  // If the mode captures.
 };
 
 // RE2 cannot be refused memory, and a preemption point yields before it looks. Thousands of connections would
 // then each hold a megabyte at once.
 void check_memory_after_library() {
   if (is_out_of_memory(grace_within_statement_bytes)) throw out_of_memory_error();
+}
+
+std::unique_ptr<RE2> compile_with_re2(const std::string& translated, const RE2::Options& options) {
+  const auto refusal = MemoryRefusal::forbidden();  // RE2 is not written for exceptions.
+  auto expression = std::make_unique<RE2>(translated, options);
+  // RE2 refuses nested counts whose product is over 1,000 with the error that it gives for {2,1}.
+  const bool is_beyond_re2 = expression->error_code() == RE2::ErrorPatternTooLarge ||
+                             expression->error_code() == RE2::ErrorRepeatSize;
+  if (is_beyond_re2) unsupported(fmt::format("this regular expression ({})", expression->error()));
+  if (!expression->ok()) fail_invalid_regex(expression->error());
+  check_memory_after_library();
+  return expression;
 }
 
 std::shared_ptr<CompiledPattern> compile(Text pattern, RegexMode mode) {
@@ -62,27 +72,22 @@ std::shared_ptr<CompiledPattern> compile(Text pattern, RegexMode mode) {
     unsupported("ignoring case in a regular expression that is not plain ASCII");
   }
   const TranslatedRegex translated = translate_regex(pattern, mode.rules, mode.is_case_sensitive);
-  reject(mode.captures && translated.has_greedy && translated.has_lazy,
-         "taking a match from a pattern with both greedy and lazy quantifiers");
   if (pattern.size() * translated.repetitions > short_program_size || mode.rules == CaseRules::unicode)
     give_way_before_long_step();
 
   RE2::Options options(RE2::Quiet);
   options.set_case_sensitive(mode.is_case_sensitive || translated.spells_out_cases);
   options.set_dot_nl(true);
-  options.set_never_capture(!mode.captures);
-  options.set_longest_match(mode.captures && !translated.has_lazy);
+  options.set_never_capture(true);
+  options.set_longest_match(mode.captures);
   options.set_max_mem(1 * MiB);
-  const auto refusal = MemoryRefusal::forbidden();  // RE2 is not written for exceptions.
-  auto compiled = std::make_shared<CompiledPattern>(pattern, mode, translated.pattern, options);
-  const RE2& expression = compiled->expression;
-  // RE2 refuses nested counts whose product is over 1,000 with the error that it gives for {2,1}.
-  const bool is_beyond_re2 =
-      expression.error_code() == RE2::ErrorPatternTooLarge || expression.error_code() == RE2::ErrorRepeatSize;
-  if (is_beyond_re2) unsupported(fmt::format("this regular expression ({})", expression.error()));
-  if (!expression.ok()) fail_invalid_regex(expression.error());
-  check_memory_after_library();
-  return compiled;
+  CompiledPattern compiled{std::string(pattern), mode, compile_with_re2(translated.pattern, options)};
+  if (mode.captures) compiled.dissector = std::make_unique<RegexDissector>(translated.tokens, options);
+  if (mode.captures && compiled.dissector->is_lazy()) {
+    options.set_longest_match(false);  // Or each of many short matches would cost a pass over the whole text.
+    compiled.expression = compile_with_re2(translated.pattern, options);
+  }
+  return std::make_shared<CompiledPattern>(std::move(compiled));
 }
 
 // A scan usually gives the same pattern with each row. There is no cache while constants are folded.
@@ -112,7 +117,7 @@ class RegexSearch {
     if (std::ranges::all_of(text, absl::ascii_isascii) && std::ranges::all_of(pattern, absl::ascii_isascii))
       mode.rules = CaseRules::ascii;
     compiled_ = compile_once(call, pattern, mode);
-    const size_t steps = text.size() * compiled_->expression.ProgramSize();
+    const size_t steps = text.size() * compiled_->expression->ProgramSize();
     if (steps > max_steps) {
       fail(sqlstate::program_limit_exceeded, "regular expression is too complex for a text of {} bytes",
            text.size());
@@ -121,41 +126,52 @@ class RegexSearch {
     check_for_interrupts(static_cast<int32_t>(steps / 5));
     if (!mode.is_case_sensitive && std::ranges::all_of(pattern, absl::ascii_isascii))
       searched_ = without_foreign_cases(text, call.arena());
-    if (mode.captures) groups_.resize(1 + compiled_->expression.NumberOfCapturingGroups());
   }
 
   bool next() {
-    if (start_ > text_.size()) return false;
-    check_for_interrupts(100);
-    const auto refusal = MemoryRefusal::forbidden();
-    const bool is_match = compiled_->expression.Match(
-        {searched_.empty() ? "" : searched_.data(), searched_.size()}, start_, searched_.size(),
-        RE2::UNANCHORED, groups_.data(), static_cast<int>(groups_.size()));
-    check_memory_after_library();
-    if (is_match && !groups_.empty())
-      start_ = end() +
-               (begin() < end() ? 0 : std::max<size_t>(first_characters(text_.substr(end()), 1).size(), 1));
-    return is_match;
+    if (start_ > text_.size() || !find_leftmost()) return false;
+    if (!compiled_->dissector) return true;
+    groups_.clear();
+    if (compiled_->dissector->is_lazy()) match_.end = compiled_->dissector->shortest_end(searched_, match_);
+    start_ =
+        end() + (begin() < end() ? 0 : std::max<size_t>(first_characters(text_.substr(end()), 1).size(), 1));
+    return true;
   }
 
-  size_t begin() const { return offset_of(groups_[0]); }
-  size_t end() const { return begin() + groups_[0].size(); }
-  size_t groups() const { return groups_.size() - 1; }
+  size_t begin() const { return match_.begin; }
+  size_t end() const { return match_.end; }
+  size_t groups() const { return compiled_->dissector->groups(); }
   // Zero is the whole match. NULL for a group that took no part in it.
-  Value group(size_t number) const {
-    if (number >= groups_.size() || groups_[number].data() == nullptr) return Value::null();
-    return Value::of_bytes(text_.substr(offset_of(groups_[number]), groups_[number].size()));
+  Value group(size_t number) {
+    if (number > groups()) return Value::null();
+    if (number > 0 && groups_.empty()) groups_ = compiled_->dissector->groups_of(searched_, match_);
+    const std::optional<RegexDissector::Span> span = number == 0 ? match_ : groups_[number];
+    return span ? Value::of_bytes(text_.substr(span->begin, span->end - span->begin)) : Value::null();
   }
 
  private:
-  size_t offset_of(re2::StringPiece part) const {
-    return searched_.empty() ? 0 : part.data() - searched_.data();
+  bool find_leftmost() {
+    check_for_interrupts(100);
+    const re2::StringPiece searched(searched_.empty() ? "" : searched_.data(), searched_.size());
+    re2::StringPiece found = searched.substr(0, 0);
+    const bool is_match = [&] {
+      const auto refusal = MemoryRefusal::forbidden();
+      return compiled_->expression->Match(searched, start_, searched.size(), RE2::UNANCHORED, &found,
+                                          compiled_->dissector ? 1 : 0);
+    }();
+    check_memory_after_library();
+    if (!is_match) return false;
+    match_.begin = found.data() - searched.data();
+    match_.end = match_.begin + found.size();
+    check_for_interrupts(static_cast<int32_t>(found.size()));
+    return true;
   }
 
   Text text_;
   Text searched_;  // It has the same offsets.
   std::shared_ptr<CompiledPattern> compiled_;
-  std::vector<re2::StringPiece> groups_;
+  RegexDissector::Span match_;
+  RegexDissector::Groups groups_;  // Empty until one is asked for.
   size_t start_ = 0;
 };
 
@@ -181,7 +197,7 @@ Value first_group(Call call, std::span<const Text> texts, CaseRules rules) {
   return search.next() ? search.group(std::min<size_t>(search.groups(), 1)) : Value::null();
 }
 
-Value groups_of_match(const RegexSearch& search, Arena& arena) {
+Value groups_of_match(RegexSearch& search, Arena& arena) {
   std::vector<Value> groups;
   for (size_t number = search.groups() == 0 ? 0 : 1; number <= search.groups(); ++number)
     groups.push_back(search.group(number));

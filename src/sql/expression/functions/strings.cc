@@ -92,12 +92,6 @@ Routine case_routine(std::string_view function) {
           .unicode_evaluator = strict<change_case<convert, CaseRules::unicode>>};
 }
 
-Text last_character(Text text) {
-  size_t start = text.size() - 1;
-  while (start > 0 && is_continuation_byte(text[start])) --start;
-  return text.substr(start);
-}
-
 Text reverse(Call call, Text text) {
   char* const start = call.arena().allocate(text.size());
   char* end = start;
