@@ -160,10 +160,3 @@ def test_generated_statements(twins, seed, part):
         if step % 4 == 0:
             for query in STATE:
                 twins.check(query)
-
-
-def test_an_index_of_another_order_is_not_adopted_although_postgres_does_so(twins):
-    twins.check("CREATE TABLE t (b int) PARTITION BY RANGE (b); CREATE TABLE p PARTITION OF t DEFAULT;"
-                "CREATE INDEX ON p (b DESC); CREATE INDEX ON t (b)")
-    ours, theirs = twins.run(Statement("SELECT count(*) FROM pg_indexes WHERE tablename = 'p'"))
-    assert (ours.rows, theirs.rows) == ([[b"2"]], [[b"1"]])

@@ -64,6 +64,13 @@ std::vector<uint16_t> partition_columns(const Table& table) {
   return positions;
 }
 
+bool sort_alike(const Index& index, const Index& copy) {
+  return std::ranges::equal(
+      index.columns, copy.columns, [](const IndexColumn& one, const IndexColumn& other) {
+        return one.descending == other.descending && one.nulls_first == other.nulls_first;
+      });
+}
+
 char state_in_partition(const Trigger& trigger, const Table& partition) {
   const InheritedTrigger* own = inherited_copy(partition.inherited_triggers, trigger.id);
   return own == nullptr ? trigger.enabled : own->enabled;

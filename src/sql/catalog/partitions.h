@@ -39,6 +39,9 @@ auto* inherited_copy(Parts& parts, ObjectId original) {
   return found == parts.end() ? nullptr : &*found;
 }
 
+// A partition's own index is adopted as a copy whichever way it sorts.
+bool sort_alike(const Index& index, const Index& copy);
+
 // As pg_trigger.tgenabled, for a row trigger of the partition's table.
 char state_in_partition(const Trigger& trigger, const Table& partition);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/catalog/partitions.h"
+
 namespace spillway::sql {
 
 namespace {
@@ -202,8 +204,15 @@ bool Schema::hides(const Index& index) const {
   // The entries of any index lie in the order of the primary key too, which a partition may still lack.
   const Table* table = owner_of(index.id);
   const Index* primary = table == nullptr ? nullptr : table->primary_key();
-  return !index.is_sound || !index.is_valid || (primary != nullptr && !primary->is_valid) ||
-         std::ranges::binary_search(hidden_indexes_, index.id);
+  if (!index.is_sound || !index.is_valid || (primary != nullptr && !primary->is_valid) ||
+      std::ranges::binary_search(hidden_indexes_, index.id))
+    return true;
+  if (table == nullptr || !table->is_partitioned() || index.is_constraint()) return false;
+  // One search cannot serve copies that sort differently. Each partition can still use its own.
+  return std::ranges::any_of(partitions_of(*this, *table), [&](const Table* partition) {
+    const Index* copy = inherited_copy(partition->indexes, index.id);
+    return copy != nullptr && !sort_alike(index, *copy);
+  });
 }
 
 }  // namespace spillway::sql

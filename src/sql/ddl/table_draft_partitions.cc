@@ -234,8 +234,7 @@ void TableDraft::attach_index(std::string_view name, const Table& whole, const I
 
 bool TableDraft::can_stand_for(const Index& own, const Index& index) {
   const auto is_same_part = [&](const IndexColumn& one, const IndexColumn& other) {
-    return one.column == other.column && one.descending == other.descending &&
-           one.nulls_first == other.nulls_first && mean_the_same(one.expression, other.expression);
+    return one.column == other.column && mean_the_same(one.expression, other.expression);
   };
   const bool fits_kind =
       own.kind == index.kind || (index.kind == IndexKind::unique && own.kind == IndexKind::unique_constraint);

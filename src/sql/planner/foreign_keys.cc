@@ -1,6 +1,8 @@
 #include "sql/planner/foreign_keys.h"
 
 #include <algorithm>
+#include <map>
+#include <memory>
 #include <numeric>
 
 #include "sql/executor/writes/child_change.h"
@@ -107,16 +109,28 @@ class ForeignKeyPlanner {
     const bool deletes = rule == ReferentialRule::cascade && !is_update;
     const TableSlots slots{&child, planner_.add_slots(TableSlots::count(child))};
     auto change = std::make_unique<ChildChange>(reference, lock_for_write(slots, deletes, planner_),
-                                                plan_writer(child, planner_));
+                                                writer_for(reference, is_update, deletes));
     const std::vector<uint16_t>& named = reference.key.set_on_delete;
     for (uint32_t place = 0; !deletes && place < reference.child_columns.size(); ++place)
       change->values.push_back(is_update || named.empty() || std::ranges::count(named, place) > 0
                                    ? new_value(reference, rule, place)
                                    : nullptr);
     planner_.plan().calls_functions |= !child.rules.empty();  // Like a trigger, a rule may leave an orphan.
-    unplanned_.emplace_back(&change->writer, deletes ? RowWrites{.deletes = true}
-                                                     : RowWrites{.updated_columns = reference.child_columns});
     return planner_.plan().referential_actions.emplace_back(std::move(change)).get();
+  }
+
+  // A partitioned table and its partitions share one for an inherited key.
+  std::shared_ptr<TableWriter> writer_for(const Reference& reference, bool is_update, bool deletes) {
+    const bool is_inherited = reference.key.inherited_from != ObjectId{};
+    std::shared_ptr<TableWriter>& writer =
+        writers_[{is_inherited ? reference.key.inherited_from : reference.key.id, is_update}];
+    if (writer) return writer;
+    const Table& table =
+        is_inherited ? partitioned_table_of(planner_.schema(), reference.child) : reference.child;
+    writer = std::make_shared<TableWriter>(plan_writer(table, planner_));
+    unplanned_.emplace_back(writer.get(), deletes ? RowWrites{.deletes = true}
+                                                  : RowWrites{.updated_columns = reference.child_columns});
+    return writer;
   }
 
   const Expression* new_value(const Reference& reference, ReferentialRule rule, uint32_t place) {
@@ -130,6 +144,7 @@ class ForeignKeyPlanner {
 
   Planner& planner_;
   std::vector<std::pair<TableWriter*, RowWrites>> unplanned_;
+  std::map<std::pair<ObjectId, bool>, std::shared_ptr<TableWriter>> writers_;
 };
 
 }  // namespace

@@ -59,12 +59,18 @@ std::optional<Direction> direction_of_partitions(const PartitionMap& map, const 
 }
 
 // An index that is the partition's alone may be better than the table's, unless rows have to be merged.
-bool wants_own_path(const Table& partition, const AccessPath& path, const Schema& schema) {
+// So may the copy of an index that is `hidden` in the whole table.
+bool wants_own_path(const Table& whole, std::span<const ObjectId> hidden, const Table& partition,
+                    const AccessPath& path, const Schema& schema) {
   const bool is_hidden = path.index != nullptr && schema.hides(copy_in(partition, *path.index));
   if (is_hidden && path.ordered_keys > 0)
     fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
+  const auto is_its_own = [&](const Index& index) {
+    const auto original = std::ranges::find(whole.indexes, index.inherited_from, &Index::id);
+    return original == whole.indexes.end() || std::ranges::count(hidden, original->id) > 0;
+  };
   return is_hidden || (path.ordered_keys == 0 && !path.has_unique_keys() &&
-                       std::ranges::count(partition.indexes, ObjectId{}, &Index::inherited_from) > 0);
+                       std::ranges::any_of(partition.indexes, is_its_own));
 }
 
 // One index's keys may have room for NULL while its copy's have none.
@@ -118,11 +124,15 @@ OperatorPointer make_partition_scan(const TableSlots& slots, std::string_view al
 
   const size_t hints = plan.hints.size();
   AccessPath repeated = path;
+  std::vector<ObjectId> hidden;
+  for (const Index& index : slots.table->indexes) {
+    if (planner.schema().hides(index)) hidden.push_back(index.id);
+  }
   for (const PartitionMap::Place place : prune_by_constants(map, slots, conditions, planner)) {
     check_for_interrupts();
     const Table& partition = *map.partitions()[place];
     const TableSlots its_slots{&partition, slots.first};
-    if (wants_own_path(partition, path, planner.schema())) {
+    if (wants_own_path(*slots.table, hidden, partition, path, planner.schema())) {
       all->scans[place] =
           make_scan(its_slots, alias, choose_access_path(planner, its_slots, {conditions}), planner);
       continue;

@@ -24,11 +24,21 @@ ReferentialAction::Outcome ChildChange::apply(Execution& execution, Bytes key, B
     if (values[i] != nullptr) new_row[reference.child_columns[i]] = evaluate(*values[i]);
   }
   if (reference.child.ignores(event()) ||
-      !writer.admits(execution, event(), old_row, values.empty() ? nullptr : new_row.data(),
-                     evaluate.arena()))
+      !writer->admits(execution, event(), old_row, values.empty() ? nullptr : new_row.data(),
+                      evaluate.arena()))
     return Outcome::done;
-  values.empty() ? writer.erase(entries, key, old_row)
-                 : void(writer.update(entries, key, old_row, new_row.data()));
+  if (values.empty()) {
+    writer->erase(entries, key, old_row);
+  } else if (writer->is_partitioned()) {
+    // The action runs as the owner of the child's partition, whose rights another owner's code must not get.
+    SessionRights& rights = execution.session().rights;
+    const Table& target = writer->partition_for(entries, new_row.data()).table();
+    reject(rights.owner_of(target) != rights.owner_of(reference.child),
+           "a cascade that moves a row to a partition of another owner");
+    writer->update_partitioned(entries, key, old_row, new_row.data(), evaluate.arena());
+  } else {
+    writer->update(entries, key, old_row, new_row.data());
+  }
   entries.flush();
   return Outcome::done;
 }
