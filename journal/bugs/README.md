@@ -287,6 +287,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A polymorphic namesake beat the built-in function](sql-polymorphic-namesake.md) |
 |  | [A group of a regular expression took its first alternative](sql-regex-groups.md) |
 |  | [A pattern with a lazy quantifier took another match](sql-regex-lazy-match.md) |
+|  | [A cascade could not move a row to another partition](sql-cascade-across-partitions.md) |
+|  | [A partition's index that sorted otherwise was not adopted](sql-partition-index-of-another-order.md) |
+|  | [Pending checks, cascades and triggers did not spill](sql-pending-work-did-not-spill.md) |
 
 ## Clients and the library
 

@@ -40,13 +40,31 @@ std::vector<Value> ForeignKeyChecks::Item::new_values() const {
   return {values.begin() + std::ssize(reference->parent_columns), values.end()};
 }
 
+void ForeignKeyChecks::Item::pack(Encoder& out) const {
+  out.put(packed_pointer(reference))
+      .put(kind)
+      .put(follows_confined_action)
+      .put_sized(parent_key)
+      .put_sized(row);
+}
+
+ForeignKeyChecks::Item ForeignKeyChecks::Item::unpack(Decoder& in) {
+  return {unpack_pointer<Reference>(in), in.get<Kind>(), in.get<bool>(), std::string(in.get_sized()),
+          std::string(in.get_sized())};
+}
+
+void ForeignKeyChecks::add(Item item) {
+  item.follows_confined_action = is_in_confined_action_;
+  waiting_.push_back(std::move(item), place_);
+}
+
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
   Item item{.reference = &reference, .kind = Item::Kind::child, .row = std::string(key)};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
   // Those of the first row are about to be read, or were known to the plan.
-  if (!waiting_.empty() && waiting_.front().row != key)
+  if (waiting_.size() >= batch_size || (!waiting_.empty() && waiting_.at(0).row != key))
     transaction_.prefetch(reference.parent_index.tree, item.parent_key);
-  waiting_.push_back(std::move(item));
+  add(std::move(item));
 }
 
 void ForeignKeyChecks::note_removed_parent(const Reference& reference, const Value* old_row,
@@ -61,7 +79,7 @@ void ForeignKeyChecks::note_removed_parent(const Reference& reference, const Val
   }
   Arena arena;
   item.row = Array::pack(values, arena).bytes();
-  waiting_.push_back(std::move(item));
+  add(std::move(item));
 }
 
 void ForeignKeyChecks::try_batch(const Plan& plan) {
@@ -76,8 +94,12 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
       require(item);
     return false;
   };
-  waiting_.erase(std::remove_if(waiting_.begin() + static_cast<ptrdiff_t>(tried_), waiting_.end(), is_done),
-                 waiting_.end());
+  std::vector<Item> failed;
+  for (size_t next = tried_; next < waiting_.size(); ++next) {
+    if (Item item = waiting_.take(next); !is_done(item)) failed.push_back(std::move(item));
+  }
+  waiting_.truncate(tried_);
+  for (Item& item : failed) add(std::move(item));
   tried_ = waiting_.size();
 }
 
@@ -86,7 +108,7 @@ void ForeignKeyChecks::work_off(Execution& execution) {
   is_finishing_ = true;
   for (size_t next = 0; next < waiting_.size(); ++next) {
     check_for_interrupts();
-    Item item = std::move(waiting_[next]);
+    Item item = waiting_.take(next);
     if (item.rule() != ReferentialRule::no_action && item.rule() != ReferentialRule::restrict) {
       act(item, execution);
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
@@ -94,14 +116,17 @@ void ForeignKeyChecks::work_off(Execution& execution) {
     } else if (!is_deferred(item)) {
       require(item);
     } else if (!passes(item)) {
-      deferred_.push_back({std::move(item), execution.plan().shared_from_this()});
+      deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
     }
   }
-  waiting_.clear();
-  if (waiting_.capacity() > batch_size) waiting_.shrink_to_fit();
+  forget_statement();
+}
+
+void ForeignKeyChecks::forget_statement() {
+  waiting_.truncate(0);
   if (found_.capacity() > KiB) found_ = {};
   tried_ = 0;
-  is_finishing_ = false;
+  is_finishing_ = is_in_confined_action_ = false;
 }
 
 void ForeignKeyChecks::act(const Item& item, Execution& execution) {
@@ -112,7 +137,7 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
   const OwnerScope::Confined confined = OwnerScope::for_cascade(
       execution.session(), item.follows_confined_action ? nullptr : &reference.parent, reference.child);
   const OwnerScope as_owner(execution, reference.child, confined);
-  const size_t earlier_items = waiting_.size();
+  is_in_confined_action_ = confined == OwnerScope::Confined::yes;
   action.begin(execution);
   // A child that was gone when we had its lock may only have got another primary key.
   for (bool has_missed = true; std::exchange(has_missed, false);) {
@@ -122,8 +147,7 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
       return true;
     });
   }
-  for (Item& added : std::span(waiting_).subspan(earlier_items))
-    added.follows_confined_action = confined == OwnerScope::Confined::yes;
+  is_in_confined_action_ = false;
 }
 
 bool ForeignKeyChecks::is_deferred(const Item& item) const {
@@ -135,7 +159,8 @@ bool ForeignKeyChecks::is_deferred(const Item& item) const {
 void ForeignKeyChecks::swap_statement(OfStatement& other) {
   other.is_set_aside = !other.is_set_aside;
   set_aside_ = other.is_set_aside ? set_aside_ + waiting_.size() : set_aside_ - other.waiting.size();
-  waiting_.swap(other.waiting);
+  std::swap(waiting_, other.waiting);
+  std::swap(is_in_confined_action_, other.is_in_confined_action);
   std::swap(tried_, other.tried);
   std::swap(is_finishing_, other.is_finishing);
 }
@@ -153,33 +178,19 @@ void ForeignKeyChecks::check_before_commit() {
 }
 
 void ForeignKeyChecks::settle_deferred(bool all) {
-  for (size_t place = 0; place < deferred_.size(); ++place) {
-    check_for_interrupts();
-    if (deferred_[place].is_settled || (!all && is_deferred(deferred_[place].item))) continue;
-    require(deferred_[place].item);
-    settled_.push_back(place);
-    deferred_[place].is_settled = true;
-  }
+  deferred_.run_due([&](const Item& item) { return all || !is_deferred(item); },
+                    [&](const Item& item) { require(item); });
 }
 
 bool ForeignKeyChecks::involves(const Table& table) const {
-  return std::ranges::any_of(deferred_, [&](const Deferred& each) {
-    return !each.is_settled &&
-           (each.item.reference->child.id == table.id || each.item.reference->parent.id == table.id);
+  return deferred_.any_pending([&](const Item& item) {
+    return item.reference->child.id == table.id || item.reference->parent.id == table.id;
   });
 }
 
 void ForeignKeyChecks::roll_back_to(const Mark& mark) {
-  for (; settled_.size() > mark.settled; settled_.pop_back()) deferred_[settled_.back()].is_settled = false;
-  deferred_.resize(mark.deferred);
-  waiting_.clear();
-  if (mark.deferred == 0) {
-    deferred_.shrink_to_fit();
-    settled_.shrink_to_fit();
-  }
-  if (waiting_.capacity() > batch_size) waiting_.shrink_to_fit();
-  tried_ = 0;
-  is_finishing_ = false;
+  deferred_.roll_back_to(mark.deferred);
+  forget_statement();
   modes_ = mark.modes;
 }
 
@@ -228,7 +239,8 @@ void ForeignKeyChecks::require(const Item& item) {
   if (item.kind != Item::Kind::child) {
     // A child may be about to be deleted.
     for (std::optional<std::string> awaited, child; (child = first_child(item)); awaited = child) {
-      if (child == awaited) reference.fail_with_children(item.old_values(), settings_.time_zone(), rights_);
+      if (child == awaited)
+        reference.fail_with_children(item.old_values(), place_.settings.time_zone(), rights_);
       or_fail(transaction_.await_writer(reference.child.tree, *child));
     }
     return;
@@ -243,7 +255,7 @@ void ForeignKeyChecks::require(const Item& item) {
   if (is_allowed && options_.isolation != Isolation::read_committed && is_in_snapshot(item)) {
     fail(Status(Code::conflict, "a concurrent transaction has removed the row that a foreign key refers to"));
   }
-  reference.fail_without_parent(row.data(), settings_.time_zone(), rights_);
+  reference.fail_without_parent(row.data(), place_.settings.time_zone(), rights_);
 }
 
 View ForeignKeyChecks::latest() const { return or_fail(transaction_.view(ViewPurpose::constraint)); }

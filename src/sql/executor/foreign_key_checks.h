@@ -12,13 +12,13 @@
 #include <memory>
 #include <optional>
 
+#include "sql/executor/deferred_work.h"
 #include "sql/executor/reference.h"
 #include "sql/executor/row_shares.h"
 
 namespace spillway::sql {
 
 class Execution;
-class Settings;
 struct Plan;
 
 class SessionRights;
@@ -39,19 +39,18 @@ class ForeignKeyChecks {
   struct OfStatement;
 
   struct Mark {
-    size_t deferred = 0;
-    size_t settled = 0;
+    DeferredMark deferred;
     Modes modes;
   };
 
   ForeignKeyChecks(Transaction& transaction, RowShares& shares, const TransactionOptions& options,
-                   const Settings& settings, SessionRights& rights)
-      : transaction_(transaction), shares_(shares), options_(options), settings_(settings), rights_(rights) {}
+                   SpillPlace place, SessionRights& rights)
+      : transaction_(transaction), shares_(shares), options_(options), place_(place), rights_(rights) {}
 
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
   void note_child(const Reference& reference, Bytes key, const Value* row);
   void note_removed_parent(const Reference& reference, const Value* old_row, const Value* new_row);
-  bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.size() == settled_.size(); }
+  bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.is_all_done(); }
   // Then the statement should write all its index entries, and call try_batch().
   bool has_batch() const { return waiting_.size() >= tried_ + batch_size && !is_finishing_; }
   void try_batch(const Plan& plan);
@@ -68,7 +67,7 @@ class ForeignKeyChecks {
   void set_deferred(std::span<const ObjectId> keys, bool is_deferred);
   void check_before_commit();
   bool involves(const Table& table) const;
-  Mark mark() const { return {deferred_.size(), settled_.size(), modes_}; }
+  Mark mark() const { return {deferred_.mark(), modes_}; }
   void roll_back_to(const Mark& mark);
 
  private:
@@ -80,6 +79,9 @@ class ForeignKeyChecks {
     ReferentialRule rule() const;
     std::vector<Value> old_values() const;
     std::vector<Value> new_values() const;
+    size_t heap_bytes() const { return parent_key.size() + row.size(); }
+    void pack(Encoder& out) const;
+    static Item unpack(Decoder& in);
 
     const Reference* reference;
     Kind kind;
@@ -88,12 +90,8 @@ class ForeignKeyChecks {
     std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
   };
 
-  struct Deferred {
-    Item item;
-    std::shared_ptr<const Plan> plan;  // It owns the reference.
-    bool is_settled = false;
-  };
-
+  void add(Item item);
+  void forget_statement();
   void work_off(Execution& execution);
   void act(const Item& item, Execution& execution);
   bool is_deferred(const Item& item) const;
@@ -111,23 +109,23 @@ class ForeignKeyChecks {
   Transaction& transaction_;
   RowShares& shares_;
   const TransactionOptions& options_;
-  const Settings& settings_;
+  const SpillPlace place_;
   SessionRights& rights_;
-  std::vector<Item> waiting_;  // Of the running statement.
-  size_t tried_ = 0;           // So many of those have failed once.
+  SpillingList<Item> waiting_;  // Of the running statement.
+  size_t tried_ = 0;            // So many of those have failed once.
   bool is_finishing_ = false;
+  bool is_in_confined_action_ = false;
   size_t set_aside_ = 0;  // The items of the statements that have called the running one.
-  std::vector<Deferred> deferred_;
-  std::vector<size_t>
-      settled_;  // Places in deferred_, in the order in which SET CONSTRAINTS has checked them.
+  DeferredWork<Item> deferred_;
   Modes modes_;
   std::string found_;
 };
 
 struct ForeignKeyChecks::OfStatement {
-  std::vector<Item> waiting;
+  SpillingList<Item> waiting;
   size_t tried = 0;
   bool is_finishing = false;
+  bool is_in_confined_action = false;
   bool is_set_aside = false;
 };
 

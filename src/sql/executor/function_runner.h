@@ -7,6 +7,7 @@
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/table.h"
 #include "sql/executor/client.h"
+#include "sql/executor/spilling_list.h"
 #include "sql/expression/context.h"
 
 namespace spillway::sql {
@@ -15,8 +16,16 @@ class Execution;
 
 // All that one statement has changed in a table by one kind of event, as the bytes of records.
 struct TransitionRows {
-  std::vector<std::string> old_rows;
-  std::vector<std::string> new_rows;
+  struct Row {
+    size_t heap_bytes() const { return bytes.size(); }
+    void pack(Encoder& out) const { out.put_raw(bytes); }
+    static Row unpack(Decoder& in) { return {std::string(in.rest())}; }
+
+    std::string bytes;
+  };
+
+  SpillingList<Row> old_rows;
+  SpillingList<Row> new_rows;
 };
 
 // What a trigger's function is told. Its two arguments are NEW and OLD.

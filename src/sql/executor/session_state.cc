@@ -55,7 +55,7 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
       catalog(shared_catalog, transaction),
-      block(transaction, catalog, settings, cursors, shared_workspace.row_shares(), rights),
+      block(transaction, catalog, settings, cursors, shared_workspace, rights),
       rights(catalog, transaction, block.sealed_changes(), settings),
       server_defaults_(shared_catalog.server_defaults()),
       activity(sessions, backend_id, settings, transaction, socket) {

@@ -67,9 +67,11 @@ void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Va
   };
   TriggerQueue& queue = execution.session().block.triggers();
   if (is_wanted_as(&Trigger::old_table))
-    queue.transition_of(table_.id, event).old_rows.emplace_back(pack(old_row, arena).bytes());
+    queue.transition_of(table_.id, event)
+        .old_rows.push_back({std::string(pack(old_row, arena).bytes())}, queue.place());
   if (is_wanted_as(&Trigger::new_table))
-    queue.transition_of(table_.id, event).new_rows.emplace_back(pack(new_row, arena).bytes());
+    queue.transition_of(table_.id, event)
+        .new_rows.push_back({std::string(pack(new_row, arena).bytes())}, queue.place());
   for (const BoundTrigger& bound : triggers_) {
     if (!bound.trigger.is_for_rows() || bound.trigger.is_before() ||
         !applies(bound, execution, event, old_row, new_row))

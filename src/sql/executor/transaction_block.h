@@ -36,12 +36,12 @@ namespace spillway::sql {
 class TransactionBlock {
  public:
   TransactionBlock(Transaction& transaction, CatalogView& catalog, Settings& settings, Cursors& cursors,
-                   RowShareTable& shares, SessionRights& rights)
+                   Workspace& workspace, SessionRights& rights)
       : transaction_(transaction),
         catalog_(catalog),
         settings_(settings),
         cursors_(cursors),
-        share_table_(shares),
+        workspace_(workspace),
         rights_(rights) {}
 
   // While it lives, the session's own DDL leaves the tables of that plan alone. The plan may be null.
@@ -214,12 +214,14 @@ class TransactionBlock {
   // A session that uses no foreign key, trigger, FOR SHARE, channel or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
-        : shares(block.share_table_, block.transaction_),
-          checks(block.transaction_, shares, block.options_, block.settings_, block.rights_) {}
+        : shares(block.workspace_.row_shares(), block.transaction_),
+          checks(block.transaction_, shares, block.options_, {block.workspace_, block.settings_},
+                 block.rights_),
+          triggers(checks.modes(), {block.workspace_, block.settings_}) {}
 
     RowShares shares;
     ForeignKeyChecks checks;
-    TriggerQueue triggers{checks.modes()};
+    TriggerQueue triggers;
     std::function<void()> last_step;
     AuditedChanges audited;
     std::optional<Notifier> notifier;
@@ -249,7 +251,7 @@ class TransactionBlock {
   CatalogView& catalog_;
   Settings& settings_;
   Cursors& cursors_;
-  RowShareTable& share_table_;
+  Workspace& workspace_;
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
   std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a published table.

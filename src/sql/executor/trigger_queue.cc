@@ -25,6 +25,21 @@ void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execut
 
 }  // namespace
 
+void TriggerQueue::Event::pack(Encoder& out) const {
+  out.put(packed_pointer(source))
+      .put(packed_pointer(bound))
+      .put(event)
+      .put_sized(new_row)
+      .put_sized(old_row)
+      .put(packed_pointer(owner));
+}
+
+TriggerQueue::Event TriggerQueue::Event::unpack(Decoder& in) {
+  return {
+      unpack_pointer<TableTriggers>(in), unpack_pointer<BoundTrigger>(in), in.get<TriggerEvent>(),
+      std::string(in.get_sized()),       std::string(in.get_sized()),      unpack_pointer<std::string>(in)};
+}
+
 bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
   if (std::ranges::count(statement_.fired, std::pair(trigger, event)) > 0) return false;
   statement_.fired.emplace_back(trigger, event);
@@ -33,7 +48,7 @@ bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
 
 void TriggerQueue::add(Event event, const Execution& execution) {
   confine(event, execution.session().rights.role_for_after_trigger(event.bound->function, execution));
-  statement_.events.push_back(std::move(event));
+  statement_.events.push_back(std::move(event), place_);
 }
 
 void TriggerQueue::confine(Event& event, std::string_view owner) {
@@ -42,38 +57,39 @@ void TriggerQueue::confine(Event& event, std::string_view owner) {
 
 void TriggerQueue::fire_statement(Execution& execution) {
   auto [events, fired, transitions] = std::exchange(statement_, {});
-  std::vector<Event*> immediate;
-  for (Event& event : events) {
-    if (is_deferred(event)) {
-      confine(event, execution.session().rights.confined_owner());
-      deferred_.push_back({std::move(event), execution.plan().shared_from_this(), &execution.session()});
+  session_ = &execution.session();
+  std::vector<bool> fires_for_row(events.size());
+  std::vector<Event> for_statement;
+  for (size_t index = 0; index < events.size(); ++index) {
+    check_for_interrupts();
+    if (is_deferred(events.at(index))) {
+      Event event = events.take(index);
+      confine(event, session_->rights.confined_owner());
+      deferred_.add(std::move(event), execution.plan().shared_from_this(), place_);
+    } else if (events.at(index).bound->trigger.is_for_rows()) {
+      fires_for_row[index] = true;
     } else {
-      immediate.push_back(&event);
+      for_statement.push_back(events.take(index));
     }
   }
-  // TQ1. An upsert ends its UPDATE before its INSERT.
-  const auto stage_of = [](const Event& event) {
-    return event.bound->trigger.is_for_rows() ? 0 : event.event == TriggerEvent::update ? 1 : 2;
+  const auto fire = [&](const Event& event) {
+    fire_event(event, *session_, &execution, transitions[{event.source->table().id, event.event}]);
   };
-  for (const int stage : {0, 1, 2}) {
-    for (const Event* event : immediate) {
-      if (stage_of(*event) == stage)
-        fire_event(*event, execution.session(), &execution,
-                   transitions[{event->source->table().id, event->event}]);
+  for (size_t index = 0; index < events.size(); ++index) {
+    if (fires_for_row[index]) fire(events.take(index));
+  }
+  // TQ1. An upsert ends its UPDATE before its INSERT.
+  for (const bool is_update : {true, false}) {
+    for (const Event& event : for_statement) {
+      if ((event.event == TriggerEvent::update) == is_update) fire(event);
     }
   }
 }
 
 // A trigger may queue further ones, or fire them with a SET CONSTRAINTS of its own.
 void TriggerQueue::fire_deferred(bool all) {
-  for (size_t place = 0; place < deferred_.size(); ++place) {
-    check_for_interrupts();
-    if (deferred_[place].has_fired || (!all && is_deferred(deferred_[place].event))) continue;
-    const Deferred due = deferred_[place];
-    fired_.push_back(place);
-    deferred_[place].has_fired = true;
-    fire_event(due.event, *due.session, nullptr);
-  }
+  deferred_.run_due([&](const Event& event) { return all || !is_deferred(event); },
+                    [&](const Event& event) { fire_event(event, *session_, nullptr); });
 }
 
 bool TriggerQueue::is_deferred(const Event& event) const {
@@ -82,18 +98,13 @@ bool TriggerQueue::is_deferred(const Event& event) const {
 }
 
 bool TriggerQueue::involves(const Table& table) const {
-  return std::ranges::any_of(deferred_, [&](const Deferred& each) {
-    return !each.has_fired && each.event.source->table().lock_tree() == table.lock_tree();
-  });
+  return deferred_.any_pending(
+      [&](const Event& event) { return event.source->table().lock_tree() == table.lock_tree(); });
 }
 
 void TriggerQueue::roll_back_to(const Mark& mark) {
-  for (; fired_.size() > mark.fired; fired_.pop_back()) deferred_[fired_.back()].has_fired = false;  // TQ2.
-  deferred_.resize(mark.deferred);
+  deferred_.roll_back_to(mark);
   statement_ = {};
-  if (mark.deferred > 0) return;
-  deferred_.shrink_to_fit();
-  fired_.shrink_to_fit();
 }
 
 }  // namespace spillway::sql

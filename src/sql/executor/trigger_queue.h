@@ -1,8 +1,7 @@
 // TriggerQueue is the AFTER triggers that one session's transaction has yet to fire.
 //   TQ1. Those of a statement fire when it has done its work for foreign keys: first those for rows, in the
 //        order of the rows, and then those for the statement.
-//   TQ2. A deferred one fires before the commit. If a rollback to a savepoint undoes its firing, but not the
-//        change that queued it, it fires again.
+//   TQ2. A deferred one fires before the commit.
 #pragma once
 
 #include <map>
@@ -20,6 +19,10 @@ namespace spillway::sql {
 class TriggerQueue {
  public:
   struct Event {
+    size_t heap_bytes() const { return new_row.size() + old_row.size(); }
+    void pack(Encoder& out) const;
+    static Event unpack(Decoder& in);
+
     const TableTriggers* source;
     const BoundTrigger* bound;
     TriggerEvent event;
@@ -31,23 +34,21 @@ class TriggerQueue {
 
   // What belongs to the running statement.
   struct OfStatement {
-    std::vector<Event> events;
+    SpillingList<Event> events;
     std::vector<std::pair<ObjectId, TriggerEvent>> fired;
     std::map<std::pair<ObjectId, TriggerEvent>, TransitionRows> transitions;  // By table.
   };
 
-  struct Mark {
-    size_t deferred = 0;
-    size_t fired = 0;
-  };
+  using Mark = DeferredMark;
 
-  explicit TriggerQueue(const ForeignKeyChecks::Modes& modes) : modes_(modes) {}
+  TriggerQueue(const ForeignKeyChecks::Modes& modes, SpillPlace place) : modes_(modes), place_(place) {}
 
   // ---- While a statement writes
   bool is_first_firing(ObjectId trigger, TriggerEvent event);
   TransitionRows& transition_of(ObjectId table, TriggerEvent event) {
     return statement_.transitions[{table, event}];
   }
+  const SpillPlace& place() const { return place_; }
   void add(Event event, const Execution& execution);
   void finish_statement(Execution& execution) {
     if (!statement_.events.empty() || !statement_.fired.empty() || !statement_.transitions.empty())
@@ -60,25 +61,19 @@ class TriggerQueue {
   void fire_deferred(bool all);
   bool involves(const Table& table) const;
 
-  Mark mark() const { return {deferred_.size(), fired_.size()}; }
+  Mark mark() const { return deferred_.mark(); }
   void roll_back_to(const Mark& mark);
 
  private:
-  struct Deferred {
-    Event event;
-    std::shared_ptr<const Plan> plan;  // It owns the triggers.
-    SessionState* session;
-    bool has_fired = false;
-  };
-
   void fire_statement(Execution& execution);
   bool is_deferred(const Event& event) const;
   void confine(Event& event, std::string_view owner);
 
   const ForeignKeyChecks::Modes& modes_;
+  const SpillPlace place_;
   OfStatement statement_;
-  std::vector<Deferred> deferred_;
-  std::vector<size_t> fired_;  // Places in deferred_, in the order in which they have fired.
+  DeferredWork<Event> deferred_;
+  SessionState* session_ = nullptr;  // Set once a statement has queued anything.
   std::set<std::string> owners_;
 };
 

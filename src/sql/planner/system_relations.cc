@@ -72,8 +72,10 @@ std::optional<PlannedQuery> plan_transition_table(const ast::ObjectName& name, P
     reject(running == nullptr || running->trigger.id != trigger,
            "reading a transition table outside its trigger");
     std::vector<Value> row(columns.size());
-    for (const std::string& packed : is_new ? running->transition.new_rows : running->transition.old_rows) {
+    const auto& rows = is_new ? running->transition.new_rows : running->transition.old_rows;
+    for (size_t index = 0; index < rows.size(); ++index) {
       check_for_interrupts();
+      const std::string packed = rows.at(index).bytes;  // The sink may read the same rows.
       for (size_t i = 0; i < row.size(); ++i)
         row[i] = Composite(Value::of_bytes(packed)).field_as(i, columns[i].type);
       sink.row(row);
