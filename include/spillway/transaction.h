@@ -206,6 +206,11 @@ class Transaction {
   // wait for its lock and another takes the key, get_for_update() gives the newcomer, and this a conflict.
   Result<bool> get_same_for_update(TreeId tree, Bytes key, std::string& value, PartSet unwanted = 0);
 
+  // Between these two, the caller locks that row only to see whether it wants it, and waits for no other
+  // lock. Those who do not wait for locks let it decide first.
+  void begin_passing(TreeId tree, Bytes key);
+  void end_passing();
+
   // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is
   // for work that must miss no committed row, such as building an index.
   Result<Cursor> scan_for_update(TreeId tree);

@@ -226,6 +226,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [An exported snapshot kept its history after it had ended](txn-ended-snapshot-kept-history.md) |
 |  | [A cursor that was too old took the history of its session's younger snapshots with it](txn-old-cursor-took-younger-history.md) |
 |  | [Without a majority, whoever queued behind an idle transaction got no error](txn-lock-wait-outlasted-an-outage.md) |
+|  | [A new child went to the row that had taken its parent's key](txn-child-of-the-row-that-took-the-key.md) |
+|  | [A write that had waited for a sharer hit the row that had taken the key](txn-key-taken-behind-a-sharer.md) |
+|  | [FOR SHARE SKIP LOCKED left out rows that others only shared](txn-sharers-turned-each-other-away.md) |
 
 ## SQL
 

@@ -52,7 +52,8 @@ def test_which_match_is_taken_and_how_it_is_divided(twins, seed):
     for _ in range(2000):
         pattern = quoted(any_pattern(random, random.randint(1, 2)))
         texts = ", ".join(quoted("".join(random.choices("aaabbéB", k=random.randrange(9)))) for _ in range(8))
-        queries.append(f"SELECT t, regexp_match(t, {pattern}, '{random.choice('cci')}'), regexp_replace(t, {pattern}, '<\\&:\\1:\\2>', 'g'), "
+        queries.append(f"SELECT t, regexp_match(t, {pattern}, '{random.choice('cci')}'), "
+                       f"regexp_replace(t, {pattern}, '<\\&:\\1:\\2>', 'g'), "
                        f"regexp_split_to_array(t, {pattern}), substring(t from {pattern}) FROM unnest(ARRAY[{texts}]) t")
     compare_all(twins, queries)
 

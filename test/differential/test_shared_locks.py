@@ -1,4 +1,6 @@
 """Who waits for whom under foreign keys and FOR SHARE, at each isolation level. Each story runs against PostgreSQL too."""
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -145,3 +147,53 @@ def test_a_writer_waits_for_every_sharer(story):
         waiting(timeout=0.3)
     second.commit()
     assert waiting() == 1
+
+
+TAKEOVERS = ["UPDATE hermitage SET id = 3 WHERE id = 1; UPDATE hermitage SET id = 1 WHERE id = 2",
+             "DELETE FROM hermitage; INSERT INTO hermitage VALUES (1, 20)"]
+
+
+@pytest.mark.parametrize("takeover", TAKEOVERS)
+@pytest.mark.parametrize("share, write", [
+    ("SELECT * FROM hermitage WHERE id = 1 FOR SHARE", "UPDATE hermitage SET value = value + 1 WHERE id = 1"),
+    ("INSERT INTO child VALUES (1, NULL, 1)", "DELETE FROM hermitage WHERE id = 1")])
+def test_who_waited_for_a_sharer_spares_the_row_that_took_the_key(story, share, write, takeover):
+    first, second = story.begin(), story.begin()
+    first.run(share)
+    waiting = second.blocks_on(Transaction.run, write)
+    first.run(f"DELETE FROM child; {takeover}")
+    assert first.commit() is None
+    assert waiting() in (0, CONFLICT)
+
+
+@pytest.mark.parametrize("takeover", TAKEOVERS)
+@pytest.mark.parametrize("level, waits", [(READ_COMMITTED, True), (REPEATABLE_READ, True), (REPEATABLE_READ, False)])
+def test_a_child_does_not_go_to_the_row_that_took_its_parents_key(story, takeover, waits):
+    first, second = story.begin(), story.begin()
+    adoption = "INSERT INTO child SELECT 1, id FROM hermitage WHERE value = 10"
+    second.read()
+    first.run(takeover)
+    waiting = second.blocks_on(Transaction.run, adoption) if waits else lambda: second.run(adoption)
+    assert first.commit() is None
+    assert waiting() in (BROKEN, CONFLICT)
+
+
+@pytest.mark.parametrize("policy", ["SKIP LOCKED", "NOWAIT"])
+@pytest.mark.parametrize("story, level", [("spillway_dsn", READ_COMMITTED)], indirect=["story"])
+def test_sharers_do_not_turn_each_other_away(story, policy):
+    def counts(_):
+        with psycopg.connect(story.dsn, autocommit=True) as connection:
+            return {connection.execute(f"SELECT FROM hermitage FOR SHARE {policy}").rowcount for _ in range(500)}
+
+    with psycopg.connect(story.dsn) as connection:
+        connection.execute("INSERT INTO hermitage SELECT generate_series(3, 1000)")
+    with ThreadPoolExecutor(6) as threads:
+        assert set().union(*threads.map(counts, range(6))) == {1000}
+
+
+@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_key_share_does_not_skip_a_row_whose_key_stays(story):
+    first, second = story.begin(), story.begin()
+    first.write(1, 11)
+    assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}

@@ -195,12 +195,7 @@ void ForeignKeyChecks::roll_back_to(const Mark& mark) {
 }
 
 bool ForeignKeyChecks::passes(const Item& item) {
-  if (item.kind == Item::Kind::child) {
-    // As in PostgreSQL, REPEATABLE READ takes no parent that it cannot see. SERIALIZABLE may, since the
-    // transaction's place in the serial order is that of its commit.
-    return !item.parent_key.empty() && lock_parent(*item.reference, item.parent_key) &&
-           (options_.isolation != Isolation::snapshot || is_in_snapshot(item));
-  }
+  if (item.kind == Item::Kind::child) return has_parent(item);
   // Another row may have taken the key, which only RESTRICT does not accept.
   const bool is_replaced = item.rule() != ReferentialRule::restrict &&
                            or_fail(latest().get(item.reference->parent_index.tree, item.parent_key, found_));
@@ -213,18 +208,39 @@ std::optional<std::string> ForeignKeyChecks::first_child(const Item& item) {
   return first;
 }
 
+// As in PostgreSQL, REPEATABLE READ takes no parent that it cannot see. SERIALIZABLE may, since the
+// transaction's place in the serial order is that of its commit.
+bool ForeignKeyChecks::has_parent(const Item& item) {
+  std::optional<View> meant;
+  if (item.parent_key.empty() || !lock_parent(*item.reference, item.parent_key, meant)) return false;
+  if (options_.isolation == Isolation::snapshot) {
+    if (!is_in_snapshot(item)) return false;
+    meant = or_fail(transaction_.view());
+  }
+  if (meant && or_fail(meant->was_erased_since(item.reference->parent_index.tree, item.parent_key)))  // FK5.
+    fail(Status(Code::conflict, "another row has taken the key that a foreign key refers to"));
+  return true;
+}
+
 // FK1. The hold is on the row's own key, which is what a writer of the row knows.
-bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key) {
+bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key,
+                                   std::optional<View>& before_wait) {
+  const auto await_removers = [&](Bytes key) {
+    while (RowShares::Holder holder = shares_.try_acquire(reference.parent, key, RowLockMode::key_share)) {
+      if (!before_wait) before_wait = latest();
+      shares_.await(std::move(holder));
+    }
+  };
   const auto find = [&] { return or_fail(latest().get(reference.parent_index.tree, parent_key, found_)); };
   if (reference.parent_index.is_primary()) {
-    shares_.acquire(reference.parent, parent_key, RowLockMode::key_share);
+    await_removers(parent_key);
     std::string unused;  // A new block is in the processor's cache, and the session's own is not.
     return or_fail(latest().get(reference.parent_index.tree, parent_key, unused, 0, &mere_existence));
   }
   for (std::string held; find(); held = found_) {
     if (found_ == held) return true;
     check_for_interrupts();
-    shares_.acquire(reference.parent, found_, RowLockMode::key_share);
+    await_removers(found_);
   }
   return false;
 }

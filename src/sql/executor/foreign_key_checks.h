@@ -6,6 +6,7 @@
 //   other's work. FK4. A check that passes stays true but for the transaction's own later writes, which have
 //   checks of their own.
 //        So every check is tried early, and only those that fail are kept until they are due.
+//   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
 #pragma once
 
 #include <map>
@@ -100,7 +101,8 @@ class ForeignKeyChecks {
   // These two never wait for a child.
   bool passes(const Item& item);
   std::optional<std::string> first_child(const Item& item);
-  bool lock_parent(const Reference& reference, Bytes parent_key);
+  bool has_parent(const Item& item);
+  bool lock_parent(const Reference& reference, Bytes parent_key, std::optional<View>& before_wait);
   bool is_in_snapshot(const Item& item);
   // Fails unless it passes, or its child has gone or changed.
   void require(const Item& item);

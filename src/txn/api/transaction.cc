@@ -238,6 +238,12 @@ Result<InsertOutcome> Transaction::insert(TreeId tree, Bytes key, Bytes value, s
   return answer(*session_, session_->writer().insert(tree, key, value, existing, layout));
 }
 
+void Transaction::begin_passing(TreeId tree, Bytes key) {
+  session_->context().locker().passing_row = session_->context().locks().name_of(tree, key);
+}
+
+void Transaction::end_passing() { session_->context().locker().passing_row = txn::RowName{}; }
+
 Status Transaction::await_writer(TreeId tree, Bytes key) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().await_writer(tree, key));

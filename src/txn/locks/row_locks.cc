@@ -22,6 +22,7 @@ constexpr int most_steps_back = 6;
 constexpr uint32_t grants_between_notices = 16;
 constexpr int32_t releases_between_preemption_points = 1024;
 constexpr size_t releases_ahead = 8;
+constexpr io::Duration pause_for_a_passer = std::chrono::microseconds(50);
 
 void rouse(Locker* locker) {
   if (locker != nullptr) locker->wakeup.wake(io::Urgency::urgent);
@@ -117,20 +118,34 @@ Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Inte
 
   Status status;
   if (holder != &locker) {
-    if (wait == LockWait::no_wait) {
-      waits_.note_abandoned(locker, {}, [&](Blockers& blockers) { blockers.lockers.push_back(holder); });
-    }
-    if (wait != LockWait::wait) {
-      holder->has_turned_away.store(true, std::memory_order_relaxed);
-      status = {Code::lock_unavailable, "another transaction has locked the row"};
-    } else {
-      if (take_over(bucket, hold, holder) || spin(bucket, hold)) return {};
-      status = sleep(bucket, hold, interrupt, get_ready);
-      if (status.ok()) return {};
-    }
+    if (wait == LockWait::wait && (take_over(bucket, hold, holder) || spin(bucket, hold))) return {};
+    status = wait == LockWait::wait ? sleep(bucket, hold, interrupt, get_ready)
+                                    : acquire_without_queueing(bucket, hold, wait, interrupt);
+    if (status.ok()) return {};
   }
   locker.rows.pop_back();
   return status;
+}
+
+// It cannot queue behind one who is passing, since the next in that queue may keep the row.
+Status RowLocks::acquire_without_queueing(Bucket& bucket, RowHold& hold, LockWait wait,
+                                          const Interrupt& interrupt) {
+  const auto is_kept_by = [&](const Locker* holder) {
+    const std::lock_guard guard(bucket.latch);
+    return bucket.holder_of(hold.name) == holder && holder->passing_row != hold.name;
+  };
+  while (Locker* const holder = try_acquire(bucket, hold)) {
+    if (is_kept_by(holder)) {
+      if (wait == LockWait::no_wait)
+        waits_.note_abandoned(*hold.owner, {},
+                              [&](Blockers& blockers) { blockers.lockers.push_back(holder); });
+      holder->has_turned_away.store(true, std::memory_order_relaxed);
+      return {Code::lock_unavailable, "another transaction has locked the row"};
+    }
+    RETURN_IF_ERROR(interrupt.check());
+    RETURN_IF_ERROR(io::sleep_for(pause_for_a_passer));
+  }
+  return {};
 }
 
 // Returns the holder that is in the way, if any.

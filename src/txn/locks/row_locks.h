@@ -9,6 +9,8 @@
 //   Q4. A commit keeps its locks while it waits for the others of its batch (txn/writes/commit_batch.h).
 //   Whoever
 //       wants one of them cuts that wait short, and takes the row over without queueing for it.
+//   Q5. A holder that is only passing turns nobody away. Whoever will not queue looks again until it has
+//   decided.
 #pragma once
 
 #include <array>
@@ -96,6 +98,7 @@ class RowLocks {
 
   Bucket& bucket_of(RowName name) { return buckets_[raw(name) & (buckets_.size() - 1)]; }
   static Locker* try_acquire(Bucket& bucket, RowHold& hold);
+  Status acquire_without_queueing(Bucket& bucket, RowHold& hold, LockWait wait, const Interrupt& interrupt);
   void note_demand_on(const Locker& holder);
   bool take_over(Bucket& bucket, RowHold& hold, const Locker* holder);
   bool spin(Bucket& bucket, RowHold& hold);

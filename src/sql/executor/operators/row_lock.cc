@@ -1,5 +1,9 @@
 #include "sql/executor/operators/row_lock.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <optional>
+
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/partition_map.h"
@@ -9,6 +13,11 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t rows_between_leaps = 16;
+
+// LR1.
+[[noreturn]] void fail_for_taken_key() {
+  fail(Status(Code::conflict, "another row has taken the row's primary key"));
+}
 
 class LockedRows final : public Rows {
  public:
@@ -73,11 +82,8 @@ class LockedRows final : public Rows {
 }  // namespace
 
 template <typename LockRow>
-RowLock::Found RowLock::lock_beside_sharers(Execution& execution, Bytes key, LockRow lock_row) const {
+RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const {
   const std::atomic<bool>& has_shared_rows = *slots_.table->has_shared_rows;
-  if (always_meets_sharers_ || has_shared_rows) [[unlikely]] {
-    return lock_after_sharers(execution, key, lock_row);
-  }
   Found found = lock_row();
   // The table's first sharer may have had the row just before us.
   while (found == Found::yes && has_shared_rows) [[unlikely]] {
@@ -96,6 +102,8 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key,
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
   while (true) {
+    transaction.begin_passing(slots_.table->tree, key);
+    absl::Cleanup has_decided = [&] { transaction.end_passing(); };
     const Savepoint before = or_fail(transaction.savepoint());
     const Found found = lock_row();
     RowShares::Holder holder =
@@ -103,6 +111,7 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key,
                             : nullptr;
     if (holder || shares) or_fail(transaction.rollback_to(before));
     or_fail(transaction.release(before));
+    std::move(has_decided).Invoke();
     if (!holder) return found;
     if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
   }
@@ -120,12 +129,14 @@ RowLock::Found RowLock::await(Execution& execution, RowShares::Holder holder) co
 RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffer) const {
   LockWait wait = LockWait::wait;
   if (policy_ != WhenLocked::wait) wait = policy_ == WhenLocked::fail ? LockWait::no_wait : LockWait::skip;
-  const Found outcome = lock_beside_sharers(execution, key, [&] {
+  const auto lock_row = [&] {
     Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait,
                                                                 parts_left_out(execution, unwanted_parts_));
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
-  });
+  };
+  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, lock_row)
+                                        : lock_before_any_sharer(execution, key, lock_row);
   if (outcome == Found::yes) reader_.read(key, buffer, execution.frame() + slots_.first);
   return outcome;
 }
@@ -137,7 +148,16 @@ bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer)
                ? Found::yes
                : Found::no;
   };
-  if (lock_beside_sharers(execution, key, lock_row) != Found::yes) return false;
+  // The engine watches only its own wait, and not one for a sharer.
+  std::optional<View> before_sharers;
+  if (meets_sharers()) [[unlikely]] {
+    before_sharers = or_fail(execution.transaction().view(ViewPurpose::constraint));
+  }
+  const Found found = before_sharers ? lock_after_sharers(execution, key, lock_row)
+                                     : lock_before_any_sharer(execution, key, lock_row);
+  if (found != Found::yes) return false;
+  if (before_sharers && or_fail(before_sharers->was_erased_since(slots_.table->tree, key)))
+    fail_for_taken_key();
   reader_.read(key, buffer, execution.frame() + slots_.first);
   return true;
 }
@@ -175,7 +195,7 @@ RowLock::Outcome RowLock::acquire_scanned(Execution& execution, std::string& buf
     if (!was_erased || !*slots_.table->has_moved_rows) return Outcome::gone;
     fail(Status(Code::conflict, "the row was deleted, or its primary key was changed"));  // LR2.
   }
-  if (was_erased) fail(Status(Code::conflict, "another row has taken the row's primary key"));  // LR1.
+  if (was_erased) fail_for_taken_key();
   return buffer == frame[slots_.value()].bytes() ? Outcome::unchanged : Outcome::changed;
 }
 

@@ -68,9 +68,10 @@ class RowLock {
   enum class Found : uint8_t { yes, no, skipped };
 
   Found lock(Execution& execution, Bytes key, std::string& buffer) const;
+  bool meets_sharers() const { return always_meets_sharers_ || *slots_.table->has_shared_rows; }
   // `lock_row` takes the engine's lock, and gives what it has found.
   template <typename LockRow>
-  Found lock_beside_sharers(Execution& execution, Bytes key, LockRow lock_row) const;
+  Found lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const;
   Found lock_after_sharers(Execution& execution, Bytes key, absl::FunctionRef<Found()> lock_row) const;
   Found await(Execution& execution, RowShares::Holder holder) const;
   bool was_erased_by_another(Execution& execution, Bytes key) const;
