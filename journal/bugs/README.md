@@ -293,6 +293,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A cascade could not move a row to another partition](sql-cascade-across-partitions.md) |
 |  | [A partition's index that sorted otherwise was not adopted](sql-partition-index-of-another-order.md) |
 |  | [Pending checks, cascades and triggers did not spill](sql-pending-work-did-not-spill.md) |
+|  | [A dump lacked the indexes that waited for their check](sql-dump-without-unchecked-indexes.md) |
 
 ## Clients and the library
 

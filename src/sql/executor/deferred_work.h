@@ -2,14 +2,13 @@
 // the doing of one, but not the change that queued it, it is due again.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <memory>
 #include <utility>
 #include <vector>
 
 #include "sql/executor/spilling_list.h"
+#include "sql/types/hash_table.h"
 
 namespace spillway::sql {
 
@@ -93,7 +92,7 @@ class DeferredWork {
     std::vector<Stretch> order_of_done;
     size_t done = 0;
     std::vector<KeptPlan> plans;
-    absl::flat_hash_set<const Plan*> known_plans;
+    HashSet<const Plan*> known_plans;
   };
 
   std::unique_ptr<State> state_;  // Null while nothing is deferred.

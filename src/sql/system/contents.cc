@@ -373,7 +373,8 @@ void fill_indexes(RowWriter& writer) {
                   {"indisprimary", index.is_primary()},
                   {"indnullsnotdistinct", index.equates_nulls},
                   {"indimmediate", true},
-                  {"indisvalid", index.is_valid && index.is_sound},
+                  {"indisvalid", index.is_valid},  // pg_dump leaves out an index without it.
+                  {"indcheckxmin", !index.is_sound},
                   {"indisready", true},
                   {"indislive", true},
                   {"indkey", column_numbers(*table, {.columns = all_parts_of(index)}, writer, 0)},

@@ -1,6 +1,7 @@
 """The upgrade undoes the harm that `release-page` and DROP TABLE of 0.2.0 could leave."""
 import contextlib
 import re
+import subprocess
 import tarfile
 
 import psycopg
@@ -32,7 +33,7 @@ def test_indexes_are_mended_and_leaked_pages_freed_also_across_a_failover():
 
         cluster.sql("DELETE FROM doubled WHERE id = 2")
         eventually(lambda: "the check after the upgrade has ended" in cluster.logs() and cluster.status()["health"] == "healthy")
-        assert cluster.sql("SELECT count(*) FROM pg_index WHERE NOT indisvalid") == [(0,)]
+        assert cluster.sql("SELECT count(*) FROM pg_index WHERE indcheckxmin OR NOT indisvalid") == [(0,)]
         cluster.run("verify-rows")
         cluster.run("verify")
 
@@ -70,3 +71,10 @@ def test_a_leaked_leaf_is_not_adopted_by_a_table_that_was_damaged_before_the_upg
         rows = set(cluster.sql("SELECT * FROM new"))
         assert rows < NEW_ROWS and len(rows) > 900 and 540 not in dict(rows)
         cluster.run("verify")
+
+
+def test_a_dump_has_an_index_that_waits_for_its_check():
+    with upgraded("released") as cluster:
+        dump = subprocess.run(["pg_dump", "--table=doubled", cluster.dsn], capture_output=True, text=True, check=True).stdout
+        assert cluster.sql("SELECT count(*) FROM pg_index WHERE indrelid = 'doubled'::regclass AND indcheckxmin") == [(1,)]
+        assert "UNIQUE" in dump
