@@ -13,7 +13,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 #include "sql/executor/workspace.h"
 #include "sql/settings/settings.h"
 #include "sql/types/interrupts.h"

@@ -5,7 +5,7 @@
 
 #include "io/sim/simulation.h"
 #include "io/tasks/task.h"
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {

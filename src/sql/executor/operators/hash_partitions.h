@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 
 namespace spillway::sql {
 

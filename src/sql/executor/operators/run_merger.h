@@ -4,7 +4,7 @@
 #include <list>
 #include <vector>
 
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 
 namespace spillway::sql {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/executor/execution.h"
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 #include "sql/executor/workspace.h"
 
 namespace spillway::sql {

@@ -1,4 +1,4 @@
-#include "sql/executor/operators/spill_file.h"
+#include "sql/executor/spill_file.h"
 
 #include <absl/cleanup/cleanup.h>
 
