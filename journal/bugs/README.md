@@ -179,6 +179,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [With no fault, an INSERT beside deletes failed with XX001](pool-split-meets-a-merge.md) |
 |  | [A warm successor could not prove the copies on its memory nodes](pool-warm-successor-without-proofs.md) |
 |  | [On a narrow link, a store that lags lets reads past the line, and they fail (open)](pool-lagging-store-on-a-narrow-link.md) |
+|  | [The timeout of a needless read failed a later miss](pool-an-old-read-failed-a-new-miss.md) |
 
 ## Transactions and schema changes
 

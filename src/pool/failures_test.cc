@@ -293,6 +293,28 @@ TEST(Outage, ManyMoreMissesThanThereAreReadersAllHearOfItWithinSeconds) {
   });
 }
 
+TEST(Outage, AReadThatAMemoryNodeHasMadeNeedlessFailsNoLaterMiss) {
+  SimulatedPool::run(
+      {.frames = 16, .pages = 80, .memory_nodes = 1, .node_pages = 100}, [](SimulatedPool& story) {
+        const auto miss_while_the_node_freezes = [&](io::Duration freeze) {
+          for (uint64_t page = 20; page < 80; ++page)
+            ASSERT_OK(story.pool().pin(PageId{page}, Need::whole(), io::no_deadline));
+          story.machine(0).pause();
+          io::TaskGroup client(story.primary());
+          client.spawn([&] { EXPECT_OK(story.pool().pin(PageId{1}, Need::whole(), io::no_deadline)); });
+          ASSERT_OK(io::sleep_for(freeze));
+          story.machine(0).resume();
+          client.join();
+        };
+        ASSERT_OK(story.wait_until_balanced());
+        story.storage().set_stores_silent(true);
+        miss_while_the_node_freezes(200ms);
+        ASSERT_OK(io::sleep_for(3s));
+        miss_while_the_node_freezes(1500ms);
+        story.storage().set_stores_silent(false);
+      });
+}
+
 TEST(Outage, AllWhoQueueForTheVersionsOfPagesHearOfItWithinSeconds) {
   SimulatedPool::run({}, [](SimulatedPool& story) {
     story.take_over();

@@ -340,6 +340,7 @@ void Loader::hasten_fetch(Entry& entry, const PageFetch& fetch) {
 
 void Loader::ask_storage(PageId id, Entry& entry) {
   entry.residence.set_storage_asked();
+  deciding_reads_.supersede(id);
   (entry.residence.purpose() == Purpose::demand ? demands_ : background_reads_).push(id);
 }
 
@@ -377,10 +378,11 @@ void Loader::read_from_storage(PageId id, io::Instant queued_at) {
     if (satisfies(entry, Need::whole())) return end_fetch(id, entry, {});  // It has been formatted.
     const VersionRange versions = acceptable_versions(entry);
     const Purpose purpose = entry.residence.purpose();
+    const DecidingReads::Read read = deciding_reads_.begin(id);
     lock.unlock();
     const Status status = read_and_install(id, versions, purpose, deadline_of_read(queued_at));
-    if (status.ok()) return;
-    lock.lock();
+    if (!status.ok()) lock.lock();
+    if (!deciding_reads_.end(id, read) || status.ok()) return;
     // A failure says nothing about a later fetch that wants other versions. Example: a slice is widened
     // from version 5 or later; a memory node is first; the page leaves at 7, and is missed again. Our copy at
     // 5 is then rightly rejected, although nothing is damaged.

@@ -6,7 +6,7 @@
 //       late, repeated or meant for an earlier fetch needs no special care.
 //   L3. A first miss on a few keys fetches a slice. A second one soon after fetches the whole page. A
 //       later one fetches a slice again, in place of the old one.
-//   L4. Every fetch ends, with a page or with storage's error.
+//   L4. Every fetch ends, with a page or with the error of its own read from storage.
 //   L5. Nobody keeps the page that they want pinned while they wait for a frame. It may be a resident slice,
 //       and a crowd that each want more of one would otherwise hold all frames, and wait for ever.
 //   L6. On a standby, replay changes pages that are absent, and so also those that are being fetched. A whole
@@ -23,6 +23,7 @@
 #include "pool/eviction/evictor.h"
 #include "pool/local/guards.h"
 #include "pool/misses/cache_bypass.h"
+#include "pool/misses/deciding_reads.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/install.h"
 #include "pool/misses/listing.h"
@@ -117,6 +118,7 @@ class Loader {
   Waiters waiters_;
   std::vector<ArrivalTable> arrival_tables_;  // One for each worker.
   std::atomic<io::Instant> storage_answered_at_{};
+  DecidingReads deciding_reads_;
   ReadQueue demands_;
   ReadQueue background_reads_;
   ReadQueue unknown_reads_ahead_;  // Their versions have to be learned first.
