@@ -67,6 +67,8 @@ using Snapshot = std::shared_ptr<const txn::SharedSnapshot>;
 
 class View {
  public:
+  // Another handle on the same rows, which may outlive this one.
+  View share() const;
   // It does not include this transaction's writes.
   Result<Snapshot> export_snapshot() const;
 

@@ -295,6 +295,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A partition's index that sorted otherwise was not adopted](sql-partition-index-of-another-order.md) |
 |  | [Pending checks, cascades and triggers did not spill](sql-pending-work-did-not-spill.md) |
 |  | [A dump lacked the indexes that waited for their check](sql-dump-without-unchecked-indexes.md) |
+|  | [Cascades differed from 64 rows on](sql-cascades-of-many-rows.md) |
+|  | [A cursor in a STABLE function lacked its statement's snapshot](sql-cursor-in-a-stable-function.md) |
+|  | [A STABLE trigger function took a snapshot for each query](sql-stable-trigger-snapshots.md) |
+|  | [A write by key reached rows that were newer than its statement](sql-write-by-key-after-its-function.md) |
+|  | [A write from a cursor under a BEFORE trigger spoiled indexes](sql-write-from-a-cursor.md) |
 
 ## Clients and the library
 
@@ -353,6 +358,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A generated column in a partition's key shifted a subscriber's values](feed-generated-key-shifted-values.md) |
 |  | [A generated column in a primary key stopped a PostgreSQL subscriber](feed-generated-key-stopped-a-subscriber.md) |
 |  | [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](feed-hole-within-a-migration.md) |
+|  | [A session kept an advisory lock that it had been refused](gate-refused-advisory-lock.md) |
 
 ## Security
 

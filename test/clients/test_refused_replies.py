@@ -153,3 +153,13 @@ def test_the_connection_ends_if_the_sync_of_a_write_is_refused_after_its_results
             with pytest.raises(psycopg.Error), session.pipeline():
                 session.execute("INSERT INTO t VALUES (%s, 0)", [row])
     assert cluster.sql("SELECT count(*) FROM t") == [(6,)]
+
+
+def test_a_refused_advisory_lock_is_not_held(cluster):
+    with cluster.connect() as session:
+        session.execute("SELECT pg_advisory_lock(1)")
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            session.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+        assert cluster.sql("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)") == [(False, True)]
+        session.execute("SELECT pg_advisory_unlock(1)")
+        assert cluster.sql("SELECT pg_try_advisory_lock(1)") == [(True,)]

@@ -23,6 +23,9 @@ class AdvisoryHolds {
   // These two concern only the scope `session`. False if it does not hold the lock.
   bool unlock(const AdvisoryLock& lock);
   void unlock_all();
+  // A client whose reply is refused never hears that it got a lock, and so must not keep it.
+  void confirm() { ++confirmations_; }
+  void release_unconfirmed();
 
   // These concern only the scope `transaction`.
   Mark mark() const { return Mark{of_transaction_.size()}; }
@@ -32,17 +35,21 @@ class AdvisoryHolds {
 
  private:
   struct Hold {
-    uint64_t by_session = 0;  // Each call needs an unlock of its own.
+    uint64_t by_session = 0;   // Each call needs an unlock of its own.
+    uint64_t unconfirmed = 0;  // So many of those came after that confirmation.
+    uint64_t confirmation = 0;
     bool by_transaction = false;
   };
   using Holds = std::map<AdvisoryLock, Hold>;
 
+  uint64_t& unconfirmed_of(Hold& hold) const;
   void release_latest();
   void release_if_unused(Holds::iterator hold);
 
   Transaction& transaction_;
   std::vector<Holds::iterator> of_transaction_;
   Holds holds_;
+  uint64_t confirmations_ = 0;
 };
 
 }  // namespace spillway::sql

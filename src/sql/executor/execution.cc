@@ -23,6 +23,10 @@ void Execution::take_view(const Plan& plan) {
   }
 }
 
+bool Execution::has_nested_writes() const {
+  return session_.writing_statements != writing_statements_at_start_;
+}
+
 bool Execution::only_fixes_snapshot() const {
   return shared_view_ == nullptr && !plan_->needs_view && !plan_->calls_functions;
 }
@@ -35,6 +39,8 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
                       const std::optional<LiteralTime>& literal_time) {
   plan_ = &plan;
   parameters_ = parameters;
+  if (!plan.writes_as.empty()) ++session_.writing_statements;
+  writing_statements_at_start_ = session_.writing_statements;
   if (!borrowed_ && !own_) own_ = std::make_unique<Scratch>();
   scratch_ = borrowed_ ? borrowed_.get() : own_.get();
   if (scratch_->frame.size() < plan.slots) scratch_->frame.resize(plan.slots);
@@ -42,7 +48,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   time_.of_literals = literal_time;
 
   session_.catalog.require_snapshot_of(plan.tables);
-  if (!view_) take_view(plan);
+  if (!view_ || shared_view_ != nullptr) take_view(plan);
   session_.rights.require_all(plan.requirements, plan.approvals);
   session_.rights.require_nothing_planted(plan);
   if (plan.calls_functions) {
@@ -70,7 +76,6 @@ void Execution::follow_time_zone() {
 void Execution::finish() {
   view_.reset();
   shared_view_ = nullptr;
-  has_nested_writes_ = false;
   cache_.clear();
   if (borrowed_) {
     needs_own_scratch_ = !workspace().scratch_pool().give_back(std::move(borrowed_));

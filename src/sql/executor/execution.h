@@ -39,6 +39,8 @@ class Execution {
   void take_view(const Plan& plan);
   // Before start(), for a statement of a STABLE function: it sees what its caller sees.
   void share_view(const View* view) { shared_view_ = view; }
+  // The same for a cursor, which may outlive that caller.
+  void keep_view(const View& view) { share_view(&view_.emplace(view.share())); }
   // Before start(), if finish() will come before the client is next waited for.
   void borrow_scratch(const Plan& plan);
   // The plan and the parameters must last until finish().
@@ -65,9 +67,8 @@ class Execution {
   // snapshot asks for no care, since a locked read then heeds that snapshot by itself.
   bool is_bound_to_view() const { return has_view() && !only_fixes_snapshot(); }
   const View& view() const { return view_ ? *view_ : *shared_view_; }
-  // Whether a function that it has called may have changed rows.
-  bool has_nested_writes() const { return has_nested_writes_; }
-  void note_nested_writes() { has_nested_writes_ = true; }
+  // Whether another statement has started meanwhile that may have changed rows.
+  bool has_nested_writes() const;
   Value* frame() { return scratch_->frame.data(); }
   RowBuffers& buffers() { return scratch_->buffers; }
   StatementCache& cache() { return cache_; }
@@ -106,9 +107,9 @@ class Execution {
   Scratch* scratch_ = nullptr;  // One of those, from start() on.
   TimeContext time_;
   StatementCache cache_;
+  uint64_t writing_statements_at_start_ = 0;
   bool needs_own_scratch_ = false;
   bool has_helpers_ = false;
-  bool has_nested_writes_ = false;
 };
 
 }  // namespace spillway::sql

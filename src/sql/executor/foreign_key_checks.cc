@@ -85,6 +85,8 @@ void ForeignKeyChecks::note_removed_parent(const Reference& reference, const Val
 void ForeignKeyChecks::try_batch(const Plan& plan) {
   const bool has_many = tried_ >= most_hopeless_checks;
   const auto is_done = [&](const Item& item) {
+    // An action fires triggers even without a child, and may meet one that the statement has yet to change.
+    if (item.is_action() && (plan.calls_functions || item.kind == Item::Kind::updated_parent)) return false;
     // Without an index, a search that finds a child would be a second scan of the table.
     if (item.kind != Item::Kind::child)
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
@@ -109,7 +111,7 @@ void ForeignKeyChecks::work_off(Execution& execution) {
   for (size_t next = 0; next < waiting_.size(); ++next) {
     check_for_interrupts();
     Item item = waiting_.take(next);
-    if (item.rule() != ReferentialRule::no_action && item.rule() != ReferentialRule::restrict) {
+    if (item.is_action()) {
       act(item, execution);
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);

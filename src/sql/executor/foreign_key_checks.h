@@ -78,6 +78,9 @@ class ForeignKeyChecks {
     enum class Kind : uint8_t { child, deleted_parent, updated_parent };
 
     ReferentialRule rule() const;
+    bool is_action() const {
+      return rule() != ReferentialRule::no_action && rule() != ReferentialRule::restrict;
+    }
     std::vector<Value> old_values() const;
     std::vector<Value> new_values() const;
     size_t heap_bytes() const { return parent_key.size() + row.size(); }

@@ -38,6 +38,8 @@ class Run {
   // While it is ready. If it is not null, then it is the only plan that may be run or opened.
   const Plan* bound_plan() const { return plan_.get(); }
 
+  // While it is ready: it will see what that view shows.
+  void keep_view(const View& view) { execution_.keep_view(view); }
   // As bind(), for a plan that is run at once.
   void take_view(const Plan& plan);
 

@@ -121,7 +121,8 @@ class ModificationPlanner {
     } else {
       find_rows_by_join(parts);
     }
-    planner_.plan().needs_view |= parts.primary_key.empty();
+    // A function may write, or wait, before the row is looked up.
+    planner_.plan().needs_view |= parts.primary_key.empty() || planner_.plan().calls_functions;
     planner_.plan().changed_rows.push_back(parts.lock.slots().first);
     planner_.plan().writes_as = parts.change ? "UPDATE" : "DELETE";
     return std::make_unique<Modification>(std::move(parts));

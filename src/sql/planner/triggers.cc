@@ -56,7 +56,10 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
   }
   if (bound.empty()) return nullptr;
   planner.plan().calls_functions = true;
-  for (const BoundTrigger& each : bound) planner.plan().used_by_stored_code.insert(&each.function);
+  for (const BoundTrigger& each : bound) {
+    planner.plan().used_by_stored_code.insert(&each.function);
+    planner.plan().needs_view |= each.function.volatility == Volatility::stable;
+  }
   return std::make_shared<TableTriggers>(table, std::move(bound));
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_batch.h"
 #include "sql/executor/operation_list.h"
 #include "sql/executor/operators/tuple_store.h"
@@ -54,6 +55,8 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
   CHECK(program.inputs.size() == invocation.arguments.size());  // SF2.
   for (size_t i = 0; i < program.inputs.size(); ++i) values_[program.inputs[i]] = invocation.arguments[i];
   values_[program.found] = Value::of_bool(false);
+  if (view_ == nullptr && invocation.firing != nullptr && parsed_.function.volatility == Volatility::stable)
+    view_ = &own_view_.emplace(or_fail(session.transaction.view()));
   expressions_.share_view(view_);
   expressions_.start(parsed_.blank, values_, std::nullopt);
   context_ = expressions_.context(arena_);
@@ -199,6 +202,7 @@ void Frame::open_cursor(std::string_view name, const Prepared& prepared) {
   auto run = std::make_unique<Run>(session_);
   for (const Value parameter : prepared.parameters)
     run->add_parameter(parameter.copy_to(run->parameter_arena()));
+  if (view_ != nullptr) run->keep_view(*view_);
   run->open(plan, *plan.command);
   session_.cursors.add(name, std::move(run));
 }
@@ -260,10 +264,7 @@ std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prep
   const std::shared_ptr<const Plan> variant =
       plan.variants ? plan.variants->choose(plan, session_, parameters) : nullptr;
   const Plan& chosen = variant ? *variant : plan;
-  const absl::Cleanup finish = [&] {
-    has_written_ |= !plan.writes_as.empty() || execution.has_nested_writes();
-    execution.finish();
-  };
+  const absl::Cleanup finish = [&] { execution.finish(); };
   execution.share_view(view_);
   execution.borrow_scratch(plan);
   execution.start(chosen, parameters, std::nullopt);

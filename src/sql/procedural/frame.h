@@ -44,7 +44,7 @@ class Frame {
   const ParsedFunction& parsed() const { return parsed_; }
   SessionState& session() const { return session_; }
   Arena& arena() { return arena_; }
-  bool has_written() const { return has_written_ || expressions_.has_nested_writes(); }
+  bool has_written() const { return expressions_.has_nested_writes(); }
 
   void begin_step();
   // After the transaction may have given way to another, which has its own now().
@@ -100,7 +100,8 @@ class Frame {
   const StandbySession::SchemaScope callers_schema_{session_.standby.get()};
   std::shared_ptr<FunctionPlans> plans_;
   const ParsedFunction& parsed_;
-  const View* view_;  // FR3.
+  std::optional<View> own_view_;  // Of a deferred trigger that is STABLE.
+  const View* view_;              // FR3.
   absl::InlinedVector<Value, 16> values_;
   std::vector<std::string> bytes_;  // FR1. Empty until a variable needs any.
   Arena arena_;
@@ -108,7 +109,6 @@ class Frame {
   Execution expressions_;
   EvaluationContext context_;
   bool has_fetched_keys_ = false;
-  bool has_written_ = false;
 };
 
 }  // namespace spillway::sql::procedural

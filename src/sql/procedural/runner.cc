@@ -93,7 +93,6 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   const absl::Cleanup back = [this, outer = std::exchange(innermost_, {invocation.firing, may_end_transaction,
                                                                        stored})] { innermost_ = outer; };
   const Value result = Interpreter(frame, invocation, arena, may_end_transaction).run();
-  if (caller != nullptr && frame.has_written()) caller->note_nested_writes();
   settings.end();
   return result;
 }

@@ -325,6 +325,7 @@ void Session::end_preparation() {
 void Session::disown_unconfirmed() {
   state_->block.abort();
   state_->settings.revert_to_confirmed();
+  state_->block.advisory_locks().release_unconfirmed();
   // Whether a number was drawn may have depended on a row that is not durable (R5).
   state_->sequence_values.clear();
   state_->last_sequence.reset();
@@ -366,6 +367,7 @@ bool Session::fetch(Pipeline& pipeline) {
 Failure Session::confirm(Dependency of_replies) {
   if (of_replies == Dependency::none && !state_->transaction.has_unconfirmed_commit()) {
     state_->settings.confirm();
+    state_->block.advisory_locks().confirm();
     return nullptr;
   }
   state_->activity.show_wait(WaitEvent::log);
@@ -379,6 +381,7 @@ Failure Session::confirm(Dependency of_replies) {
   }
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();
+  state_->block.advisory_locks().confirm();
   return nullptr;
 }
 

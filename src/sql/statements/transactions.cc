@@ -156,7 +156,6 @@ std::unique_ptr<Command> plan_set_constraints(const ast::SetConstraintsStmt& sta
     if (keys.empty() && !statement.constraints.empty()) return;
     session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
     session.block.triggers().fire_deferred(/*all=*/false);
-    execution.note_nested_writes();
   });
 }
 

@@ -39,6 +39,11 @@ void View::Release::operator()(txn::ReadView* view) const {
   view->reader().release(view);
 }
 
+View View::share() const {
+  view_->retain();
+  return View(view_.get());
+}
+
 Result<Snapshot> View::export_snapshot() const {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
