@@ -6,6 +6,6 @@
 
 **Cause:** Such a statement needed no view, so there was none to share.
 
-**Fix:** A STABLE trigger makes its statement take a view. A deferred one takes its own.
+**Fix:** A STABLE trigger makes its statement take a view. A deferred one takes its own. That always shows the transaction's last statement. PostgreSQL's does so only after BEGIN, which its manual does not ask for.
 
 **Test:** `test/differential/scripts/nested_statements.sql`.

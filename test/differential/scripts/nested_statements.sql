@@ -21,7 +21,9 @@ ROLLBACK
 CREATE FUNCTION count_wallets() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN ASSERT (SELECT count(*) FROM wallet) = TG_ARGV[0]::int; RETURN NULL; END $$
 CREATE TRIGGER soon AFTER INSERT ON wallet FOR EACH ROW EXECUTE FUNCTION count_wallets(2)
 CREATE CONSTRAINT TRIGGER late AFTER INSERT ON wallet INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_wallets(3)
+BEGIN
 INSERT INTO wallet VALUES (3, 0)
+COMMIT
 -- A write by key does not reach the row that its own function makes
 CREATE TABLE parent (id int PRIMARY KEY, n int)
 CREATE FUNCTION opened() RETURNS int LANGUAGE sql AS 'INSERT INTO parent VALUES (500) RETURNING id'
