@@ -36,6 +36,16 @@ VIEWS = [
     "AS SELECT * FROM account FULL JOIN entry USING (id)",
     "AS SELECT name, to_jsonb(a) whole, to_jsonb(a.*) starred, ROW(a.*, 1)::text listed FROM account a",
     "AS SELECT (a).* FROM account a",
+    "AS SELECT (a).*, (a.*).id AS again, sum(amount) FROM account a JOIN entry USING (id) GROUP BY a.id",
+    "AS SELECT (accounts(1)).name, (accounts(1)).id::text",
+    "AS SELECT name, (accounts(id)).id + 1 FROM (SELECT ((accounts(1)).*)) s",
+    "AS SELECT to_jsonb(f), f.k, (f).name FROM accounts(1) f(k)",
+    "AS SELECT name, id FROM (SELECT (x).name, (y).id FROM (SELECT a x, e y FROM account a, entry e) s WHERE (x).id = 1) t",
+    "AS SELECT (SELECT a FROM account a WHERE id = 1).name, ((array_agg(e ORDER BY amount))[1]).* FROM entry e",
+    "AS SELECT *, to_jsonb(u) FROM unnest(ARRAY(SELECT a FROM account a)) u",
+    "AS SELECT to_jsonb(ROW(1, 'x')::account) a, to_jsonb('(2,y)'::account) b, to_jsonb('{\"(3,z)\"}'::account[]) c",
+    "AS SELECT ((4, (ROW(5, 'w')::account).name)::account).*",
+    "AS SELECT v.* FROM account a, LATERAL (VALUES (a.*, 5)) v",
     "AS SELECT name FROM (SELECT * FROM account, (SELECT 1, 2) twins) s",
     "AS SELECT k, body FROM note n(s, k) GROUP BY k",
     "AS SELECT public.account.name FROM public.account WHERE EXISTS (SELECT * FROM entry WHERE name = 'cash')",
@@ -44,7 +54,7 @@ VIEWS = [
     "(first, second) AS SELECT 1, 2",
 ]
 OVERLOADS = ["fee(n int)", "fee(n text)", "code(text, text)", "many(int, int)", "many(VARIADIC int[])", "accounts(int)",
-             "upper(varchar)"]
+             "upper(varchar)", "array_agg(entry)"]
 CHANGES = [
     *(f"CREATE FUNCTION {signature} RETURNS int LANGUAGE sql AS 'SELECT -1'" for signature in OVERLOADS),
     "CREATE AGGREGATE total(int) (SFUNC = minus, STYPE = int, INITCOND = '0')",

@@ -1,8 +1,6 @@
 """What names and literals are bound to. In each test, the case `control` leaves the trigger out."""
 import pytest
 
-from harness.marks import known_bug
-
 from .twins import Statement, outcome_of
 
 
@@ -32,7 +30,6 @@ def test_a_builtin_hides_a_polymorphic_function_with_its_parameters(twins, varia
     twins.check("SELECT to_jsonb(5)")
 
 
-@known_bug("an overload of another owner", case="trigger")
 @cases("author", "CURRENT_USER")
 def test_a_body_may_call_a_builtin_that_another_role_has_overloaded(twins, variant):
     twins.check(f"""BEGIN; CREATE ROLE author;
@@ -45,7 +42,6 @@ def test_a_body_may_call_a_builtin_that_another_role_has_overloaded(twins, varia
         twins.check("ROLLBACK")
 
 
-@known_bug("a label that outlasts its table's change", case="trigger")
 @cases("ALTER TABLE ticket ALTER state SET DEFAULT 'open'", "CREATE TABLE other ()")
 def test_a_prepared_label_is_read_anew_when_its_table_changes(twins, variant):
     twins.check("CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE ticket (state state)")
@@ -55,7 +51,23 @@ def test_a_prepared_label_is_read_anew_when_its_table_changes(twins, variant):
         twins.check(statement)
 
 
-@known_bug("an overload for a row in a view", case="trigger")
+@pytest.mark.parametrize("change", [
+    "SELECT", "ALTER TABLE other ADD n int", "ALTER TABLE ticket ADD n int", "CREATE INDEX ON ticket (note)",
+    "ALTER TABLE ticket ALTER state SET DEFAULT 'open'", "SET search_path = public, pg_catalog"])
+def test_only_a_change_of_its_own_tables_makes_a_parsed_statement_read_a_label_anew(twins, change):
+    twins.check("""CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE other ();
+        CREATE TABLE ticket (id serial PRIMARY KEY, gone int, state state DEFAULT 'open', note text DEFAULT 'open',
+                             CHECK (state = 'open' OR note = 'open'));
+        CREATE INDEX ON ticket (id) WHERE state = 'open'; ALTER TABLE ticket DROP gone""")
+    for connection in twins.spillway, twins.postgres:
+        connection.pgconn.prepare(b"add", b"INSERT INTO ticket (state) VALUES ('open')")
+    for statement in "ALTER TYPE state RENAME VALUE 'open' TO 'legacy'", "ALTER TYPE state ADD VALUE 'open'", change:
+        twins.check(statement)
+    for connection in twins.spillway, twins.postgres:
+        connection.pgconn.exec_prepared(b"add", [])
+    assert twins.check("SELECT state FROM ticket").rows
+
+
 @cases("cards()", "card")
 def test_a_view_finds_the_overload_for_a_functions_row(twins, variant):
     twins.check("""CREATE TABLE card (n int); INSERT INTO card VALUES (1);
@@ -65,7 +77,6 @@ def test_a_view_finds_the_overload_for_a_functions_row(twins, variant):
     twins.check("TABLE shown")
 
 
-@known_bug("keys that are written alike", case="trigger")
 @cases("q, p", "p, q")
 def test_grouping_means_the_first_of_two_equal_keys(twins, variant):
     twins.check(f"SELECT n AS p, n AS q, grouping(n) FROM generate_series(1, 2) n GROUP BY ROLLUP ({variant})")

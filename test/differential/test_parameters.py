@@ -6,8 +6,6 @@ import asyncpg
 import pytest
 from psycopg import pq
 
-from harness.marks import known_bug
-
 from .twins import Statement
 
 DOMAINS = {
@@ -115,7 +113,6 @@ def test_a_literal_is_checked_only_if_it_is_reached(twins):
     twins.check("UPDATE t SET v = '-1'::amount WHERE v = 77")
 
 
-@known_bug("domains in the rows of a table")
 @pytest.mark.parametrize("row", ["ROW(-1)::t", "'(-1)'::t"])
 def test_a_cast_to_the_rows_of_a_table_checks_its_domains(twins, row):
     define(twins, "amount")

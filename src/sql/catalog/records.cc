@@ -165,7 +165,8 @@ void fields(auto& io, MaybeConst<TypeBinding> auto& binding) { io(binding.offset
 void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definition, binding.fields); }
 
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
-  io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets, view.is_mergeable);
+  io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets);
+  io.in_one_byte(view.is_mergeable, view.has_standard_rows);
 }
 
 void fields(auto& io, MaybeConst<Rule> auto& rule) { io(rule.id, rule.name, rule.event); }
@@ -190,6 +191,7 @@ struct Writer {
   void unless_empty(const auto& list) {
     if (!list.empty()) put(list);
   }
+  void in_one_byte(bool first, bool second) { out.put<uint8_t>((first ? 1 : 0) | (second ? 2 : 0)); }
 
   void put(bool flag) { out.put<uint8_t>(flag); }
   void put(const std::string& text) { out.put_sized(text); }
@@ -218,6 +220,11 @@ struct Reader {
   // For a list after which the record has fewer bytes than a list's count takes.
   void unless_empty(auto& list) {
     if (in.rest().size() >= sizeof(uint32_t)) get(list);
+  }
+  void in_one_byte(bool& first, bool& second) {
+    const auto flags = in.get<uint8_t>();
+    first = (flags & 1) != 0;
+    second = (flags & 2) != 0;
   }
 
   void get(bool& flag) { flag = get_flag(in); }

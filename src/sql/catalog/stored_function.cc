@@ -60,8 +60,8 @@ std::vector<CompositeField> StoredFunction::outputs() const {
   std::vector<CompositeField> fields;
   for (const FunctionParameter& each : parameters) {
     if (each.is_output())
-      fields.push_back(
-          {each.name.empty() ? name_of_unnamed_output(fields.size()) : each.name, each.declared.type});
+      fields.push_back({each.name.empty() ? name_of_unnamed_output(fields.size()) : each.name,
+                        each.declared.type, static_cast<uint32_t>(each.declared.domain)});
   }
   return fields;
 }
@@ -76,12 +76,12 @@ bool StoredFunction::is_polymorphic() const {
   });
 }
 
-StoredFunction StoredFunction::instance_for(Type element_type) const {
+StoredFunction StoredFunction::instance_for(DeclaredType element_type) const {
   StoredFunction instance = *this;
   instance.element = element_type;
   const auto settle = [&](DeclaredType& declared) {
     if (declared.is_polymorphic())
-      declared.type = declared.type.is_array ? element_type.array() : element_type;
+      declared = declared.type.is_array ? DeclaredType{element_type.type.array()} : element_type;
   };
   std::ranges::for_each(instance.parameters, settle, &FunctionParameter::declared);
   settle(instance.result);

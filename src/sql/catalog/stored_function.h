@@ -65,7 +65,7 @@ struct StoredFunction final : ObjectOfKind<StoredFunction, ObjectKind::function>
   bool is_aggregate() const { return !aggregate.step.empty(); }
   bool is_polymorphic() const;
   // A copy in which anyelement is that type.
-  StoredFunction instance_for(Type element_type) const;
+  StoredFunction instance_for(DeclaredType element_type) const;
 
   // Overloads share a name, so this is the name, a zero byte, and the types of the inputs.
   std::string key;
@@ -86,7 +86,7 @@ struct StoredFunction final : ObjectOfKind<StoredFunction, ObjectKind::function>
   std::string cost;
   std::string rows;
   AggregateParts aggregate;
-  std::optional<Type> element;  // Only of an instance, so it is not stored.
+  std::optional<DeclaredType> element;  // Only of an instance, so it is not stored.
 };
 
 // Fails with 0A000 or 42704.

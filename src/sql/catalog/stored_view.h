@@ -64,6 +64,10 @@ struct StoredView final : ObjectOfKind<StoredView, ObjectKind::view> {
   std::vector<uint32_t> id_offsets;  // Of the literals in the query that hold a relation's id (references.h).
   // It only joins, filters and computes, so its tables may be joined as part of the query that reads it.
   bool is_mergeable = false;
+  // Otherwise 0.3.0 has made it, and its query keeps the meaning that it had there: in VALUES, t.* is one
+  // value; the name of a function in FROM that gives one column is that column; a whole row has no named
+  // type.
+  bool has_standard_rows = true;
 };
 
 }  // namespace spillway::sql

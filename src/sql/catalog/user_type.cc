@@ -73,23 +73,17 @@ std::vector<CompositeField> row_fields_in(const Schema& schema, Type type) {
   if (std::cmp_less(std::abs(type.modifier), first_user_oid)) return fields;
   const auto id = static_cast<ObjectId>(std::abs(type.modifier));
   if (const auto* function = schema.find<StoredFunction>(id)) return function->outputs();
-  if (const auto* table = schema.find<Table>(id)) add(table->columns);
+  if (const auto* table = schema.find<Table>(id)) return row_fields_of(*table);
   if (const auto* view = schema.find<StoredView>(id)) add(view->columns);
   if (const auto* composite = schema.find<UserType>(id)) add(composite->fields);
   return fields;
 }
 
-ObjectId domain_of_field(const Schema& schema, Type row, size_t position) {
-  if (std::cmp_less(std::abs(row.modifier), first_user_oid)) return {};
-  const auto id = static_cast<ObjectId>(std::abs(row.modifier));
-  if (const auto* table = schema.find<Table>(id); table != nullptr && position < table->columns.size())
-    return table->columns[position].domain;
-  if (const auto* function = schema.find<StoredFunction>(id)) {
-    for (const FunctionParameter& parameter : function->parameters) {
-      if (parameter.is_output() && position-- == 0) return parameter.declared.domain;
-    }
-  }
-  return {};
+std::vector<CompositeField> row_fields_of(const Table& table) {
+  std::vector<CompositeField> fields;
+  for (const Column& column : table.columns)
+    fields.push_back({column.name, column.type, static_cast<uint32_t>(column.domain)});
+  return fields;
 }
 
 std::optional<Type> user_type_with_oid(const Schema& schema, uint32_t oid) {

@@ -70,8 +70,7 @@ const EnumLabel* present_label(const Schema& schema, const EnumLiteral& literal)
 
 // As EnumCatalog::row_fields().
 std::vector<CompositeField> row_fields_in(const Schema& schema, Type type);
-// Zero unless that field of such a row is declared with a domain.
-ObjectId domain_of_field(const Schema& schema, Type row, size_t position);
+std::vector<CompositeField> row_fields_of(const Table& table);
 // The type of the values of the enum, the row type, the array of either, or the domain that has this OID.
 std::optional<Type> user_type_with_oid(const Schema& schema, uint32_t oid);
 

@@ -343,7 +343,7 @@ void create_aggregate(const ast::CreateAggregateStmt& statement, Execution& exec
 
   // Its functions are chosen for a type that nothing converts to, so only a polymorphic parameter takes it.
   constexpr Type stand_in = TypeId::pg_lsn;
-  const StoredFunction instance = function.instance_for(stand_in);
+  const StoredFunction instance = function.instance_for({stand_in});
   DefinitionPlanner scratch(session);
   Type result;
   const auto settle = [&](const ast::ObjectName& name, AggregatePart part) {

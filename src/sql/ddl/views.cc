@@ -136,6 +136,8 @@ void record_uses(StoredView& view, const Analysis& analysis) {
     needed.insert({binding.type});
     record_row_type(view, binding.type, *analysis.plan.schema, needed);
   }
+  for (const ObjectId type : analysis.uses.row_types)
+    record_row_type(view, type, *analysis.plan.schema, needed);
   for (const ObjectId key : analysis.uses.keys) needed.insert({key});
   for (const ast::Literal* literal : analysis.uses.relation_literals) {
     view.id_offsets.push_back(literal->offset);

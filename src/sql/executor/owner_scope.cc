@@ -94,7 +94,11 @@ bool SessionRights::may_be_planted(const Object& object) {
 }
 
 void SessionRights::require_trust_in(const StoredFunction& function, const StoredFunction* caller) {
-  if (caller != nullptr && !shared_authority_of(owner_of(function))->authority.may_become(owner_of(*caller)))
+  // Unless the body has borrowed rights, the function gets only what the session's own statements would give
+  // it.
+  if (caller == nullptr || current_role() == settings_.role().value_or(std::string(session_user()))) return;
+  const auto author = shared_authority_of(owner_of(function));
+  if (!author->authority.may_become(owner_of(*caller)) && !author->authority.may_become(current_role()))
     fail_permission_denied(function);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/renamed_labels.h"
 #include "sql/catalog/user_type.h"
 
 namespace spillway::sql {
@@ -27,8 +28,9 @@ void Plan::add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const
 
 std::vector<Type> Plan::declared_parameter_types() const {
   std::vector<Type> types = parameter_types;
-  for (const DomainParameter& parameter : domain_parameters)
-    types[parameter.index] = type_to_look_up(parameter.domain);
+  for (const DomainParameter& parameter : domain_parameters) {
+    if (parameter.domain != 0) types[parameter.index] = type_to_look_up(parameter.domain);
+  }
   return types;
 }
 
@@ -37,6 +39,17 @@ bool Plan::has_renamed_labels(const Schema& later) const {
     const EnumLabel* label = present_label(later, literal);
     return label != nullptr && label->text != literal.label.text;
   });
+}
+
+bool Plan::keeps_literals(const Schema& later, const SearchPath& path) const {
+  const auto is_unaltered = [&](TreeId tree) {
+    const Table* old = schema->owner_of(tree);
+    const Table* now = old == nullptr ? nullptr : later.find<Table>(old->id);
+    return old == now || (now != nullptr && differ_only_in_labels(*old, *schema, *now, later));
+  };
+  return search_path == path && std::ranges::all_of(tables, is_unaltered) &&
+         std::ranges::all_of(views,
+                             [&](const StoredView* view) { return later.holder_of(view->id) == view; });
 }
 
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {

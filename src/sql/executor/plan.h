@@ -31,7 +31,7 @@ struct SystemRelation;
 
 struct DomainParameter {
   uint32_t index;
-  uint32_t domain;
+  uint32_t domain;          // Zero for a row whose fields have domains.
   const Expression* check;  // It fails if the value does not fit the domain.
 };
 
@@ -45,6 +45,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<Type> declared_parameter_types() const;
   // Whether one of `enum_literals` has another label there.
   bool has_renamed_labels(const Schema& later) const;
+  // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
+  // and no table or view of the plan has been altered, unless by the renaming of an enum's values.
+  bool keeps_literals(const Schema& later, const SearchPath& path) const;
 
   // For a simple index, or one that the planner has been asked about.
   IndexFormat format_of(const Table& table, const Index& index) const {

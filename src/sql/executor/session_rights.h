@@ -89,7 +89,8 @@ class SessionRights final : private ObjectObserver {
     }
   }
   // For a function that the body of `caller`, which may be null, would call in place of a built-in one. Fails
-  // with 42501 unless its owner could have written that body.
+  // with 42501 if that body runs as another role than the session, unless the function's owner could have
+  // written it, or may become that role.
   void require_trust_in(const StoredFunction& function, const StoredFunction* caller);
   void require_right_to_drop(const Object& object);  // The owner of its schema has that too.
   // As Settings::set(), but it fails, and changes nothing, if that would name a role which the user may not

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/user_type.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/session_state.h"
@@ -12,9 +13,7 @@ namespace spillway::sql {
 
 TableTriggers::TableTriggers(const Table& table, std::vector<BoundTrigger> triggers)
     : table_(table), triggers_(std::move(triggers)) {
-  std::vector<CompositeField> fields;
-  for (const Column& column : table.columns) fields.push_back({column.name, column.type});
-  shape_ = RowShape::encode(fields);
+  shape_ = RowShape::encode(row_fields_of(table));
 }
 
 void TableTriggers::begin_statement(Execution& execution, TriggerEvent event) const {

@@ -5,6 +5,7 @@
 #include <array>
 #include <string>
 
+#include "sql/expression/arrays.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/codecs/codec.h"
@@ -36,14 +37,17 @@ Value test_row_for_null(const Expression& node, EvaluationContext& context) {
   return Value::of_bool(true);
 }
 
+Value checked_value(const Expression& node, EvaluationContext& context) {
+  const Value value = node.argument(0).evaluate(context);
+  convert_element(*node.element, value, context);
+  return value;
+}
+
 }  // namespace
 
-const Expression* make_row(Type type, std::span<const std::string_view> names, Expressions values,
-                           Arena& arena) {
-  std::vector<CompositeField> fields;
-  for (const Expression* value : values) {
-    fields.push_back({names[fields.size()], value->type.is(TypeId::unknown) ? TypeId::text : value->type});
-  }
+const Expression* make_row(Type type, std::vector<CompositeField> fields, Expressions values, Arena& arena) {
+  for (size_t i = 0; i < fields.size(); ++i)
+    fields[i].type = values[i]->type.is(TypeId::unknown) ? TypeId::text : values[i]->type;
   std::vector arguments{make_constant(TypeId::bytea, Value::of_bytes(RowShape::encode(fields)), arena)};
   arguments.insert(arguments.end(), values.begin(), values.end());
   return make_node({.kind = ExpressionKind::function, .type = type, .evaluator = build_row, .name = "ROW"},
@@ -64,6 +68,22 @@ const Expression* make_field(const Expression* row, size_t position, Type type, 
                     .evaluator = strict<field_of_row>,
                     .name = "FIELD"},
                    std::array{row, make_constant(TypeId::int4, number, arena)}, arena);
+}
+
+const Expression* make_field(const Expression* row, size_t position, const CompositeField& field,
+                             Arena& arena) {
+  return with_domain(make_field(row, position, field.type, arena), field.domain, arena);
+}
+
+const Expression* make_checked(const Expression* value, const Expression* check, Arena& arena) {
+  // It is stable, since the folding of constants has no session for the check.
+  return make_node({.kind = ExpressionKind::function,
+                    .stability = Stability::stable,
+                    .type = value->type,
+                    .evaluator = checked_value,
+                    .name = "CHECKED",
+                    .element = check},
+                   {&value, 1}, arena);
 }
 
 const Expression* make_row_null_test(const Expression* row, bool negated, Arena& arena) {

@@ -46,6 +46,15 @@ size_t Splicer::end_of_name(size_t offset) const {
   return next.is('.') ? end_of_item(next.text.end() - text_.begin()) : end;
 }
 
+std::string Splicer::take(size_t begin, size_t end) {
+  Splicer part(text_.substr(0, end));
+  const auto first = replacements_.lower_bound({begin, Edit::insertion});
+  const auto last = replacements_.upper_bound({end, Edit::insertion});
+  part.replacements_.insert(first, last);
+  replacements_.erase(first, last);
+  return part.result().substr(begin);
+}
+
 std::string Splicer::result() const {
   std::string result;
   size_t done = 0;

@@ -20,6 +20,8 @@ class Splicer {
   // Where the name that begins there ends. It may be qualified.
   size_t end_of_name(size_t offset) const;
 
+  // That part with its edits, which it forgets. What is inserted at either end belongs to it.
+  std::string take(size_t begin, size_t end);
   std::string result() const;
 
  private:

@@ -28,19 +28,21 @@ namespace spillway::sql {
 
 namespace {
 
-Type row_type_of(std::span<const NamedValue> columns) {
-  return {TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
-}
-
-// It has the row type of the table or view that the columns come from, if they are just that one's.
-const Expression* row_of_relation(std::span<const RowMember> members, std::span<const NamedValue> columns,
-                                  Planner& planner) {
-  const Expression* row = make_anonymous_row(members, planner.arena());
-  const Type named = row_type_of(columns);
-  if (!named.has_named_rows() || planner.view_context().outer != nullptr ||
-      planner.row_fields(named) != fields_of_constructor(*row))
-    return row;
-  return planner.binder().coerce(row, named, Coercion::implicit);
+// Outside views, a subquery or the target of a write has the type of the relation whose columns it has.
+Type row_type_of(const Names& names, std::string_view table, std::span<const RowMember> members,
+                 Planner& planner) {
+  if (!planner.has_standard_rows()) return TypeId::record;
+  if (const Type own = names.row_type_of(table);
+      own.has_named_rows() || planner.view_context().outer != nullptr)
+    return own;
+  const std::span<const NamedValue> columns = names.columns(table);
+  const Type named{TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
+  const auto is_same = [](const CompositeField& field, const RowMember& member) {
+    return field.name == member.name && field.type == member.value->type;
+  };
+  return named.has_named_rows() && std::ranges::equal(planner.row_fields(named), members, is_same)
+             ? named
+             : TypeId::record;
 }
 
 std::string_view table_named_by(const ast::Expr& row) {
@@ -62,15 +64,19 @@ const Expression* Clause::bind_condition(const ast::Expr* node) {
 
 NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   NamedValues bound;
+  ViewUses* const uses = planner_.view_context().uses;
   for (const ast::SelectItem& target : targets) {
     if (const auto* star = target.value->as<ast::Star>()) {
       expand_star(star->table, bound);
-      if (ViewUses* uses = planner_.view_context().uses) uses->note_star(*star, names_);
+      if (uses != nullptr) uses->note_star(*star, names_);
     } else if (const auto* field = target.value->as<ast::FieldSelect>();
                field != nullptr && field->field.empty()) {
-      expand_row(*field->row, bound);
+      expand_row(target, bound);
     } else {
+      const size_t changed_names = uses == nullptr ? 0 : uses->changed_names;
       const Expression* value = bind(*target.value);
+      if (uses != nullptr && uses->changed_names > changed_names && target.alias.empty())
+        uses->implied_aliases[target.position - 1] = column_name(target);
       const auto source = std::ranges::find(names_.columns(), value, &NamedValue::value);
       bound.push_back(source == names_.columns().end() ? NamedValue{.value = value} : *source);
       bound.back().name = column_name(target);
@@ -81,14 +87,20 @@ NamedValues Clause::bind_targets(ast::List<ast::SelectItem> targets) {
   return bound;
 }
 
-void Clause::expand_row(const ast::Expr& written, NamedValues& targets) {
+void Clause::expand_row(const ast::SelectItem& entry, NamedValues& targets) {
+  const ast::Expr& written = *entry.value->as<ast::FieldSelect>()->row;
   const Expression* row = with_written_fields(written, bind(written));
-  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && written_row(written))
-    uses->expanded_rows.emplace_back(table_named_by(written));
+  if (ViewUses* uses = planner_.view_context().uses) {
+    if (written_row(written)) {
+      uses->note_star(entry, table_named_by(written), *names_with_table(table_named_by(written)));
+    } else {
+      uses->expanded_rows[entry.position - 1] = row->type;
+    }
+  }
   const std::vector<CompositeField> fields = planner_.binder().fields_in(*row);
   if (fields.empty()) fail(sqlstate::wrong_object_type, "record type has not been registered");
   for (size_t i = 0; i < fields.size(); ++i)
-    targets.push_back({std::string(fields[i].name), make_field(row, i, fields[i].type, planner_.arena())});
+    targets.push_back({std::string(fields[i].name), make_field(row, i, fields[i], planner_.arena())});
 }
 
 void Clause::expand_star(std::string_view table, NamedValues& targets) {
@@ -139,7 +151,8 @@ std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node)
   const Names* names = table.empty() ? nullptr : names_with_table(table);
   if (names == nullptr && node.is<ast::Star>() && variables() != nullptr)
     return variables()->expand(table, planner_.arena());
-  if (names == nullptr || names->shape_of(table) == Names::Shape::scalar) return std::nullopt;
+  if (names == nullptr || (names->shape_of(table) == Names::Shape::scalar && !node.is<ast::Star>()))
+    return std::nullopt;
   std::vector<RowMember> members;
   for (const NamedValue& each : names->columns(table)) {
     if (each.is_hidden) continue;
@@ -152,6 +165,7 @@ std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node)
 std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
   std::optional<std::vector<RowMember>> written = written_row(node);
   const Names* names = written ? names_with_table(table_named_by(node)) : nullptr;
+  if (names != nullptr && names->shape_of(table_named_by(node)) == Names::Shape::scalar) return std::nullopt;
   if (!written || names == nullptr || names->present_columns(table_named_by(node)).empty()) return written;
 
   std::vector<RowMember> members;
@@ -160,6 +174,25 @@ std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
     members.push_back({column.name, pass_from(*names, column.value, column.name)});
   }
   return members;
+}
+
+const Expression* Clause::table_value(const ast::Star& table) {
+  const ast::Expr node{{&table}};
+  const Names* names = table.table.empty() ? nullptr : names_with_table(table.table);
+  const std::optional<std::vector<RowMember>> members = row_value(node);
+  if (!members)
+    return names == nullptr ? nullptr : table_column(table.table, names->columns(table.table).front().name);
+  const Type type = names == nullptr ? TypeId::record : row_type_of(*names, table.table, *members, planner_);
+  return make_only_if(row_witness(node), make_row_of(*members, type, planner_.arena()), planner_.arena());
+}
+
+void Clause::note_bare_name(const ast::ColumnRef& name) {
+  ViewUses* const uses = planner_.view_context().uses;
+  if (uses == nullptr || planner_.has_standard_rows() || has_column({}, name.column)) return;
+  const Names* names = names_with_table(name.column);
+  if (names == nullptr || names->shape_of(name.column) != Names::Shape::scalar) return;
+  uses->sole_columns[name.position - 1] = names->select_list(name.column);
+  ++uses->changed_names;
 }
 
 const Expression* Clause::with_written_fields(const ast::Expr& node, const Expression* row) {
@@ -241,13 +274,7 @@ const Expression* Clause::table_column(std::string_view table, std::string_view 
   reject(std::ranges::count(system_columns, name) > 0 && (table.empty() ? !names_.empty() : has_table),
          fmt::format("the system column {} in this place", name));
   if (table.empty()) {
-    if (const Names* names = names_with_table(name)) {
-      const ast::Star star{name};
-      if (const auto members = row_value(ast::Expr{{&star}}))
-        return make_only_if(row_witness(ast::Expr{{&star}}),
-                            row_of_relation(*members, names->columns(name), planner_), planner_.arena());
-      return table_column(name, names->columns(name).front().name);
-    }
+    if (const Expression* row = table_value({name})) return row;
     fail(sqlstate::undefined_column, R"(column "{}" does not exist)", name);
   }
   if (!has_table) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", table);
@@ -388,22 +415,14 @@ bool Clause::has_stored_functions(const ast::FunctionCall& call) {
   return !stored_candidates(call, planner_).empty();
 }
 
+bool Clause::prefers_stored_function(const ast::FunctionCall& call, Expressions arguments,
+                                     std::span<const Routine> rivals) {
+  return choose_stored_function(call, arguments, rivals, planner_) != nullptr;
+}
+
 const Expression* Clause::stored_call(const ast::FunctionCall& call, Expressions arguments,
                                       std::span<const Routine> rivals) {
-  // A whole row has no named type in a view, but the choice goes by that type.
-  std::vector<const Expression*> typed(arguments.begin(), arguments.end());
-  for (size_t i = 0;
-       i < typed.size() && planner_.view_context().uses != nullptr && planner_.view_context().view == nullptr;
-       ++i) {
-    if (std::ranges::none_of(rivals, &Routine::is_stand_in) || !written_row(call.arguments[i])) continue;
-    const std::string_view table = table_named_by(call.arguments[i]);
-    const std::span<const NamedValue> columns = names_with_table(table)->columns(table);
-    const Type named = row_type_of(columns);
-    if (named.has_named_rows() &&
-        std::ranges::equal(planner_.row_fields(named), columns, {}, &CompositeField::name, &NamedValue::name))
-      typed[i] = make_column(0, named, table, planner_.arena());
-  }
-  const StoredFunction* chosen = choose_stored_function(call, typed, rivals, planner_);
+  const StoredFunction* chosen = choose_stored_function(call, arguments, rivals, planner_);
   if (chosen == nullptr) return nullptr;
   if (chosen->is_procedure)
     fail(sqlstate::wrong_object_type, "{} is a procedure, and needs CALL", chosen->name);

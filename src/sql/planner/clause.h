@@ -49,6 +49,8 @@ class Clause : public Scope {
   const Expression* constrain(const Expression* value, uint32_t domain) override;
   std::optional<std::vector<RowMember>> whole_row(const ast::Expr& node) override;
   std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) override;
+  const Expression* table_value(const ast::Star& table) override;
+  void note_bare_name(const ast::ColumnRef& name) override;
   const Expression* with_written_fields(const ast::Expr& node, const Expression* row) override;
   const Expression* row_witness(const ast::Expr& node) override;
   const Expression* set_call(const SetCall& call) override;
@@ -58,6 +60,8 @@ class Clause : public Scope {
   const Expression* stored_aggregate(const ast::FunctionCall& call,
                                      absl::FunctionRef<const Expression*(const ast::Expr&)> bind) override;
   bool has_stored_functions(const ast::FunctionCall& call) override;
+  bool prefers_stored_function(const ast::FunctionCall& call, Expressions arguments,
+                               std::span<const Routine> rivals) override;
   const Expression* stored_call(const ast::FunctionCall& call, Expressions arguments,
                                 std::span<const Routine> rivals) override;
   // Null unless its text is that of a function's statement.
@@ -75,7 +79,7 @@ class Clause : public Scope {
  private:
   std::optional<std::vector<RowMember>> written_row(const ast::Expr& node);
   void expand_star(std::string_view table, NamedValues& targets);
-  void expand_row(const ast::Expr& written, NamedValues& targets);
+  void expand_row(const ast::SelectItem& entry, NamedValues& targets);
   bool has_column(std::string_view table, std::string_view name) const;
   const Expression* variable(std::string_view qualifier, std::string_view name);
   const Expression* table_column(std::string_view table, std::string_view name);

@@ -238,18 +238,41 @@ bool FromClause::may_join_on(Expressions arguments) const {
 }
 
 FromClause::Part FromClause::read(const ast::FunctionRef& function) {
-  if (ViewUses* uses = planner_.view_context().uses;
-      uses != nullptr && function.call->is<ast::FunctionCall>())
-    uses->calls_in_from[function.call->as<ast::FunctionCall>()->name.position - 1] =
-        !function.alias.name.empty();
   bool is_scalar = false;
+  Type row_type;
   Part part = beside_left_items([&] {
     TableFunction planned = plan_table_function(function, planner_);
     is_scalar = planned.is_scalar;
+    row_type = planned.row_type;
     return add_lateral(std::move(planned.query), ast::column_name({function.call}), function.alias);
   });
-  if (is_scalar) part.names.set_shape(Names::Shape::scalar);
+  if (row_type.has_named_rows()) name_fields(part.names, function, row_type);
+  if (is_scalar || (!planner_.has_standard_rows() && part.names.columns().size() == 1))
+    part.names.set_shape(Names::Shape::scalar);
   return part;
+}
+
+// The function gives the present fields of its rows, of which a view may know fewer, or by other names.
+void FromClause::name_fields(Names& names, const ast::FunctionRef& function, Type row_type) {
+  const auto* call = function.call->as<ast::FunctionCall>();
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && call != nullptr)
+    uses->calls_in_from[call->name.position - 1] = {!function.alias.name.empty(), row_type};
+  const auto named_as = [&](const std::vector<CompositeField>& fields) {
+    NamedValues columns(names.columns().begin(), names.columns().begin() + std::ssize(fields));
+    for (size_t i = 0; i < fields.size(); ++i) columns[i].name = fields[i].name;
+    return columns;
+  };
+  NamedValues present = named_as(planner_.row_fields(row_type));
+  NamedValues written = named_as(planner_.written_fields(row_type));
+  if (function.with_ordinality) {
+    written.push_back(names.columns().back());
+    written.back().name = "ordinality";
+  }
+  rename_columns(written, function.alias);
+  names = {names.aliases().front(), std::move(written)};
+  if (function.with_ordinality) return;
+  names.set_row_type(row_type);
+  keep_present_columns(names, std::move(present));
 }
 
 // A LATERAL item is read like a correlated subquery, whose outer query is all that stands to its left.

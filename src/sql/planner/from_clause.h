@@ -157,6 +157,8 @@ class FromClause {
 
   // named_relations.cc
   Part read(const ast::TableRef& reference);
+  void name_fields(Names& names, const ast::FunctionRef& function, Type row_type);
+  void keep_present_columns(Names& names, NamedValues present) const;
   Part read_relation(const Object& relation);
   Part read_view(const StoredView& view);
   Part merge_view(const ast::SelectStmt& query);

@@ -66,8 +66,10 @@ const Expression* Grouping::resolve_grouping_call(const Expression& node) const 
   std::vector<Value> masks(sets_.size(), Value::of_integer(0));
   for (const Expression* argument : node.arguments) {
     check_for_interrupts(static_cast<int32_t>(sets_.size()));
-    const Assignment* key = find_key(*argument);
-    if (key == nullptr || !named_keys_.contains(key->slot)) fail_misplaced_grouping();
+    // Of keys that are written alike, it means the first in GROUP BY.
+    const auto key = std::ranges::find_if(
+        keys_, [&](const Assignment& each) { return equivalent(*each.value, *argument); });
+    if (key == keys_.end() || !named_keys_.contains(key->slot)) fail_misplaced_grouping();
     for (size_t i = 0; i < masks.size(); ++i)
       masks[i] = Value::of_integer(2 * masks[i].integer() + (lacks(sets_[i], key->slot) ? 1 : 0));
   }

@@ -31,11 +31,6 @@ void adopt_columns(NamedValues& columns, const Object& relation) {
   }
 }
 
-// A view that names a row type, or calls a function that returns one, keeps the fields which that had.
-bool keeps_row_type(const StoredView* view, const Object& relation) {
-  return view != nullptr && std::ranges::count(view->rows, relation.id, &RowBinding::definition) > 0;
-}
-
 }  // namespace
 
 FromClause::Part FromClause::read(const ast::TableRef& reference) {
@@ -80,10 +75,9 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
   rename_columns(columns, alias);
   std::erase_if(columns, [](const NamedValue& column) { return column.value == nullptr; });
   part.names = {std::string(reference.visible_name()), std::move(columns), alias.name.empty() ? schema : ""};
-  if (may_differ &&
-      !std::ranges::equal(present, part.names.columns(), {}, &NamedValue::name, &NamedValue::name) &&
-      !keeps_row_type(planner_.view_context().view, *relation))
-    part.names.set_present_columns(std::move(present));
+  if (relation != nullptr && relation->kind() != ObjectKind::sequence)
+    part.names.set_row_type({TypeId::record, static_cast<int32_t>(relation->id)});
+  if (may_differ) keep_present_columns(part.names, std::move(present));
   if (system == nullptr && planner_.find_relation(name).kind() == ObjectKind::table) {
     const TableSlots slots = relations_.back().table_slots();
     part.names.add_ctid(slots.key(), planner_.arena(), reading);
@@ -91,6 +85,20 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
       part.names.add_system_column("tableoid", slots.partition(), planner_.arena());
   }
   return part;
+}
+
+// Unless the aliases and the view know them by just their present names.
+void FromClause::keep_present_columns(Names& names, NamedValues present) const {
+  const auto are_same = [&](const auto& known) {
+    return std::ranges::equal(present, known, {}, &NamedValue::name,
+                              [](const auto& each) { return each.name; });
+  };
+  bool differ = !are_same(names.columns());
+  if (const StoredView* view = planner_.view_context().view) {
+    const ObjectId definition = DeclaredType{names.row_type_of(names.aliases().front())}.definition();
+    for (const RowBinding& row : view->rows) differ |= row.definition == definition && !are_same(row.fields);
+  }
+  if (differ) names.set_present_columns(std::move(present));
 }
 
 FromClause::Part FromClause::read_relation(const Object& relation) {

@@ -62,6 +62,9 @@ class Names {
     for (Aliased& table : tables_) table.shape = table.shape == Shape::row ? shape : table.shape;
   }
   Shape shape_of(std::string_view alias) const { return find_table(alias)->shape; }
+  // Anonymous unless it is set, for a relation or for a function that returns the rows of a named type.
+  void set_row_type(Type type) { tables_.front().row_type = type; }
+  Type row_type_of(std::string_view alias) const { return find_table(alias)->row_type; }
 
   // A value that is true where the table has a row, and NULL where an outer join has found none. The first
   // gives it to each table that has none yet.
@@ -98,6 +101,7 @@ class Names {
     NamedValues columns;
     std::string schema;
     Shape shape = Shape::row;
+    Type row_type = TypeId::record;
     NamedValues system_columns = {};
     NamedValues present_columns = {};
     const Expression* witness = nullptr;

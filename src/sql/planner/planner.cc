@@ -21,7 +21,7 @@ constexpr size_t max_slots = 1 << 16;
 Planner::Planner(Plan& plan, ParameterTypes& parameters, RunContext* run)
     : plan_(plan),
       parameters_(parameters),
-      binder_(plan.arena, parameters, this),
+      binder_(plan.arena, parameters, this, this),
       estimator_(std::make_unique<Estimator>(plan, run)),
       subquery_lookahead_(std::make_unique<SubqueryLookahead>(*this)) {
   if (const std::optional<ObjectId> database = plan.search_path.database())
@@ -73,18 +73,7 @@ const EnumLabel* Planner::find_literal(Type type, std::string_view text) const {
   return label;
 }
 
-std::vector<CompositeField> Planner::row_fields(Type type) const {
-  if (const StoredView* view = view_context_.view) {
-    const auto bound =
-        std::ranges::find(view->rows, DeclaredType{type}.definition(), &RowBinding::definition);
-    if (bound != view->rows.end()) {
-      std::vector<CompositeField> fields;
-      for (const ViewColumn& field : bound->fields) fields.push_back({field.name, field.type});
-      return fields;
-    }
-  }
-  return row_fields_in(schema(), type);
-}
+std::vector<CompositeField> Planner::row_fields(Type type) const { return row_fields_in(schema(), type); }
 
 NamedType Planner::find_type(const ast::TypeName& written) {
   const auto offset = static_cast<uint32_t>(written.name.position - 1);

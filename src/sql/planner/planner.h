@@ -57,7 +57,7 @@ struct ViewContext {
   ViewUses* uses = nullptr;            // Only for the query of a view that is being defined or printed.
 };
 
-class Planner final : public EnumCatalog {
+class Planner final : public EnumCatalog, public RowTypes {
  public:
   // With `run` it makes a variant for that run (plan_variants.h).
   Planner(Plan& plan, ParameterTypes& parameters, RunContext* run = nullptr);
@@ -82,6 +82,14 @@ class Planner final : public EnumCatalog {
   // A text keeps the value that it has in the plan's `enum_literals`, and is otherwise added to them.
   const EnumLabel* find_literal(Type type, std::string_view text) const override;
   std::vector<CompositeField> row_fields(Type type) const override;
+  // These are in row_types.cc.
+  std::vector<CompositeField> written_fields(Type type) const override;
+  void note_selection(const ast::FieldSelect& selection, Type type, size_t position) override;
+  const Expression* domain_check(Type type, uint32_t domain) override;
+  void note_short_row(uint32_t offset, size_t missing) override;
+  void note_longer_literal(uint32_t offset, std::string_view text) override;
+  // See StoredView::has_standard_rows.
+  bool has_standard_rows() const;
   // Null unless the statement stands in a function.
   Variables* variables() const { return variables_; }
   void set_variables(Variables* variables) { variables_ = variables; }

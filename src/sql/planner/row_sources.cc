@@ -14,6 +14,7 @@
 #include "sql/planner/clause.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/set_calls.h"
+#include "sql/planner/views.h"
 #include "sql/types/json/json.h"
 
 namespace spillway::sql {
@@ -239,7 +240,11 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   for (const ast::Exprs& row : rows) {
     std::vector<const Expression*> bound;
     for (const ast::Expr& item : row) {
-      if (const auto members = item.is<ast::Star>() ? clause.whole_row(item) : std::nullopt) {
+      const auto* star = item.as<ast::Star>();
+      const bool expands = star != nullptr && planner.has_standard_rows();
+      if (ViewUses* uses = planner.view_context().uses; uses != nullptr && star != nullptr && !expands)
+        uses->unexpanded_stars.insert(star->position - 1);
+      if (const auto members = expands ? clause.whole_row(item) : std::nullopt) {
         for (const RowMember& member : *members) bound.push_back(member.value);
         limit_list(bound.size(), "VALUES lists");
       } else {
@@ -306,6 +311,7 @@ TableFunction plan_table_function(const ast::FunctionRef& function, Planner& pla
   const bool takes_alias = values.size() == 1 && !function.alias.name.empty();
   std::vector<Assignment> assignments;
   bool has_fields = is_defined;
+  Type row_type;
   for (const Expression* value : values) {
     if (!sets.empty() && value->kind != ExpressionKind::column) {
       fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
@@ -321,10 +327,13 @@ TableFunction plan_table_function(const ast::FunctionRef& function, Planner& pla
       outputs = defined_columns(function, value, clause, planner);
       break;
     }
-    const std::vector<CompositeField> fields =
-        value->type.is(TypeId::record) ? planner.binder().fields_in(*value) : std::vector<CompositeField>();
+    if (values.size() == 1 && value->type.is(TypeId::record)) row_type = value->type;
+    const std::vector<CompositeField> fields = row_type.has_named_rows() ? planner.row_fields(row_type)
+                                               : value->type.is(TypeId::record)
+                                                   ? planner.binder().fields_in(*value)
+                                                   : std::vector<CompositeField>();
     for (size_t i = 0; i < fields.size(); ++i)
-      outputs.push_back({std::string(fields[i].name), make_field(value, i, fields[i].type, planner.arena())});
+      outputs.push_back({std::string(fields[i].name), make_field(value, i, fields[i], planner.arena())});
     has_fields |= !fields.empty();
     if (!fields.empty()) continue;
     const std::string name = ast::column_name({function.call});
@@ -353,7 +362,7 @@ TableFunction plan_table_function(const ast::FunctionRef& function, Planner& pla
   query.estimate = [&planner, calls = sets.calls()] {
     return listed_rows(calls.empty() ? 1 : planner.estimator().set_size(*calls.front()));
   };
-  return {std::move(query), outputs.size() == 1 && !has_fields};
+  return {std::move(query), outputs.size() == 1 && !has_fields, has_fields ? row_type : Type()};
 }
 
 }  // namespace spillway::sql

@@ -247,6 +247,9 @@ Slot SelectPlanner::bind_group_key(const ast::Expr& node) {
   reject(sets_.is_read_by(*key), "grouping by a function that returns a set");
   planner_.note_key(*key);
   const bool is_for_sets = !select_.grouping_sets.empty();
+  // Then n + 1 would not be seen to repeat n + 1. The statement is planned again, as it was written.
+  reject(is_for_sets && key->depends_on.parameters && planner_.parameters().stand_for_literals,
+         "a key of grouping sets whose literals have become parameters");
   if (target) {
     // Keys are told apart by their nodes, and all outputs of one column share a node.
     if (is_for_sets && std::ranges::count(std::span(targets_).first(*target), key, &NamedValue::value) > 0)

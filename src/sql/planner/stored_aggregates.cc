@@ -101,7 +101,7 @@ const Expression* bind_stored_aggregate(const ast::FunctionCall& call,
   for (const ast::Expr& argument : call.arguments) given.push_back(bind(argument));
   const StoredFunction* chosen = choose_stored_function(call, given, {}, planner);
   if (chosen == nullptr) no_such_routine(ExpressionKind::function, call.name.name, given);
-  reject(!chosen->is_aggregate(), "a function with the name and the number of arguments of an aggregate");
+  if (!chosen->is_aggregate()) return nullptr;
   const StoredFunction aggregate = instance_for_call(*chosen, call, given);
   planner.require(*chosen, Privileges::execute);
   note_call_in_view(aggregate, call, given, planner);

@@ -56,8 +56,16 @@ std::optional<Type> element_among(std::span<const Type> parameters, Expressions 
 StoredFunction instance_for_call(const StoredFunction& function, const ast::FunctionCall& call,
                                  Expressions arguments) {
   if (!function.is_polymorphic()) return function;
+  const std::vector<Type> parameters = ArgumentMatch::of(function, call).value().types;
+  std::vector<const Expression*> deciding;
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    if (parameters[i].id == TypeId::unknown && !arguments[i]->type.is(TypeId::unknown))
+      deciding.push_back(arguments[i]);
+  }
+  // The elements of an array have no domain.
+  const bool has_array = std::ranges::count(parameters, any_array) > 0;
   return function.instance_for(
-      element_among(ArgumentMatch::of(function, call).value().types, arguments).value());
+      {element_among(parameters, arguments).value(), ObjectId{has_array ? 0 : common_domain(deciding)}});
 }
 
 std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& call, Planner& planner) {
@@ -93,7 +101,7 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
     std::optional<ArgumentMatch> match = ArgumentMatch::of(*function, call);
     if (match && function->is_polymorphic()) {
       const std::optional<Type> element = element_among(match->types, arguments);
-      match = element ? ArgumentMatch::of(function->instance_for(*element), call) : std::nullopt;
+      match = element ? ArgumentMatch::of(function->instance_for({*element}), call) : std::nullopt;
     }
     if (match) overloads.push_back({function, *std::move(match)});
   }
@@ -177,7 +185,9 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
             ? plan_default({.name = parameter->name, .type = type, .default_text = parameter->default_text},
                            planner)
             : given.front();
-    inputs.push_back(domain == ObjectId{} ? value : scope.constrain(value, static_cast<uint32_t>(domain)));
+    // One that has the domain may be the NULL of an outer join.
+    const bool fits = domain == ObjectId{} || value->domain == static_cast<uint32_t>(domain);
+    inputs.push_back(fits ? value : scope.constrain(value, static_cast<uint32_t>(domain)));
   }
 
   Plan& plan = planner.plan();
@@ -200,6 +210,7 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
       function, call.is_in_stored_text ? 0 : call.name.position, is_constant, is_qualified));
   Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
   node.index = static_cast<uint32_t>(function.id);
+  node.domain = static_cast<uint32_t>(function.result.domain);
   // Even an immutable one needs the session, which the planner's folding of constants lacks.
   if (function.volatility != Volatility::is_volatile) node.stability = Stability::stable;
   return make_node(node, inputs, planner.arena());

@@ -210,6 +210,7 @@ const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planne
   check_stack_depth();
   const UserType& domain = domain_with_id(id, planner);
   Arena& arena = planner.arena();
+  value = with_domain(value, 0, arena);  // Or a polymorphic function in a check would be checked in turn.
   std::vector<const Expression*> rules;
   const auto require = [&](const Expression* condition, std::string_view check) {
     const auto name = [&](std::string_view text) {

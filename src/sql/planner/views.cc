@@ -86,6 +86,10 @@ void ViewUses::note_star(const ast::Star& star, const Names& names) {
                               names.select_list(star.table)};
 }
 
+void ViewUses::note_star(const ast::SelectItem& entry, std::string_view table, const Names& names) {
+  stars[entry.position - 1] = {{std::string(table)}, names.select_list(table), /*is_selection=*/true};
+}
+
 void ViewUses::note_relation(const ast::TableRef& reference, ObjectId relation, std::string_view schema,
                              const NamedValues& columns) {
   RelationBinding binding{static_cast<uint32_t>(reference.table.position - 1), !reference.alias.name.empty(),

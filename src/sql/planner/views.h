@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "sql/catalog/user_type.h"
@@ -51,7 +52,13 @@ struct ViewUses {
 
   struct Star {
     std::vector<std::string> tables;
-    std::string select_list;  // Empty if it cannot be written out.
+    std::string select_list;    // Empty if it cannot be written out.
+    bool is_selection = false;  // As in (t).*
+  };
+
+  struct CallInFrom {
+    bool has_alias = false;
+    Type row_type;
   };
 
   struct Call {
@@ -60,6 +67,8 @@ struct ViewUses {
   };
 
   void note_star(const ast::Star& star, const Names& names);
+  // For an entry of a select list that is (t).*
+  void note_star(const ast::SelectItem& entry, std::string_view table, const Names& names);
   void note_relation(const ast::TableRef& reference, ObjectId relation, std::string_view schema,
                      const NamedValues& columns);
   void note_literals_in(const ast::Expr& expression);
@@ -67,13 +76,23 @@ struct ViewUses {
   std::vector<Mention> relations;
   std::vector<const ast::Literal*> relation_literals;
   std::vector<TypeBinding> types;
-  std::vector<ObjectId> keys;  // The primary keys that its GROUP BY relies on.
+  std::vector<ObjectId> keys;    // The primary keys that its GROUP BY relies on.
+  std::set<ObjectId> row_types;  // Those whose fields it names or counts.
   // These are by offset.
   std::map<uint32_t, Star> stars;
   std::map<uint32_t, Call> stored_calls;
-  std::map<uint32_t, bool> calls_in_from;         // Whether each has an alias.
+  std::map<uint32_t, CallInFrom> calls_in_from;   // Those that return the rows of a named type.
   std::map<uint32_t, std::string> builtin_calls;  // Those without a schema.
-  std::vector<std::string> expanded_rows;         // The t of each (t).*
+  std::map<uint32_t, Type> expanded_rows;         // The entries of select lists that are (value).*
+  std::map<uint32_t, size_t> short_rows;          // How many fields each ROW lacks.
+  std::map<uint32_t, std::string> longer_literals;
+  std::set<uint32_t> unexpanded_stars;           // In VALUES, if the view lacks standard rows.
+  std::map<uint32_t, std::string> sole_columns;  // Likewise: the column that the name of a function means.
+  std::map<uint32_t, std::string>
+      implied_aliases;  // Of the entries of select lists that hold a changed name.
+  // The present names, by the anchor's offset and the ordinal of each ast::FieldSelect.
+  std::map<std::pair<uint32_t, int32_t>, std::string> renamed_fields;
+  size_t changed_names = 0;  // It grows whenever a renamed field or a sole column is bound.
 };
 
 }  // namespace spillway::sql

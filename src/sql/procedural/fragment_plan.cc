@@ -43,7 +43,9 @@ class FragmentPlanner final : public Variables {
       parameters.types = dynamic->types;
     }
     for (VariableId id = 0; dynamic == nullptr && id < program_.parameters; ++id) {
-      parameters.types.push_back(program_.variables[id].declared.type);
+      const auto [type, domain] = program_.variables[id].declared;
+      parameters.types.push_back(type);
+      if (domain != ObjectId{}) parameters.domains[id] = {type, static_cast<uint32_t>(domain)};
       made_.used_variables.push_back(id);
     }
     const std::string& text = dynamic != nullptr ? dynamic->text : fragment_.text;
@@ -113,7 +115,7 @@ class FragmentPlanner final : public Variables {
     if (has_other_meaning && std::ranges::count(fields, name.back(), &CompositeField::name) == 0)
       return nullptr;
     const size_t position = position_of_field(id, fields, name.back());
-    return make_field(reference_to(id, arena), position, fields[position].type, arena);
+    return make_field(reference_to(id, arena), position, fields[position], arena);
   }
 
   std::optional<std::vector<RowMember>> expand(std::string_view name, Arena& arena) override {
@@ -122,7 +124,7 @@ class FragmentPlanner final : public Variables {
     const Expression* row = reference_to(found->first, arena);
     std::vector<RowMember> members;
     for (const CompositeField& field : fields_of_variable(found->first))
-      members.push_back({field.name, make_field(row, members.size(), field.type, arena)});
+      members.push_back({field.name, make_field(row, members.size(), field, arena)});
     return members;
   }
 
@@ -145,6 +147,7 @@ class FragmentPlanner final : public Variables {
     made_.plan = std::move(plan);
     made_.expression = value;
     columns_ = {{{ast::column_name(statement.as<ast::SelectStmt>()->targets.front()), value->type}}};
+    columns_->front().domain = value->domain;
     return true;
   } catch (const SqlError& error) {
     if (!Clause::needs_query(error)) throw;
@@ -163,9 +166,12 @@ class FragmentPlanner final : public Variables {
 
   const Expression* reference_to(VariableId id, Arena& arena) {
     made_.used_variables.push_back(id);
-    return make_node(
-        {.kind = ExpressionKind::parameter, .index = id, .type = program_.variables[id].declared.type}, {},
-        arena);
+    const auto [type, domain] = program_.variables[id].declared;
+    return make_node({.kind = ExpressionKind::parameter,
+                      .index = id,
+                      .type = type,
+                      .domain = static_cast<uint32_t>(domain)},
+                     {}, arena);
   }
 
   std::vector<CompositeField> fields_of_variable(VariableId id) {
@@ -200,7 +206,9 @@ class FragmentPlanner final : public Variables {
       converted = binder.coerce(binder.coerce(value, between, Coercion::explicit_cast), declared.type,
                                 Coercion::explicit_cast);
     }
-    if (declared.domain == ObjectId{}) return converted;
+    // A result that has the domain may be the NULL of an outer join. A target also gets a NULL for no row.
+    const bool fits = fragment_.targets.empty() && value->domain == static_cast<uint32_t>(declared.domain);
+    if (declared.domain == ObjectId{} || fits) return converted;
     if (const Object* domain = planner_->schema().holder_of(declared.domain))
       planner_->plan().found_by_path.insert(domain);
     const Names none;
@@ -220,8 +228,7 @@ class FragmentPlanner final : public Variables {
     if (!target.field.empty()) {
       const std::vector<CompositeField> fields = fields_of_variable(target.variable);
       bound.field = position_of_field(target.variable, fields, target.field);
-      declared = {fields[*bound.field].type,
-                  domain_of_field(planner_->schema(), declared.type, *bound.field)};
+      declared = {fields[*bound.field].type, ObjectId{fields[*bound.field].domain}};
     }
     if (!target.subscript) return declared;
     reject(declared.type.is(TypeId::jsonb), "assigning to a subscript of jsonb");
@@ -229,6 +236,7 @@ class FragmentPlanner final : public Variables {
       fail(sqlstate::datatype_mismatch, "cannot subscript type {} because it does not support subscripting",
            to_string(declared.type));
     reject(declared.domain != ObjectId{} && !bound.field, "assigning to an element of a domain");
+    bound.array_check = planner_->domain_check(declared.type, static_cast<uint32_t>(declared.domain));
     return {declared.type.element()};
   }
 
@@ -251,7 +259,7 @@ class FragmentPlanner final : public Variables {
     reject(value->type == TypeId::record, "FOREACH with several variables over anonymous rows");
     row_.clear();
     for (const CompositeField& field : planner_->binder().fields_in(*value))
-      row_.push_back(make_field(value, row_.size(), field.type, planner_->arena()));
+      row_.push_back(make_field(value, row_.size(), field, planner_->arena()));
     assign_row();
   }
 
@@ -272,16 +280,13 @@ class FragmentPlanner final : public Variables {
   // Without a shape, the row has the names and types of the columns.
   const Expression* pack_row(Type type, std::string_view shape) {
     std::vector<CompositeField> fields;
-    for (const Expression* column : row_) fields.push_back({column->name, column->type});
+    for (const Expression* column : row_) fields.push_back({column->name, column->type, column->domain});
     if (!shape.empty()) fields = RowShape(shape).fields();
-    std::vector<std::string_view> names;
     std::vector<const Expression*> values;
-    for (const CompositeField& field : fields) {
-      names.push_back(field.name);
-      const ObjectId domain = domain_of_field(planner_->schema(), type, values.size());
-      values.push_back(convert_field(column_or_null(values.size(), field.type), {field.type, domain}));
-    }
-    return make_row(type, names, values, planner_->arena());
+    for (const CompositeField& field : fields)
+      values.push_back(
+          convert_field(column_or_null(values.size(), field.type), {field.type, ObjectId{field.domain}}));
+    return make_row(type, fields, values, planner_->arena());
   }
 
   // A value that has the domain already is not checked, since an outer join may have made it NULL. Nor is a

@@ -160,6 +160,7 @@ void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
   for (size_t i = 0; i < fields.size() && !whole.is_null(); ++i)
     fields[i] = Composite(whole).field_as(i, shape.type_of(i));
   fields[*target.field] = changed(fields[*target.field]);
+  if (target.array_check != nullptr) value_of(*target.array_check, &fields[*target.field], arena_);
   set(target.variable, Composite::pack(shape, fields, arena_));
 }
 

@@ -5,7 +5,7 @@
 namespace spillway::sql::procedural {
 
 ParsedFunction::ParsedFunction(const StoredFunction& its_function, const Table* table,
-                               const SessionState& session, std::optional<Type> element)
+                               const SessionState& session, std::optional<DeclaredType> element)
     : instance(element ? std::make_unique<StoredFunction>(its_function.instance_for(*element)) : nullptr),
       function(instance ? *instance : its_function),
       program(Parser::parse(function, table, session)),

@@ -18,7 +18,7 @@ namespace spillway::sql::procedural {
 struct ParsedFunction {
   // The function belongs to the session's schema, or else outlives this.
   ParsedFunction(const StoredFunction& its_function, const Table* table, const SessionState& session,
-                 std::optional<Type> element = {});
+                 std::optional<DeclaredType> element = {});
 
   Plan blank;  // It keeps the schema, and stands for the running statement while an expression is evaluated.
   const std::unique_ptr<const StoredFunction> instance;  // Null unless it is polymorphic.

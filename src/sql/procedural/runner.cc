@@ -109,13 +109,13 @@ std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function,
                                                 const Invocation& invocation) {
   const TriggerFiring* const firing = invocation.firing;
   const Table* const table = firing == nullptr ? nullptr : &firing->table;
-  const std::optional<Type>& element = invocation.function.element;
+  const std::optional<DeclaredType>& element = invocation.function.element;
   const auto parse = [&] {
     return std::make_shared<FunctionPlans>(
         std::make_shared<ParsedFunction>(function, table, session_, element), session_);
   };
   if (function.id == ObjectId{}) return parse();
-  const FunctionCache::Key key{function.id, element             ? ObjectId{oid_of(*element)}
+  const FunctionCache::Key key{function.id, element             ? ObjectId{element->oid()}
                                             : firing == nullptr ? ObjectId{}
                                             : firing->trigger.has_transition_tables() ? firing->trigger.id
                                                                                       : table->id};

@@ -25,13 +25,6 @@ size_t plan_bytes(size_t bytes_before) {
   return std::max(bytes_of_connection(), bytes_before + least_bytes) - bytes_before;
 }
 
-bool has_same_tables(const Plan& old, const Plan& fresh) {
-  const auto is_same = [&](TreeId table) {
-    return old.schema->owner_of(table) == fresh.schema->owner_of(table);
-  };
-  return old.search_path == fresh.search_path && std::ranges::all_of(old.tables, is_same);
-}
-
 }  // namespace
 
 void RecentStatements::make_key(std::string_view text, std::span<const Type> parameter_types) {
@@ -90,7 +83,8 @@ const Plan& RecentStatements::plan(std::string_view text) {
 
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
   const Plan& old = statement.plan();
-  if (!old.has_renamed_labels(*session_.catalog.schema()))
+  const Schema& schema = *session_.catalog.schema();
+  if (!old.has_renamed_labels(schema) || !old.keeps_literals(schema, session_.search_path()))
     return prepare(statement.text(), old.declared_parameter_types());
   const auto own = plan_text(statement.text(), {.types = old.declared_parameter_types(),
                                                 .enum_literals = old.enum_literals});  // N6.
@@ -110,7 +104,8 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
     error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
     throw error;
   }
-  if (!statement.literal_time_ || !has_same_tables(statement.plan(), fresh->plan())) {  // N4.
+  if (!statement.literal_time_ ||
+      !statement.plan().keeps_literals(*fresh->plan().schema, fresh->plan().search_path)) {  // N4.
     statement.literal_time_ = fresh->literal_time_;
   }
   absl::erase_if(recent_, [&](const auto& entry) { return entry.second.get() == &statement; });  // N5.

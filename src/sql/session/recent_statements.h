@@ -6,7 +6,8 @@
 //       again only if the statement's own tables or the search path have changed. So such statements share
 //       only a plan.
 //   N5. A statement that was planned again has kept the old types of its parameters, so no Parse is given it.
-//   N6. A label of an enum keeps its value when that is renamed. No other statement is given such a plan.
+//   N6. A label of an enum likewise keeps its value when that is renamed. No other statement is given such a
+//       plan.
 #pragma once
 
 #include <memory>

@@ -17,11 +17,18 @@ void look_up_declared_types(ParameterTypes& parameters, const Schema& schema) {
 }
 
 void plan_domain_parameters(Planner& planner) {
+  if (!planner.parameters().may_grow) return;  // They do not come from a client.
   const Names none;
   for (const auto& [index, named] : planner.parameters().domains) {
     const Expression* value = planner.binder().parameter(static_cast<int32_t>(index + 1));
     planner.plan().domain_parameters.push_back(
         {index, named.domain, Clause(planner, none, "parameters").constrain(value, named.domain)});
+  }
+  for (uint32_t index = 0; index < planner.parameters().types.size(); ++index) {
+    if (!planner.parameters().types[index].has_named_rows()) continue;
+    const Expression* value = planner.binder().parameter(static_cast<int32_t>(index + 1));
+    const Expression* checked = planner.binder().check_fields(value, Binder::NullFields::are_checked);
+    if (checked != value) planner.plan().domain_parameters.push_back({index, 0, checked});
   }
 }
 

@@ -11,12 +11,14 @@ namespace spillway::sql {
 struct PreparedQuery {
   const Plan& current_plan(SessionState& session) {
     if (session.is_current(*plan)) return *plan;
-    std::shared_ptr<const Plan> fresh =
-        make_plan(session, tree, statement,
-                  {.types = plan->declared_parameter_types(), .enum_literals = plan->enum_literals});
+    ParameterTypes parameters{.types = plan->declared_parameter_types()};
+    const bool keeps_literals = plan->keeps_literals(*session.catalog.schema(), session.search_path());
+    if (keeps_literals) parameters.enum_literals = plan->enum_literals;
+    std::shared_ptr<const Plan> fresh = make_plan(session, tree, statement, parameters);
     if (!same_columns(fresh->command->columns(), plan->command->columns()))
       fail(sqlstate::feature_not_supported, "cached plan must not change result type");
     plan = std::move(fresh);
+    if (!keeps_literals) literal_time = session.time().for_literals();
     return *plan;
   }
 
@@ -40,10 +42,10 @@ class ExecutePrepared final : public Command {
   Completion run(Execution& execution, RowSink& rows) const override {
     SessionState& session = execution.session();
     const auto inner = std::make_unique<Run>(session);
-    inner->set_literal_time(query_->literal_time);
     Evaluation evaluate(execution);
     for (const Expression* argument : arguments_) inner->add_parameter(evaluate(*argument));
     session.plan_and_lock([&]() -> const Plan& { return query_->current_plan(session); });
+    inner->set_literal_time(query_->literal_time);
     const std::shared_ptr<const Plan> plan = query_->plan;
     return inner->run(*plan, rows);
   }

@@ -63,6 +63,7 @@ class ViewWriter {
     for (const RelationBinding& binding : view_.bindings) rewrite(binding);
     for (const TypeBinding& binding : view_.types) rewrite(binding);
     for (const auto& [offset, star] : uses_.stars) rewrite(offset, star);
+    for (const auto& [offset, call] : uses_.calls_in_from) keep_field_names(offset, call);
     for (const auto& [offset, name] : uses_.builtin_calls) {
       if (!find_functions(*session_.catalog.schema(), session_.search_path(), {.name = name}).empty() &&
           name_in(*token_at(offset)) == name)
@@ -80,6 +81,7 @@ class ViewWriter {
         continue;
       splicer_.replace(offset_of(tokens_[i]), offset_of(tokens_[i + 2]), "");
     }
+    rewrite_rows();
     if (!renames_outputs_) return splicer_.result();
     // A dump gives no names after CREATE VIEW. The query may end in a comment.
     std::vector<std::string> names;
@@ -172,26 +174,93 @@ class ViewWriter {
     const auto call = uses_.stored_calls.extract(binding.offset);
     if (call && find_functions(schema, path, printed).size() > 1)
       cast_arguments(token_at(end), call.mapped());
-    if (const auto has_alias = uses_.calls_in_from.extract(binding.offset))
-      keep_field_names(*function, token_at(end), has_alias.mapped());
   }
 
-  // A function in FROM that returns a relation's rows has that relation's columns. `next` opens its
-  // arguments.
-  void keep_field_names(const StoredFunction& function, const Token* next, bool has_alias) {
-    const auto row = std::ranges::find(view_.rows, function.result.definition(), &RowBinding::definition);
-    if (row == view_.rows.end() || !function.result.type.is(TypeId::record)) return;
+  // Null if the view knows no fields of that type.
+  const RowBinding* binding_of(Type row_type) const {
+    const auto row =
+        std::ranges::find(view_.rows, DeclaredType{row_type}.definition(), &RowBinding::definition);
+    return row == view_.rows.end() ? nullptr : &*row;
+  }
+
+  // It comes last, since it copies text with the other edits.
+  void rewrite_rows() {
+    for (const uint32_t offset : uses_.unexpanded_stars) {
+      const Token* star = token_at(offset);
+      while (!star->is('*')) ++star;
+      splicer_.insert(offset, "COALESCE(");
+      splicer_.insert(end_of(*star), ")");
+    }
+    for (const auto& [offset, column] : uses_.sole_columns)
+      replace(offset, splicer_.end_of_name(offset), column);
+    for (const auto& [offset, text] : uses_.longer_literals) splicer_.replace_string(offset, text);
+    for (const auto& [offset, missing] : uses_.short_rows) {
+      const Token* next = token_at(offset);
+      if (next->is("row")) ++next;
+      while (!next->is(')')) next = end_of_argument(next + 1);
+      splicer_.replace(offset_of(*next), end_of(*next),
+                       fmt::format(", {})", fmt::join(std::vector<std::string_view>(missing, "NULL"), ", ")));
+    }
+    for (const auto& [place, name] : uses_.renamed_fields) {
+      const Token* field = selected_field(place.first, place.second);
+      if (is_name(*field)) replace(offset_of(*field), end_of(*field), quote_identifier(name));
+    }
+    for (const auto& [offset, name] : uses_.implied_aliases) {
+      const size_t end = end_of(end_of_entry(token_at(offset))[-1]);
+      splicer_.insert(end,
+                      " AS " + quote_identifier(name) + (absl::ascii_isalpha(view_.query[end]) ? " " : ""));
+    }
+    for (auto row = uses_.expanded_rows.rbegin(); row != uses_.expanded_rows.rend(); ++row)
+      write_out_fields(row->first, row->second);
+  }
+
+  // See ast::FieldSelect.
+  const Token* selected_field(size_t anchor, int32_t ordinal) const {
+    const Token* token = token_at(anchor) + 1;
+    for (int depth = 0, outermost = 0; token->kind != TokenKind::end && ordinal > 0; ++token) {
+      depth += nesting_of(*token);
+      outermost = std::min(outermost, depth);
+      if (token->is('.') && depth == outermost && depth < 0) --ordinal;
+    }
+    return token;
+  }
+
+  // For an entry (value).*, if its type has other fields than the view knows.
+  void write_out_fields(size_t offset, Type row_type) {
+    const RowBinding* known = binding_of(row_type);
+    const std::vector<CompositeField> present = row_fields_in(*session_.catalog.schema(), row_type);
+    if (known == nullptr ||
+        std::ranges::equal(known->fields, present, {}, &ViewColumn::name, &CompositeField::name))
+      return;
+    const Token* last = end_of_entry(token_at(offset)) - 1;
+    const Token* star = last;
+    while (!star->is('*')) --star;
+    const std::string row = splicer_.take(offset, offset_of(*star));
+    std::vector<std::string> entries;
+    for (const ViewColumn& field : known->fields) {
+      check_for_interrupts();
+      entries.push_back(fmt::format("{}{}{} AS {}", row, quote_identifier(present[entries.size()].name),
+                                    std::string(last - star, ')'), quote_identifier(field.name)));
+    }
+    replace(offset, end_of(*last), fmt::format("{}", fmt::join(entries, ", ")));
+  }
+
+  // A function in FROM that returns a relation's rows has that relation's columns.
+  void keep_field_names(size_t offset, const ViewUses::CallInFrom& call) {
+    const RowBinding* row = binding_of(call.row_type);
+    if (row == nullptr) return;
+    const Token* next = token_at(splicer_.end_of_name(offset));
+    const std::string function = name_in(next[-1]);
     std::vector<RelationBinding::Column> known;
     for (int16_t number = 0; const ViewColumn& field : row->fields) known.push_back({++number, field.name});
     std::map<int16_t, std::string_view> present;
-    const std::vector<CompositeField> fields =
-        row_fields_in(*session_.catalog.schema(), function.result.type);
+    const std::vector<CompositeField> fields = row_fields_in(*session_.catalog.schema(), call.row_type);
     for (int16_t number = 0; const CompositeField& field : fields) present[++number] = field.name;
 
     while (!next->is(')')) next = end_of_argument(next + 1);
     next += next[1].is("with") && next[2].is("ordinality") ? 3 : 1;
-    Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = function.name};
-    if (has_alias) read_alias(next, mention);
+    Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = function};
+    if (call.has_alias) read_alias(next, mention);
     Columns columns = compare_columns(std::move(present), known, mention);
     if (mention.columns.size() > known.size()) {  // The last names the ordinality.
       columns.needs_aliases |= fields.size() > known.size();
@@ -241,8 +310,28 @@ class ViewWriter {
     for (int depth = 0; token->kind != TokenKind::end; ++token) {
       if (depth == 0 && (token->is(',') || token->is(')') || (token->is("order") && token[1].is("by"))))
         break;
-      if (token->is('(') || token->is('[')) ++depth;
-      if (token->is(')') || token->is(']')) --depth;
+      depth += nesting_of(*token);
+    }
+    return token;
+  }
+
+  static int nesting_of(const Token& token) {
+    if (token.is('(') || token.is('[')) return 1;
+    return token.is(')') || token.is(']') ? -1 : 0;
+  }
+
+  // The token after an entry of a select list that has no alias.
+  static const Token* end_of_entry(const Token* token) {
+    const auto begins_clause = [&] {
+      constexpr std::array words{"from",   "where", "group", "having", "window",    "order", "limit",
+                                 "offset", "fetch", "for",   "union",  "intersect", "except"};
+      const Token& before = token[-1];
+      return std::ranges::any_of(words, [&](const char* word) { return token->is(word); }) &&
+             !before.is('.') && !(before.is("distinct") && token->is("from")) &&
+             !(token->is("group") && !token[1].is("by"));
+    };
+    for (int depth = 0; token->kind != TokenKind::end; depth += nesting_of(*token++)) {
+      if (depth == 0 && (token->is(',') || token->is(')') || token->is(';') || begins_clause())) break;
     }
     return token;
   }
@@ -258,12 +347,12 @@ class ViewWriter {
       return;
     const Token* last = token_at(offset);
     while (!last->is('*')) ++last;
+    if (star.is_selection) last = end_of_entry(token_at(offset)) - 1;
     replace(offset, end_of(*last), star.select_list);
   }
 
   bool can_expand_stars_of(const std::string& table) const {
-    return is_bound_ && std::ranges::count(uses_.expanded_rows, table) == 0 &&
-           std::ranges::none_of(uses_.stars, [&](const auto& star) {
+    return is_bound_ && std::ranges::none_of(uses_.stars, [&](const auto& star) {
              return star.second.select_list.empty() && std::ranges::count(star.second.tables, table) > 0;
            });
   }
@@ -336,8 +425,7 @@ class ViewWriter {
     const auto matters = [&](std::string_view name) {
       return has_natural_join_ || names_.contains(std::string(name));
     };
-    const bool has_star =
-        !is_bound_ || mention.is_query || !uses_.stars.empty() || !uses_.expanded_rows.empty();
+    const bool has_star = !is_bound_ || mention.is_query || !uses_.stars.empty();
     Columns columns;
     for (size_t place = 0; place < known.size(); ++place) {
       const bool is_listed = place < mention.columns.size();

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <charconv>
 #include <deque>
 #include <mutex>
 
@@ -13,6 +14,9 @@
 
 namespace spillway::sql {
 namespace {
+
+constexpr uint64_t has_domain_bit = 1 << 17;
+constexpr size_t domain_digits = 10;
 
 struct Registry {
   std::mutex mutex;
@@ -42,16 +46,20 @@ std::span<const CompositeField> fields_of(Type type) {
   return shapes.at(type.modifier);
 }
 
-// A word for the count, a word for each type, and then each name with a zero byte after it.
+// A word for the count, a word for each type, and then each name with a zero byte after it. If a field has a
+// domain, its name begins with the digits of that.
 std::string RowShape::encode(std::span<const CompositeField> fields) {
   std::string bytes;
   const auto append = [&](uint64_t word) { bytes.append(reinterpret_cast<const char*>(&word), sizeof word); };
   append(fields.size());
-  for (const auto& [name, type] : fields) {
+  for (const auto& [name, type, domain] : fields) {
     append(uint64_t{static_cast<uint32_t>(type.modifier)} << 32 | uint64_t{type.is_array} << 16 |
-           static_cast<uint64_t>(type.id));
+           (domain != 0 ? has_domain_bit : 0) | static_cast<uint64_t>(type.id));
   }
-  for (const CompositeField& field : fields) bytes.append(field.name).push_back('\0');
+  for (const CompositeField& field : fields) {
+    if (field.domain != 0) bytes += fmt::format("{:0{}}", field.domain, domain_digits);
+    bytes.append(field.name).push_back('\0');
+  }
   return bytes;
 }
 
@@ -71,8 +79,15 @@ Type RowShape::type_of(size_t field) const {
 std::vector<CompositeField> RowShape::fields() const {
   std::vector<CompositeField> all;
   for (std::string_view names = bytes_.substr((size() + 1) * sizeof(uint64_t)); !names.empty();) {
-    all.push_back({names.substr(0, names.find('\0')), type_of(all.size())});
-    names.remove_prefix(all.back().name.size() + 1);
+    const auto word = load<uint64_t>(bytes_.data() + (all.size() + 1) * sizeof(uint64_t));
+    CompositeField field{names.substr(0, names.find('\0')), type_of(all.size())};
+    names.remove_prefix(field.name.size() + 1);
+    if ((word & has_domain_bit) != 0) {
+      const std::string_view digits = field.name.substr(0, domain_digits);
+      std::from_chars(digits.begin(), digits.end(), field.domain);
+      field.name.remove_prefix(digits.size());
+    }
+    all.push_back(field);
   }
   return all;
 }

@@ -19,6 +19,7 @@ struct CompositeField {
 
   std::string_view name;
   Type type;
+  uint32_t domain = 0;  // Over `type`, or zero. No field of a row that can be stored has one.
 };
 
 // Equal lists give equal types. Any thread may call these two. Lists come only from the declarations of
@@ -27,7 +28,7 @@ Type composite_type(std::span<const CompositeField> fields);
 // Empty unless composite_type() made the type.
 std::span<const CompositeField> fields_of(Type type);
 
-// The names and types of a row's fields, in bytes that need no other memory.
+// The names, types and domains of a row's fields, in bytes that need no other memory.
 class RowShape {
  public:
   explicit RowShape(std::string_view bytes) : bytes_(bytes) {}

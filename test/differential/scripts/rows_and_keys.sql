@@ -41,3 +41,6 @@ SELECT '"\ud83"'::json
 SELECT '"\ud83d"'::jsonb
 SELECT '"\ud83d"'::json::jsonb
 SELECT '["\ud83d"]'::json ->> 0
+SELECT n AS p, n AS q, grouping(n) FROM generate_series(1, 2) n GROUP BY GROUPING SETS ((q), (p), ())
+SELECT n + 1 AS p, n + 1 AS q FROM generate_series(1, 2) n GROUP BY GROUPING SETS ((q), (p), (n + 1))
+SELECT n + 1 AS p, n + 1 AS q, grouping(n + 1) FROM generate_series(1, 2) n GROUP BY CUBE (q, p)

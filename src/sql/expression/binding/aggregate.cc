@@ -140,7 +140,9 @@ auto summing_step(Type input) {
   return input.is(numeric) ? add_numeric : is_floating(input) ? add_floating : add_interval;
 }
 
-Routines overloads_of(std::string_view name) {
+}  // namespace
+
+Routines overloads_of_aggregate(std::string_view name) {
   Routines overloads;
   const auto add_overloads = [&](std::initializer_list<TypeId> inputs,
                                  std::optional<TypeId> result = std::nullopt) {
@@ -164,8 +166,6 @@ Routines overloads_of(std::string_view name) {
   }
   return overloads;
 }
-
-}  // namespace
 
 void AggregateCall::merge(Accumulator& accumulator, Accumulator later) const {
   if (accumulator.count == 0) {
@@ -218,7 +218,7 @@ AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Bi
         arguments.empty() ? make_constant(int4, Value::of_integer(1), binder.arena()) : arguments[0];
     return call;
   }
-  Routines overloads = overloads_of(name);
+  Routines overloads = overloads_of_aggregate(name);
   if ((name == "min" || name == "max") && arguments.size() == 1) {
     const Type type = arguments[0]->type.unmodified();
     if (type.is(enumeration) || type.is(tid) || type.is_array)

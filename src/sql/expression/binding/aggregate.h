@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/codec.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/expression.h"
 
 namespace spillway::sql {
@@ -54,6 +55,8 @@ struct AggregateCall {
 };
 
 bool is_aggregate_name(std::string_view name);
+// Those whose parameters have fixed types.
+Routines overloads_of_aggregate(std::string_view name);
 // Chooses the overload and converts the argument. `arguments` is empty for count(*).
 AggregateCall resolve_aggregate(std::string_view name, Expressions arguments, Binder& binder);
 bool equivalent(const AggregateCall& left, const AggregateCall& right);

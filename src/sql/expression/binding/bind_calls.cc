@@ -6,6 +6,7 @@
 #include "sql/expression/binding/json_builders.h"
 #include "sql/expression/binding/node_binder.h"
 #include "sql/expression/binding/routine.h"
+#include "sql/expression/binding/stand_ins.h"
 #include "sql/expression/tree.h"
 #include "sql/types/error.h"
 
@@ -40,43 +41,6 @@ ast::FunctionCall with_all_units(ast::FunctionCall call, Arena& arena) {
   return call;
 }
 
-// The likes of nextval and concat are in no list of routines. These are their parameters in PostgreSQL, for a
-// choice between them and a user's functions.
-Routines stand_ins_for(std::string_view name, Expressions arguments) {
-  Routines found;
-  const auto is = [&](std::initializer_list<std::string_view> names) {
-    return std::ranges::count(names, name) > 0;
-  };
-  const auto add = [&](std::vector<Type> parameters) {
-    if (parameters.size() == arguments.size())
-      found.push_back({.parameters = std::move(parameters), .is_stand_in = true});
-  };
-  const auto add_variadic = [&](std::vector<Type> parameters, Type rest) {
-    parameters.resize(std::max(arguments.size(), parameters.size() + 1), rest);
-    add(std::move(parameters));
-  };
-  const Type first = arguments.empty() ? Type(unknown) : arguments.front()->type;
-  const bool builds_json =
-      is({"json_build_array", "json_build_object", "jsonb_build_array", "jsonb_build_object"});
-  if (is({"to_json", "to_jsonb", "quote_literal", "quote_nullable"}) ||
-      (name == "row_to_json" && first.is(record)) || (name == "array_to_json" && first.is_array))
-    add({any_value});
-  if (is({"quote_literal", "quote_nullable", "format"})) add({text});
-  if (builds_json || name == "lastval") add({});
-  if (builds_json || is({"concat", "num_nulls", "num_nonnulls"})) add_variadic({}, any_value);
-  if (is({"concat_ws", "format"})) add_variadic({text}, any_value);
-  if (is({"json_extract_path", "json_extract_path_text"})) add_variadic({json}, text);
-  if (is({"jsonb_extract_path", "jsonb_extract_path_text"})) add_variadic({jsonb}, text);
-  if (is({"nextval", "currval"})) add({regclass});
-  if (name == "setval") {
-    add({regclass, int8});
-    add({regclass, int8, boolean});
-  }
-  if (is({"pg_get_serial_sequence", "pg_notify"})) add({text, text});
-  if (name == "pg_sleep") add({float8});
-  return found;
-}
-
 }  // namespace
 
 std::optional<Type> conversion_named(std::string_view name) {
@@ -99,23 +63,27 @@ const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
     return bind(shorter);
   }
   const std::string_view name = call.name.name;
-  const bool is_builtin =
-      may_be_builtin(call.name) &&
-      (is_aggregate_name(name) || is_collecting_aggregate(name) || window_function_named(name));
+  const bool has_own_binding =
+      may_be_builtin(call.name) && (is_aggregate_name(name) || is_collecting_aggregate(name) ||
+                                    window_function_named(name) || name == "make_interval");
+  const bool is_builtin = has_own_binding && !has_closer_overload(call);
   if (const Expression* stored =
           is_builtin ? nullptr
                      : scope_.stored_aggregate(call, [this](const ast::Expr& part) { return bind(part); }))
     return stored;
-  if (name == "make_interval" && may_be_builtin(call.name) &&
+  if (name == "make_interval" && is_builtin &&
       (!call.is_positional() || call.arguments.size() < interval_units.size()))
     return bind(with_all_units(call, arena_));
+  if (call.over != nullptr && has_own_binding && !is_builtin)
+    fail(sqlstate::wrong_object_type,
+         "OVER specified, but {} is not a window function nor an aggregate function", name);
   if (call.over != nullptr) return bind_window_call(builtin_name(call.name), call);
   reject(call.is_within_group && window_function_named(name), "a hypothetical-set aggregate");
   if (call.is_within_group != is_ordered_set_aggregate(name))
     fail(sqlstate::wrong_object_type, "{} {} WITHIN GROUP", name,
          call.is_within_group ? "cannot have" : "requires");
   if (call.is_within_group) return bind_aggregate(name, call);
-  if (may_be_builtin(call.name) && call.is_positional()) {
+  if (is_builtin && call.is_positional()) {
     if (window_function_named(name)) return bind_window_call(name, call);
     if (is_aggregate_name(name) || is_collecting_aggregate(name)) return bind_aggregate(name, call);
   }
@@ -131,6 +99,25 @@ const Expression* NodeBinder::bind(const ast::FunctionCall& call) {
     fail(sqlstate::wrong_object_type, "{} is not an aggregate function", name);
   }
   return result;
+}
+
+// The arguments are bound here only for their types, and only if a user has made a function of that name.
+bool NodeBinder::has_closer_overload(const ast::FunctionCall& call) {
+  if (!scope_.has_stored_functions(call)) return false;
+  const Operands arguments = NodeBinder(binder_, scope_).bind_all(call.arguments);
+  Routines rivals = call.is_positional() ? stand_ins_for(call.name.name, arguments) : Routines();
+  const auto is_unit = [](std::string_view name) { return std::ranges::count(interval_units, name) > 0; };
+  if (call.name.name == "make_interval" && arguments.size() <= interval_units.size() &&
+      std::ranges::all_of(call.argument_names, is_unit)) {
+    std::vector<Type>& parameters = rivals.emplace_back().parameters;
+    const size_t positional = arguments.size() - call.argument_names.size();
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      const std::string_view unit =
+          i < positional ? interval_units.at(i) : call.argument_names[i - positional];
+      parameters.emplace_back(unit == "secs" ? float8 : int4);
+    }
+  }
+  return scope_.prefers_stored_function(call, arguments, rivals);
 }
 
 const Expression* NodeBinder::call_any_function(const ast::FunctionCall& call, Expressions arguments) {

@@ -101,23 +101,24 @@ const Expression* NodeBinder::bind(const ast::ParameterRef& reference) {
 
 const Expression* NodeBinder::bind(const ast::ColumnRef& reference) {
   if (!reference.schema.empty()) return scope_.qualified_column(reference);
-  return scope_.column(reference.table, reference.column);
+  const Expression* value = scope_.column(reference.table, reference.column);
+  if (reference.table.empty()) scope_.note_bare_name(reference);
+  return value;
 }
 
 const Expression* NodeBinder::bind(const ast::Star& star) {
-  const std::optional<std::vector<RowMember>> members = scope_.row_value(ast::Expr{{&star}});
-  if (!members) fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", star.table);
-  return make_only_if(scope_.row_witness(ast::Expr{{&star}}), make_anonymous_row(*members, arena_), arena_);
+  if (const Expression* row = scope_.table_value(star)) return row;
+  fail(sqlstate::undefined_table, R"(missing FROM-clause entry for table "{}")", star.table);
 }
 
-const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena) {
-  std::vector<std::string_view> names;
+const Expression* make_row_of(std::span<const RowMember> members, Type type, Arena& arena) {
+  std::vector<CompositeField> fields;
   std::vector<const Expression*> values;
-  for (const RowMember& member : members) {
-    names.push_back(member.name);
-    values.push_back(member.value);
+  for (const auto& [name, value] : members) {
+    fields.push_back({name, value->type, value->domain});
+    values.push_back(value);
   }
-  return make_row(record, names, values, arena);
+  return make_row(type, std::move(fields), values, arena);
 }
 
 const Expression* NodeBinder::bind(const ast::DefaultValue& /*value*/) {
@@ -134,7 +135,9 @@ const Expression* NodeBinder::bind(const ast::RowExpr& row) {
     if (members.size() > max_fields)
       fail(sqlstate::too_many_columns, "ROW expressions can have at most {} entries", max_fields);
   }
-  return make_anonymous_row(members, arena_);
+  Expression made = *make_anonymous_row(members, arena_);
+  made.index = row.position;  // For coerce_row().
+  return arena_.make(made);
 }
 
 const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
@@ -181,16 +184,18 @@ const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
     fail(sqlstate::undefined_column, R"(could not identify column "{}" in record data type)",
          selection.field);
   }
-  return make_field(row, field - fields.begin(), field->type, arena_);
+  if (RowTypes* types = binder_.row_types())
+    types->note_selection(selection, row->type, field - fields.begin());
+  return make_field(row, field - fields.begin(), *field, arena_);
 }
 
 std::vector<CompositeField> Binder::fields_in(const Expression& row) const {
   if (!row.type.is(record))
     fail(sqlstate::wrong_object_type, "type {} is not composite", to_string(row.type.unmodified()));
-  if (is_row_constructor(row)) return fields_of_constructor(row);
+  if (is_row_constructor(row) && !row.type.has_named_rows()) return fields_of_constructor(row);
   const std::span<const CompositeField> known = fields_of(row.type);
-  return known.empty() && enums_ != nullptr ? enums_->row_fields(row.type)
-                                            : std::vector(known.begin(), known.end());
+  return known.empty() && row_types_ != nullptr ? row_types_->written_fields(row.type)
+                                                : std::vector(known.begin(), known.end());
 }
 
 const Expression* NodeBinder::bind(const ast::TypeCast& cast) {

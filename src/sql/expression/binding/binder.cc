@@ -89,7 +89,7 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
   if (expression.kind == ExpressionKind::constant) {
     const bool is_own = !stored_strings_.contains(expression.constant.bytes().data());
     const Expression* literal = make_literal(
-        expression, type,
+        type.has_named_rows() ? *with_present_fields(expression, type) : expression, type,
         {.is_stored_text = reads_stored_text_, .is_statement_text = is_own, .enums = enums_}, arena_);
     if (literal->kind != ExpressionKind::constant) time_literals_.push_back(literal);
     return literal;
@@ -103,35 +103,19 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
   return parameter(static_cast<int32_t>(expression.index + 1));
 }
 
-// Field by field, so that its literals and parameters get their types.
-const Expression* Binder::coerce_row(const Expression& row, Type type, Coercion coercion) {
-  const std::vector<CompositeField> fields = enums_->row_fields(type);
-  const Expressions given = values_of_constructor(row);
-  if (given.size() != fields.size()) {
-    fail(sqlstate::cannot_coerce, "cannot cast a row of {} fields to a row type of {}", given.size(),
-         fields.size());
-  }
-  std::vector<std::string_view> names;
-  std::vector<const Expression*> values;
-  for (size_t i = 0; i < fields.size(); ++i) {
-    names.push_back(fields[i].name);
-    values.push_back(coerce(given[i], fields[i].type, coercion));
-    if (values.back() != nullptr) continue;
-    fail(sqlstate::cannot_coerce, "cannot cast type {} to {} in field {} of a row", name_of(given[i]->type),
-         name_of(fields[i].type), i + 1);
-  }
-  return make_row(type, names, values, arena_);
-}
-
 const Expression* Binder::coerce(const Expression* expression, Type type, Coercion coercion) {
   if (!can_cast(expression->type, type, coercion)) return nullptr;
   if (type.has_named_rows() && is_row_constructor(*expression))
     return coerce_row(*expression, type, coercion);
   looks_up_objects_ |= is_object_reference(type.element());
+  const Type source = expression->type;
   if (expression->type.is(TypeId::unknown)) {
     expression = coerce_unknown(*expression, is_vector(type) ? type : type.unmodified());
   }
-  return make_cast(expression, type, coercion, arena_);
+  const Expression* converted = make_cast(expression, type, coercion, arena_);
+  if (!type.has_named_rows() || source == type) return converted;
+  // The NULLs of a record may stand for no row, as after an outer join.
+  return check_fields(converted, source.id == TypeId::record ? NullFields::pass : NullFields::are_checked);
 }
 
 const Expression* Binder::resolve(const Expression* expression) {

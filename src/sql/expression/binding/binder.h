@@ -35,7 +35,11 @@ struct RowMember {
   const Expression* value;
 };
 
-const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena);
+// A named type must have just these fields.
+const Expression* make_row_of(std::span<const RowMember> members, Type type, Arena& arena);
+inline const Expression* make_anonymous_row(std::span<const RowMember> members, Arena& arena) {
+  return make_row_of(members, TypeId::record, arena);
+}
 
 // What the names in an expression mean. Each method throws if its construct is not allowed here.
 class Scope {
@@ -44,6 +48,8 @@ class Scope {
 
   // `table` is empty if the name was not qualified.
   virtual const Expression* column(std::string_view table, std::string_view name) = 0;
+  // For each name that has no qualifier, after column().
+  virtual void note_bare_name(const ast::ColumnRef& /*name*/) {}
   // For a name that includes its table's schema.
   virtual const Expression* qualified_column(const ast::ColumnRef& name) {
     return column(name.table, name.column);
@@ -58,6 +64,8 @@ class Scope {
   virtual std::optional<std::vector<RowMember>> whole_row(const ast::Expr& /*node*/) { return std::nullopt; }
   // The same for use as one value. It ignores aliases, and in a view follows the table's later changes.
   virtual std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) { return whole_row(node); }
+  // That one value. Null if there is no such table.
+  virtual const Expression* table_value(const ast::Star& /*table*/) { return nullptr; }
   // For selecting fields from `row`, which is the bound node. They go by the names of whole_row().
   virtual const Expression* with_written_fields(const ast::Expr& /*node*/, const Expression* row) {
     return row;
@@ -70,6 +78,11 @@ class Scope {
   virtual std::span<const Routine> system_routines(const ast::ObjectName& /*name*/) { return {}; }
   // Whether CREATE FUNCTION has made any that the call may mean.
   virtual bool has_stored_functions(const ast::FunctionCall& /*call*/) { return false; }
+  // Whether one of those, be it an aggregate, fits better than the built-in `rivals`.
+  virtual bool prefers_stored_function(const ast::FunctionCall& /*call*/, Expressions /*arguments*/,
+                                       std::span<const Routine> /*rivals*/) {
+    return false;
+  }
   // Null if none of those fits, or one of the built-in `rivals` fits better. A set comes as its column.
   virtual const Expression* stored_call(const ast::FunctionCall& /*call*/, Expressions /*arguments*/,
                                         std::span<const Routine> /*rivals*/) {
@@ -82,6 +95,23 @@ class Scope {
   }
   // Asked before the built-in functions; null leaves the call to them.
   virtual const Expression* function(std::string_view /*name*/, Expressions /*arguments*/) { return nullptr; }
+};
+
+// What binding the rows of named types needs from the planner.
+class RowTypes {
+ public:
+  virtual ~RowTypes() = default;
+
+  // The query of a view knows only the fields that the type had when the view was made, by their names of
+  // then.
+  virtual std::vector<CompositeField> written_fields(Type type) const = 0;
+  // For the field that `selection` takes from a row of that type.
+  virtual void note_selection(const ast::FieldSelect& selection, Type type, size_t position) = 0;
+  // Over column 0, which has that type. It fails unless the value fits the domain. Null if all do.
+  virtual const Expression* domain_check(Type type, uint32_t domain) = 0;
+  // For a ROW or a literal at that offset, which lacks fields that its type has gained.
+  virtual void note_short_row(uint32_t offset, size_t missing) = 0;
+  virtual void note_longer_literal(uint32_t offset, std::string_view text) = 0;
 };
 
 // The types of $1, $2 and so on. Those that are unknown are inferred from their first use.
@@ -99,8 +129,9 @@ struct ParameterTypes {
 
 class Binder {
  public:
-  Binder(Arena& arena, ParameterTypes& parameters, const EnumCatalog* enums = nullptr)
-      : arena_(arena), parameters_(parameters), enums_(enums) {}
+  Binder(Arena& arena, ParameterTypes& parameters, const EnumCatalog* enums = nullptr,
+         RowTypes* row_types = nullptr)
+      : arena_(arena), parameters_(parameters), enums_(enums), row_types_(row_types) {}
 
   // The result has type unknown if it is a bare string, NULL or parameter, so pass it on to one of
   // the methods below.
@@ -127,6 +158,9 @@ class Binder {
   const Expression* infer_domain(const Expression* operand, NamedType named);
   // As far as they are known before it is evaluated. Fails with 42809 if it is no row.
   std::vector<CompositeField> fields_in(const Expression& row) const;
+  // The row, or array of rows, once its fields have been found to fit their domains.
+  enum class NullFields : bool { pass, are_checked };
+  const Expression* check_fields(const Expression* rows, NullFields nulls);
 
   // Those of the database whose rows the expressions are for. An index depends on them.
   void set_case_rules(CaseRules rules) { case_rules_ = rules; }
@@ -146,6 +180,7 @@ class Binder {
 
   Arena& arena() { return arena_; }
   const EnumCatalog* enums() const { return enums_; }
+  RowTypes* row_types() const { return row_types_; }
   // Whether it has made a cast that reads the catalog, as one to regclass does.
   bool looks_up_objects() const { return looks_up_objects_; }
   // Whether it has read a literal whose meaning depends on the time or its zone.
@@ -154,11 +189,14 @@ class Binder {
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);
+  // row_casts.cc
+  const Expression* with_present_fields(const Expression& literal, Type type);
   const Expression* coerce_row(const Expression& row, Type type, Coercion coercion);
 
   Arena& arena_;
   ParameterTypes& parameters_;
   const EnumCatalog* enums_;
+  RowTypes* row_types_;
   std::vector<std::pair<TypeId, std::string_view>> quoted_names_;
   bool is_in_view_ = false;
   bool looks_up_objects_ = false;

@@ -64,6 +64,7 @@ class NodeBinder {
   const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
   std::vector<OrderKey> bind_order(ast::List<ast::SortItem> items);
   Operands bind_arguments(std::string_view function, ast::Exprs list);
+  bool has_closer_overload(const ast::FunctionCall& call);
   const Expression* call_any_function(const ast::FunctionCall& call, Expressions arguments);
   const Expression* call_function(std::string_view name, Expressions arguments);
   const Expression* call_type(const ast::FunctionCall& call, const Expression* argument);

@@ -39,6 +39,7 @@ struct ColumnRef {
   std::string_view schema;
   std::string_view table;
   std::string_view column;
+  int32_t position = 0;  // Counted from 1.
 };
 
 // * or table.*
@@ -73,6 +74,7 @@ struct ArrayExpr {
 
 struct RowExpr {
   Exprs fields;
+  int32_t position = 0;  // Counted from 1.
 };
 
 // array[index], or the slice array[index:upper], of which either bound may be absent.
@@ -87,6 +89,10 @@ struct Subscript {
 struct FieldSelect {
   const Expr* row;
   std::string_view field;
+  // The parser does not tell where the name stands. It is the `ordinal`th that is selected from what
+  // surrounds the token at `anchor`. Both are counted from 1.
+  int32_t anchor = 0;
+  int32_t ordinal = 0;
 };
 
 struct Connective {

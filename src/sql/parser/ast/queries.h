@@ -14,6 +14,7 @@ struct Stmt;
 struct SelectItem {
   const Expr* value;
   std::string_view alias;
+  int32_t position = 0;  // Counted from 1.
 };
 
 // The name that PostgreSQL gives to an output column: its alias, or one that is taken from its value.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "sql/parser/transformer/feature_names.h"
 #include "sql/parser/transformer/transformer.h"
 #include "sql/types/text_scanner.h"
@@ -29,7 +30,8 @@ Expr Transformer::expression(const RawNode& node) {
       return make<Expr>(
           ast::ArrayExpr{expressions(nodes(node.a_array_expr->elements, node.a_array_expr->n_elements))});
     case PG_QUERY__NODE__NODE_ROW_EXPR:
-      return make<Expr>(ast::RowExpr{expressions(nodes(node.row_expr->args, node.row_expr->n_args))});
+      return make<Expr>(ast::RowExpr{expressions(nodes(node.row_expr->args, node.row_expr->n_args)),
+                                     node.row_expr->location + 1});
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
       return indirection(*node.a_indirection);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
@@ -101,21 +103,45 @@ Expr Transformer::column(const PgQuery__ColumnRef& reference) {
     return text(place < parts.size() ? string_of(*parts[parts.size() - 1 - place]) : "");
   };
   if (parts.back()->node_case != PG_QUERY__NODE__NODE_A_STAR) {
-    return make<Expr>(ast::ColumnRef{from_end(2), from_end(1), from_end(0)});
+    return make<Expr>(ast::ColumnRef{from_end(2), from_end(1), from_end(0), reference.location + 1});
   }
   reject(parts.size() > 2, "a star qualified by a schema");
   return make<Expr>(ast::Star{from_end(1), reference.location + 1});
 }
+
+namespace {
+
+// Of the token by which the library locates a node of any kind, counted from 1. Zero if there is none.
+int32_t position_of(const RawNode& node) {
+  const auto member = [](const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
+    return reinterpret_cast<const char*>(&message) + field.offset;
+  };
+  const auto* content = *reinterpret_cast<const ProtobufCMessage* const*>(
+      member(node.base, *protobuf_c_message_descriptor_get_field(node.base.descriptor, node.node_case)));
+  const auto* location = protobuf_c_message_descriptor_get_field_by_name(content->descriptor, "location");
+  return location == nullptr ? 0 : load<int32_t>(member(*content, *location)) + 1;
+}
+
+}  // namespace
 
 Expr Transformer::indirection(const PgQuery__AIndirection& path) {
   // Each step is a level of our tree, although the library's has them in one list.
   constexpr size_t max_steps = 2;
   reject(path.n_indirection > max_steps, "a longer chain of subscripts or fields");
   Expr result = expression(*path.arg);
+  const RawNode* innermost = path.arg;
+  int32_t selections = 0;
+  for (; innermost->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION;
+       innermost = innermost->a_indirection->arg) {
+    for (const RawNode* step :
+         nodes(innermost->a_indirection->indirection, innermost->a_indirection->n_indirection))
+      selections += step->node_case != PG_QUERY__NODE__NODE_A_INDICES ? 1 : 0;
+  }
   for (const RawNode* step : nodes(path.indirection, path.n_indirection)) {
     const Expr* operand = arena_.make(result);
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
-      result = make<Expr>(ast::FieldSelect{operand, text(string_of(*step))});
+      result = make<Expr>(
+          ast::FieldSelect{operand, text(string_of(*step)), position_of(*innermost), ++selections});
     } else if (const PgQuery__AIndices& bounds = *step->a_indices; bounds.is_slice) {
       result = make<Expr>(ast::Subscript{operand, child(bounds.lidx), child(bounds.uidx), true});
     } else {

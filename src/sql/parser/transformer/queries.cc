@@ -155,7 +155,8 @@ const ast::WithClause* Transformer::with(const PgQuery__WithClause* clause) {
 
 ast::List<ast::SelectItem> Transformer::select_items(RawNodes list) {
   return each(list, [&](const RawNode& node) {
-    return ast::SelectItem{child(node.res_target->val), text(node.res_target->name)};
+    return ast::SelectItem{child(node.res_target->val), text(node.res_target->name),
+                           node.res_target->location + 1};
   });
 }
 
