@@ -1,7 +1,8 @@
 """What names and literals are bound to. In each test, the case `control` leaves the trigger out."""
+import psycopg
 import pytest
 
-from .twins import Statement, outcome_of
+from .twins import Statement, Twins, outcome_of
 
 
 def cases(trigger, control):
@@ -80,3 +81,18 @@ def test_a_view_finds_the_overload_for_a_functions_row(twins, variant):
 @cases("q, p", "p, q")
 def test_grouping_means_the_first_of_two_equal_keys(twins, variant):
     twins.check(f"SELECT n AS p, n AS q, grouping(n) FROM generate_series(1, 2) n GROUP BY ROLLUP ({variant})")
+
+
+@pytest.mark.parametrize("end", ["DROP TABLE draft", "DISCARD TEMP"])
+def test_another_session_cannot_drop_what_a_temporary_table_uses(twins, spillway_dsn, postgres_dsn, end):
+    drops = ["DROP TYPE state", "DROP DOMAIN amount", "DROP SEQUENCE numbers", "DROP TABLE model", "DROP FUNCTION one"]
+    twins.check("""CREATE TYPE state AS ENUM ('open'); CREATE DOMAIN amount AS int; CREATE SEQUENCE numbers;
+        CREATE TABLE model (id serial); CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE TEMPORARY TABLE draft (s state, a amount DEFAULT nextval('numbers') CHECK (a > one()), LIKE model INCLUDING ALL)""")
+    with psycopg.connect(spillway_dsn) as spillway, psycopg.connect(postgres_dsn) as postgres:
+        others = Twins(spillway, postgres)
+        others.check("CREATE TEMPORARY TABLE own (id serial); DROP TABLE own")
+        assert {others.check(drop).sqlstate for drop in drops} == {"2BP01"}
+        assert outcome_of(spillway, Statement("ALTER TYPE state RENAME VALUE 'open' TO 'new'")).sqlstate == "0A000"
+        twins.check(end)
+        assert {others.check(drop).sqlstate for drop in drops} == {None}

@@ -26,7 +26,6 @@ def case(bug, *statements):
          "CREATE ROLE bob; CREATE SCHEMA closed; CREATE TYPE closed.state AS ENUM ('open'); SET ROLE bob",
          "PREPARE probe(closed.state) AS SELECT $1::text"),
     case("no security barrier", "CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a"),
-    case("zones under posix", "SET timezone = 'posix/Europe/Paris'"),
 ])
 def test_the_answer_is_that_of_postgres(twins, statements):
     *setup, probe = statements
@@ -35,11 +34,12 @@ def test_the_answer_is_that_of_postgres(twins, statements):
     twins.check(probe)
 
 
-@known_bug("what a temporary table uses")
-def test_another_session_cannot_drop_the_type_of_a_temporary_column(twins, spillway_dsn, postgres_dsn):
+@known_bug("a cascade to a temporary table")
+def test_another_sessions_cascade_drops_a_temporary_column(twins, spillway_dsn, postgres_dsn):
     twins.check("CREATE TYPE state AS ENUM ('open'); CREATE TEMPORARY TABLE draft (s state)")
     with psycopg.connect(spillway_dsn) as spillway, psycopg.connect(postgres_dsn) as postgres:
         try:
-            Twins(spillway, postgres).check("DROP TYPE state")
+            Twins(spillway, postgres).check("DROP TYPE state CASCADE")
+            twins.check("TABLE draft")
         finally:
             twins.check("DROP TABLE draft")

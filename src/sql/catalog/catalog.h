@@ -22,6 +22,7 @@
 #include "sql/catalog/schema_history.h"
 #include "sql/catalog/seal.h"
 #include "sql/catalog/setting_defaults.h"
+#include "sql/catalog/temporaries.h"
 
 namespace spillway::sql {
 
@@ -63,6 +64,7 @@ class Catalog {
   std::shared_ptr<Counter> new_counter(const Object& holder, int64_t first);
 
   BuildRegistry& builds() { return builds_; }
+  TemporaryRegistry& temporaries() { return temporaries_; }
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
   Seal& seal() { return seal_; }
@@ -81,6 +83,7 @@ class Catalog {
   std::atomic<bool> is_stored_ = false;  // See stored_catalog.h.
   std::atomic<uint64_t> schemas_made_ = 0;
   BuildRegistry builds_;
+  TemporaryRegistry temporaries_;
   Revocations revocations_;
   AuthorityCache authorities_;
   RoleUpgrade role_upgrade_;

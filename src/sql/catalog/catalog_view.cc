@@ -52,6 +52,8 @@ CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
   rebuild();
 }
 
+CatalogView::~CatalogView() { catalog_.temporaries().forget(this); }
+
 EnumCatalog::Definition CatalogView::enum_of(Type type) const { return enum_in(*schema_, type); }
 
 std::vector<CompositeField> CatalogView::row_fields(Type type) const { return row_fields_in(*schema_, type); }
@@ -150,6 +152,7 @@ ObjectId CatalogView::new_id(ObjectId parent) {
 }
 
 void CatalogView::drop_temporaries() {
+  catalog_.temporaries().forget(this);
   drop_temporary_trees(catalog_.database(), std::exchange(temporaries_, {}));
   rebuild();
 }
@@ -226,6 +229,7 @@ Status CatalogView::commit(const std::function<void(LogPosition)>& on_placed) {
   Status committed = transaction_.commit_version([&](LogPosition end) {
     if (!shared.empty()) catalog_.publish(shared, end);
     for (auto own = first_temporary; own != changes_.end(); ++own) {
+      catalog_.temporaries().apply(this, *own);
       temporaries_.erase(own->first);
       if (own->second) temporaries_.insert(*own);
     }

@@ -44,6 +44,9 @@ class ObjectObserver {
 class CatalogView final : public EnumCatalog {
  public:
   CatalogView(Catalog& catalog, Transaction& transaction);
+  CatalogView(const CatalogView&) = delete;
+  CatalogView& operator=(const CatalogView&) = delete;
+  ~CatalogView() override;
 
   Definition enum_of(Type type) const override;
   std::vector<CompositeField> row_fields(Type type) const override;
@@ -101,6 +104,9 @@ class CatalogView final : public EnumCatalog {
   // For an object, or a part of one, that lies in `parent`.
   ObjectId new_id(ObjectId parent);
   bool has_temporaries() const { return !temporaries_.empty(); }
+  std::vector<std::shared_ptr<const Object>> dependents_in_other_sessions(ObjectId id) const {
+    return catalog_.temporaries().dependents_outside(this, id);
+  }
   // At the end of the session, outside a transaction.
   void drop_temporaries();
 

@@ -167,6 +167,8 @@ void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definit
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
   io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets);
   io.in_one_byte(view.is_mergeable, view.has_standard_rows);
+  if (!view.has_standard_rows) return;
+  for (auto& column : view.columns) io(column.domain);
 }
 
 void fields(auto& io, MaybeConst<Rule> auto& rule) { io(rule.id, rule.name, rule.event); }

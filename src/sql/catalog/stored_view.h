@@ -11,6 +11,7 @@ namespace spillway::sql {
 struct ViewColumn {
   std::string name;
   Type type;
+  ObjectId domain{};  // Known only for the columns of a view that has standard rows.
 };
 
 // One mention of a table, a view or a sequence in FROM.

@@ -1,5 +1,6 @@
 #include "sql/catalog/temporaries.h"
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,33 @@ Result<std::vector<TreeId>> recorded_trees(Database& database) {
 }
 
 }  // namespace
+
+void TemporaryRegistry::apply(const CatalogView* session, const ObjectChanges::value_type& change) {
+  const std::lock_guard held(mutex_);
+  ObjectChanges& own = objects_[session];
+  own.erase(change.first);
+  if (change.second) own.insert(change);
+}
+
+void TemporaryRegistry::forget(const CatalogView* session) {
+  const std::lock_guard held(mutex_);
+  objects_.erase(session);
+}
+
+std::vector<std::shared_ptr<const Object>> TemporaryRegistry::dependents_outside(const CatalogView* session,
+                                                                                 ObjectId id) const {
+  const auto is_on_it = [&](const ObjectDependency& dependency) { return dependency.on.id == id; };
+  std::vector<std::shared_ptr<const Object>> found;
+  if (is_temporary(id)) return found;  // Each session counts those ids by itself.
+  const std::lock_guard held(mutex_);
+  for (const auto& [owner, objects] : objects_) {
+    if (owner == session) continue;
+    for (const auto& [own_id, object] : objects) {
+      if (std::ranges::any_of(object->dependencies, is_on_it)) found.push_back(object);
+    }
+  }
+  return found;
+}
 
 void check_temporary_or_not(const Object& object) {
   const bool is_own = is_temporary(object.id);

@@ -67,15 +67,17 @@ EnumCatalog::Definition enum_in(const Schema& schema, Type type) {
 
 std::vector<CompositeField> row_fields_in(const Schema& schema, Type type) {
   std::vector<CompositeField> fields;
-  const auto add = [&](const auto& members) {
-    for (const auto& member : members) fields.push_back({member.name, member.type});
-  };
   if (std::cmp_less(std::abs(type.modifier), first_user_oid)) return fields;
   const auto id = static_cast<ObjectId>(std::abs(type.modifier));
   if (const auto* function = schema.find<StoredFunction>(id)) return function->outputs();
   if (const auto* table = schema.find<Table>(id)) return row_fields_of(*table);
-  if (const auto* view = schema.find<StoredView>(id)) add(view->columns);
-  if (const auto* composite = schema.find<UserType>(id)) add(composite->fields);
+  if (const auto* view = schema.find<StoredView>(id)) {
+    for (const auto& [name, own, domain] : view->columns)
+      fields.push_back({name, own, static_cast<uint32_t>(domain)});
+  }
+  if (const auto* composite = schema.find<UserType>(id)) {
+    for (const auto& field : composite->fields) fields.push_back({field.name, field.type});
+  }
   return fields;
 }
 

@@ -68,6 +68,11 @@ Table without_parts(Table table, const std::set<ObjectAddress>& parts) {
   return table;
 }
 
+SqlError refusal_to_drop(std::string_view what) {
+  return {sqlstate::dependent_objects_still_exist,
+          fmt::format("cannot drop {} because other objects depend on it", what)};
+}
+
 class Dropper {
  public:
   Dropper(SessionState& session, std::span<const ObjectAddress> targets, bool cascade)
@@ -87,6 +92,7 @@ class Dropper {
       const std::shared_ptr<const Object> whole = target.column == 0 ? seen->object(target.id) : nullptr;
       for (const ObjectId id : whole ? whole->ids() : std::vector{target.id}) {
         for (const Object* dependent : seen->dependents_of(id)) visit({id, target.column}, *dependent);
+        if (!cascade_) require_unused_by_other_sessions({id, target.column}, what);
       }
     }
     report(what);
@@ -119,6 +125,16 @@ class Dropper {
     }
   }
 
+  void require_unused_by_other_sessions(ObjectAddress target, std::string_view what) const {
+    for (const auto& dependent : session_.catalog.dependents_in_other_sessions(target.id)) {
+      if (dependencies_on(target, *dependent).empty()) continue;
+      SqlError error = refusal_to_drop(what);
+      error.detail =
+          fmt::format("a temporary {} of another session depends on {}", name_of(dependent->kind()), what);
+      throw error;
+    }
+  }
+
   void report(std::string_view what) {
     std::erase_if(others_, [&](const auto& other) {
       const auto& [address, holder] = other;
@@ -135,11 +151,9 @@ class Dropper {
     }
     if (cascade_ && lines.size() == 1)
       return session_.notice(NoticeLevel::notice, sqlstate::successful_completion, lines.front());
-    SqlError report = cascade_
-                          ? SqlError(sqlstate::successful_completion,
-                                     fmt::format("drop cascades to {} other objects", others_.size()))
-                          : SqlError(sqlstate::dependent_objects_still_exist,
-                                     fmt::format("cannot drop {} because other objects depend on it", what));
+    SqlError report = cascade_ ? SqlError(sqlstate::successful_completion,
+                                          fmt::format("drop cascades to {} other objects", others_.size()))
+                               : refusal_to_drop(what);
     report.detail = fmt::format("{}", fmt::join(lines, "\n"));
     if (cascade_) return session_.client.notice(NoticeLevel::notice, report);
     report.hint = "Use DROP ... CASCADE to drop the dependent objects too.";

@@ -39,6 +39,8 @@ class LabelChange {
 
   // Before the type is stored.
   std::vector<std::shared_ptr<const Table>> lock_tables() {
+    reject(!session_.catalog.dependents_in_other_sessions(type_.id).empty(),
+           "renaming a value of an enum that another session's temporary object uses");
     std::vector<std::shared_ptr<const Table>> tables;
     const std::shared_ptr<const Schema> schema = session_.catalog.schema();
     for (const Object* dependent : schema->dependents_of(type_.id)) {

@@ -166,7 +166,7 @@ void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::I
       fail(sqlstate::invalid_table_definition, R"(column "{}" has pseudo-type {})", name,
            to_string(outputs[i].type));
     }
-    view.columns.push_back({std::string(name), outputs[i].type});
+    view.columns.push_back({std::string(name), outputs[i].type, ObjectId{outputs[i].domain}});
   }
 }
 

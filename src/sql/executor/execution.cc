@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operator.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
@@ -49,6 +50,7 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
     for (const StoredFunction* function : plan.displacing_functions)
       session_.rights.require_trust_in(*function, session_.functions().running());
   }
+  for (const Expression* lookup : plan.name_lookups) Evaluation{*this}(*lookup);
 }
 
 void Execution::start_helping(const Execution& owner, ScanShare& share) {

@@ -78,6 +78,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<Assumption> assumptions;              // Of a variant.
   std::vector<Type> parameter_types;                // Of their values.
   std::vector<DomainParameter> domain_parameters;
+  // Casts to regclass and its kin. An unknown name fails the statement even if no row needs it.
+  std::vector<const Expression*> name_lookups;
   size_t slots = 0;
   std::vector<TreeId> tables;          // To be locked before it runs.
   std::vector<TreeId> written_tables;  // Those of them whose rows it may change or lock.

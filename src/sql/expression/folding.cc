@@ -4,7 +4,9 @@
 
 #include "sql/expression/comparison.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
@@ -63,6 +65,16 @@ Value evaluate_now(const Expression& node, Arena& arena) {
   return node.evaluate(context);
 }
 
+// A value that does not fit its domain fails only if it is really used.
+const Expression* fold_checked(const Expression& node, Arena& arena) try {
+  return make_constant(node.type, evaluate_now(node, arena), arena);
+} catch (const SqlError& error) {
+  if (!error.state.code.starts_with("2")) throw;
+  Expression deferred = node;
+  deferred.stability = Stability::stable;
+  return make_node(deferred, node.arguments, arena);
+}
+
 }  // namespace
 
 const Expression* fold_constants(const Expression& root, Arena& arena) {
@@ -76,6 +88,7 @@ const Expression* fold_constants(const Expression& root, Arena& arena) {
       root.kind == any || root.kind == all
           ? make_quantified(root.kind, root.comparison, arguments[0], arguments[1], arena)
           : make_node(root, arguments, arena);
+  if (node->depends_on.none() && is_checked(*node)) return fold_checked(*node, arena);
   return node->depends_on.none() ? make_constant(root.type, evaluate_now(*node, arena), arena) : node;
 }
 

@@ -76,14 +76,24 @@ const Expression* make_field(const Expression* row, size_t position, const Compo
 }
 
 const Expression* make_checked(const Expression* value, const Expression* check, Arena& arena) {
-  // It is stable, since the folding of constants has no session for the check.
+  const bool needs_session = check->depends_on.statement || check->depends_on.is_volatile;
   return make_node({.kind = ExpressionKind::function,
-                    .stability = Stability::stable,
+                    .stability = needs_session ? Stability::stable : Stability::immutable,
                     .type = value->type,
                     .evaluator = checked_value,
                     .name = "CHECKED",
                     .element = check},
                    {&value, 1}, arena);
+}
+
+bool is_checked(const Expression& node) { return node.evaluator == checked_value; }
+
+const Expression* without_stable_checks(const Expression& root, Arena& arena) {
+  return rewrite(root, arena, [&](const Expression& node) {
+    return is_checked(node) && node.stability != Stability::immutable
+               ? without_stable_checks(node.argument(0), arena)
+               : nullptr;
+  });
 }
 
 const Expression* make_row_null_test(const Expression* row, bool negated, Arena& arena) {

@@ -405,7 +405,8 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
                                  ? left_value->type != type && right_value->type == type
                                  : join.kind == ast::JoinRef::Kind::right;
     const NamedValue& shown = using_column(shows_right ? right : left, name);
-    const Expression* const value = unified[shows_right ? 1 : 0];
+    const Expression* const value =
+        with_domain(unified[shows_right ? 1 : 0], common_domain(unified), planner_.arena());
     columns.push_back(value == shown.value ? shown : NamedValue{std::string(name), value});
   }
   for (const Names* side : {&left, &right}) {

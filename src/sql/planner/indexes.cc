@@ -6,6 +6,7 @@
 #include "sql/expression/arrays.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/inlined_calls.h"
@@ -118,9 +119,9 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   Planner planner(plan, none);
   planner.binder().set_case_rules(case_rules_of(*plan.schema, table.parent));
   const bool called_functions = plan.calls_functions;
-  const Expression* value =
-      planner.fold(inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner), planner,
-                                [](const StoredFunction&) { return true; }));
+  const Expression* inlined = inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner),
+                                           planner, [](const StoredFunction&) { return true; });
+  const Expression* value = without_stable_checks(*planner.fold(inlined), planner.arena());
   plan.calls_functions = called_functions;
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {

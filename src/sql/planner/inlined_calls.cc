@@ -5,6 +5,7 @@
 #include "sql/catalog/references.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
 
@@ -44,6 +45,11 @@ const Expression* bind_body(const StoredFunction& function, Planner& outer) try 
                                                    function.result.type, Coercion::assignment);
   if (body != nullptr) body = with_immutable_labels(*body, planner.arena());
   if (body == nullptr || body->depends_on.statement || body->depends_on.is_volatile) return nullptr;
+  if (const auto* domain = planner.schema().find<UserType>(function.result.domain)) {
+    body = make_cast(body, domain->type, Coercion::assignment, planner.arena());
+    if (const Expression* check = planner.domain_check(domain->type, static_cast<uint32_t>(domain->id)))
+      body = make_checked(body, check, planner.arena());
+  }
   if (!function.is_strict || parameters.empty()) return body;
   std::vector<const Expression*> tests;
   for (const NamedValue& parameter : parameters)
@@ -62,7 +68,7 @@ const Expression* bind_body(const StoredFunction& function, Planner& outer) try 
 bool may_be_inlined(const StoredFunction& function) {
   return function.language == Language::sql && function.volatility == Volatility::immutable &&
          !function.returns_set && function.result.type.id != TypeId::record &&
-         function.result.domain == ObjectId{};
+         (function.result.domain == ObjectId{} || function.element.has_value());
 }
 
 bool is_used_by_index(const Schema& schema, const StoredFunction& function) {

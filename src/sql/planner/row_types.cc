@@ -31,8 +31,10 @@ std::vector<CompositeField> Planner::written_fields(Type type) const {
 const Expression* Planner::domain_check(Type type, uint32_t domain) {
   if (domain == 0) return nullptr;
   const Expression* rules = nullptr;
-  without_marking(
-      [&] { rules = plan_domain_rules(ObjectId{domain}, make_column(0, type, "VALUE", arena()), *this); });
+  without_marking([&] {
+    rules = plan_domain_rules(ObjectId{domain}, make_column(0, type, "VALUE", arena()), *this,
+                              Stability::immutable);
+  });
   if (rules == nullptr) return nullptr;
   if (view_context_.view == nullptr) plan_.found_by_path.insert(schema().holder_of(ObjectId{domain}));
   return fold_constants(*rules, arena());

@@ -73,14 +73,18 @@ const Expression* bind_aggregate_part(const StoredFunction& aggregate, Aggregate
   Planner planner(outer.plan(), none);
   NamedValues frame;
   std::vector<ast::Expr> arguments;
-  const auto add = [&](Type type) {
+  const auto add = [&](const DeclaredType& declared) {
     const std::string_view name = planner.arena().copy(std::to_string(frame.size()));
-    frame.push_back({std::string(name), make_column(frame.size(), type, name, planner.arena())});
+    const Expression* value = make_column(frame.size(), declared.type, name, planner.arena());
+    frame.push_back(
+        {std::string(name),
+         with_domain(value, static_cast<uint32_t>(aggregate.element ? declared.domain : ObjectId{}),
+                     planner.arena())});
     arguments.push_back({{planner.arena().make(ast::ColumnRef{.column = name})}});
   };
-  add(aggregate.aggregate.state.type);
+  add(aggregate.aggregate.state);
   for (size_t i = 0; part == AggregatePart::step && i < aggregate.parameters.size(); ++i)
-    add(aggregate.parameters[i].declared.type);
+    add(aggregate.parameters[i].declared);
   const ast::FunctionCall call{.name = function,
                                .arguments = {arguments.data(), arguments.size()},
                                .is_in_stored_text = origin == ParseTree::Origin::catalog};

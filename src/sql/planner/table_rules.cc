@@ -205,7 +205,8 @@ const Expression* bind_domain_check(const ast::Expr& expression, const Expressio
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
 }
 
-const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planner& planner) {
+const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planner& planner,
+                                    Stability stability) {
   const auto back_to_view = leave_view(planner);
   check_stack_depth();
   const UserType& domain = domain_with_id(id, planner);
@@ -216,9 +217,8 @@ const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planne
     const auto name = [&](std::string_view text) {
       return make_constant(TypeId::text, Value::of_bytes(text), arena);
     };
-    // It is stable, so that only a value which is really used can fail.
     rules.push_back(make_node({.kind = ExpressionKind::function,
-                               .stability = Stability::stable,
+                               .stability = stability,
                                .type = TypeId::boolean,
                                .evaluator = require_for_domain,
                                .name = "DOMAIN"},

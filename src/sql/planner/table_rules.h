@@ -39,7 +39,9 @@ const Expression* plan_generation(const Table& table, size_t position, Planner& 
 const Expression* plan_check(const Check& check, const Table& table, Planner& planner);
 // A condition that is true, or fails as the first of the domain's constraints that the value breaks. Null if
 // it has none.
-const Expression* plan_domain_rules(ObjectId domain, const Expression* value, Planner& planner);
+// If it is stable, it is not folded, so only a value that is really used can fail.
+const Expression* plan_domain_rules(ObjectId domain, const Expression* value, Planner& planner,
+                                    Stability stability = Stability::stable);
 // The same for a column, over a frame that is just the table's row. Null too if it has no domain.
 const Expression* plan_domain_rules(const Table& table, size_t column, Planner& planner);
 // Its check, with `value` for VALUE.

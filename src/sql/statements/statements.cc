@@ -295,6 +295,8 @@ struct PlanSource {
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }
     plan_domain_parameters(planner);
+    if (statement != nullptr && is_fully_bound(*statement))
+      plan.name_lookups = planner.binder().name_lookups();
     plan.operations = OperationList::of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();

@@ -27,7 +27,13 @@ const HashMap<std::string, std::string>& zone_names_by_lower_case() {
     const std::filesystem::path root = zone_directory();
     HashMap<std::string, std::string> found;
     std::error_code ignored;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(root, ignored)) {
+    // The directories in posix/ are links. On some systems posix itself links to the root, without end.
+    constexpr int deepest = 3;  // As in posix/America/Argentina/Salta.
+    std::filesystem::recursive_directory_iterator entries(
+        root, std::filesystem::directory_options::follow_directory_symlink, ignored);
+    for (; entries != end(entries); ++entries) {
+      const std::filesystem::directory_entry& entry = *entries;
+      if (entries.depth() == deepest) entries.disable_recursion_pending();
       const std::string name = entry.path().lexically_relative(root);
       if (entry.is_regular_file(ignored)) found.emplace(absl::AsciiStrToLower(name), name);
     }

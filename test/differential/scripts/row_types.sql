@@ -62,6 +62,23 @@ SELECT same(c)::text, latter(c, c)::text FROM lists LEFT JOIN t ON false
 SELECT same(same(v))::text FROM t
 CREATE DOMAIN positive AS int CHECK (negated(VALUE) < 0)
 SELECT 1::positive
+CREATE FUNCTION less(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce($1, 0) - $2'
+CREATE AGGREGATE debt(anyelement) (SFUNC = less, STYPE = anyelement)
+SELECT debt(v) FROM t
+-- Views, indexes and generated columns.
+CREATE VIEW sums AS SELECT v FROM t
+SELECT ROW(-1)::sums
+DO 'DECLARE r sums; BEGIN r.v := -1; END'
+DO 'DECLARE r record; BEGIN SELECT v INTO r FROM t JOIN (SELECT 1::numeric(6, 2) v) s USING (v); r.v := -1; END'
+SELECT CASE WHEN v < 0 THEN ROW(-1, 'a')::t END FROM t
+CREATE TABLE counted (n positive); CREATE TABLE w (x int, y amount, n positive); INSERT INTO w VALUES (1, 2, 3)
+CREATE FUNCTION first_of(counted) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.n'
+CREATE INDEX ON w (third(y), third(n), first_of(ROW(x)::counted), ((ROW(x, 'a')::t).v))
+ALTER TABLE w ADD g numeric GENERATED ALWAYS AS (third(y) + (ROW(x, 'a')::t).v) STORED
+INSERT INTO w VALUES (2, 5, 6)
+INSERT INTO w VALUES (3, 0.01, 6)
+SELECT x, g FROM w WHERE third(y) = 1.67
+SELECT ROW(-x)::counted FROM w
 -- Whole rows.
 SELECT g.*::text AS g, ROW(g.*, 1)::text, to_json(g.*)::text, v.* FROM generate_series(1, 2) g, LATERAL (VALUES (g.*, 5)) v
 CREATE TABLE card (n int, m int); INSERT INTO card VALUES (1, 2)

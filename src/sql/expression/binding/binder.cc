@@ -84,7 +84,11 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
         expression.kind == ExpressionKind::constant && !expression.constant.is_null() && !type.is_array;
     if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
     if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
-    return make_cast(name, type, Coercion::explicit_cast, arena_);
+    const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
+    if (expression.kind == ExpressionKind::parameter ||
+        (is_quoted && !stored_strings_.contains(expression.constant.bytes().data())))
+      name_lookups_.push_back(lookup);
+    return lookup;
   }
   if (expression.kind == ExpressionKind::constant) {
     const bool is_own = !stored_strings_.contains(expression.constant.bytes().data());

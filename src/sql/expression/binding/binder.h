@@ -171,6 +171,8 @@ class Binder {
   void set_in_view(bool is_in_view) { is_in_view_ = is_in_view; }
   // Those that it has cast to regclass or its kin, outside views.
   const std::vector<std::pair<TypeId, std::string_view>>& quoted_names() const { return quoted_names_; }
+  // The casts of the statement's own literals and parameters to those types.
+  const std::vector<const Expression*>& name_lookups() const { return name_lookups_; }
 
   // See TimeContext::is_stored_text.
   void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
@@ -198,6 +200,7 @@ class Binder {
   const EnumCatalog* enums_;
   RowTypes* row_types_;
   std::vector<std::pair<TypeId, std::string_view>> quoted_names_;
+  std::vector<const Expression*> name_lookups_;
   bool is_in_view_ = false;
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
