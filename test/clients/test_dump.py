@@ -165,7 +165,11 @@ def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn)
     pytest.param("""CREATE TABLE t (id int PRIMARY KEY, name text);
                     CREATE FUNCTION one() RETURNS t LANGUAGE sql AS $$SELECT 1, 'cash'$$;
                     CREATE VIEW v AS SELECT (one()).name; ALTER TABLE t RENAME name TO title""",
-                 id="renamed field")])
+                 id="renamed field"),
+    pytest.param("""CREATE FUNCTION fee(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1';
+                    CREATE VIEW v AS SELECT fee(100);
+                    CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'""",
+                 id="polymorphic", marks=known_bug("views that cannot be printed"))])
 def test_a_restored_view_means_what_it_meant_before_a_migration(dsn, schema):
     source, target = new_database(dsn, "migrated"), new_database(dsn, "restored")
     psql(source, schema)

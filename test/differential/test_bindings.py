@@ -96,3 +96,30 @@ def test_another_session_cannot_drop_what_a_temporary_table_uses(twins, spillway
         assert outcome_of(spillway, Statement("ALTER TYPE state RENAME VALUE 'open' TO 'new'")).sqlstate == "0A000"
         twins.check(end)
         assert {others.check(drop).sqlstate for drop in drops} == {None}
+
+
+@pytest.mark.parametrize("change", ["CREATE TABLE other ()", "ALTER TABLE ticket ADD n int", "ALTER FUNCTION in_a_query STABLE"])
+def test_a_label_in_a_function_keeps_its_value_for_the_session_that_has_run_it(twins, spillway_dsn, postgres_dsn, change):
+    twins.check("""CREATE TYPE state AS ENUM ('open'); CREATE TABLE ticket (state state); INSERT INTO ticket VALUES ('open');
+        CREATE FUNCTION in_a_query() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN count(*) FROM ticket WHERE state = 'open'; END$$;
+        CREATE FUNCTION alone(first bool) RETURNS text LANGUAGE plpgsql
+            AS $$BEGIN IF first THEN RETURN 'open'::state; END IF; RETURN 'open'::state; END$$;
+        CREATE FUNCTION in_sql() RETURNS text LANGUAGE sql AS $$SELECT 'open'::state::text$$""")
+    calls = "SELECT in_a_query(), alone(true), in_sql()"
+    with psycopg.connect(spillway_dsn) as spillway, psycopg.connect(postgres_dsn) as postgres:
+        for statement in [calls, "ALTER TYPE state RENAME VALUE 'open' TO 'legacy'", "SELECT in_a_query(), alone(true)",
+                          "ALTER TYPE state ADD VALUE 'open'", change, f"{calls}, alone(false)"]:
+            assert not twins.check(statement).sqlstate
+        Twins(spillway, postgres).check(calls)
+        twins.check(calls)
+
+
+@pytest.mark.parametrize("schema, setting", [("public", ""), ("own", "SET search_path = own")])
+def test_an_index_does_not_change_a_function_whose_body_calls_an_overload(twins, schema, setting):
+    twins.check(f"""CREATE SCHEMA own; CREATE TABLE person (name varchar); INSERT INTO person VALUES (' A');
+        CREATE FUNCTION key_of(v varchar) RETURNS text LANGUAGE sql IMMUTABLE {setting} AS 'SELECT lower(v)';
+        CREATE UNIQUE INDEX ON person (key_of(name));
+        CREATE FUNCTION {schema}.lower(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(btrim($1))'""")
+    twins.check("INSERT INTO person VALUES ('b') ON CONFLICT (key_of(name)) DO NOTHING")
+    twins.check("SELECT key_of(name), name FROM person")
+    assert outcome_of(twins.spillway, Statement("CREATE INDEX ON person (key_of(name))")).sqlstate == "0A000"

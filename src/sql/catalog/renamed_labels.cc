@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -41,8 +42,6 @@ Table without_storage(Table table) {
   return table;
 }
 
-}  // namespace
-
 bool differ_only_in_labels(const Table& old, const Schema& earlier, const Table& now, const Schema& later) {
   std::map<std::string, std::string> respellings;
   for (const ObjectDependency& dependency : old.dependencies) {
@@ -68,6 +67,22 @@ bool differ_only_in_labels(const Table& old, const Schema& earlier, const Table&
     for (std::string* text : expression_texts_of(*table)) absl::StrReplaceAll(blanks, text);
   }
   return encode_object(before) == encode_object(after);
+}
+
+}  // namespace
+
+bool is_unaltered(ObjectId id, const Schema& earlier, const Schema& later) {
+  if (earlier.holder_of(id) == later.holder_of(id)) return true;
+  const auto* old = earlier.find<Table>(id);
+  const auto* now = later.find<Table>(id);
+  return old != nullptr && now != nullptr && differ_only_in_labels(*old, earlier, *now, later);
+}
+
+bool is_any_renamed(std::span<const EnumLiteral> literals, const Schema& later) {
+  return std::ranges::any_of(literals, [&](const EnumLiteral& literal) {
+    const EnumLabel* label = present_label(later, literal);
+    return label != nullptr && label->text != literal.label.text;
+  });
 }
 
 }  // namespace spillway::sql

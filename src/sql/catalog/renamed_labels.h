@@ -1,12 +1,18 @@
 // Telling what ALTER TYPE ... RENAME VALUE does to a table from what ALTER TABLE does.
 #pragma once
 
+#include <span>
+
 #include "sql/catalog/schema.h"
+#include "sql/types/enumeration.h"
 
 namespace spillway::sql {
 
-// Whether renamed values account for all that differs between two versions of a table, each with its schema.
-// A renaming writes the rows anew, and respells the labels in the table's expressions.
-bool differ_only_in_labels(const Table& old, const Schema& earlier, const Table& now, const Schema& later);
+// Whether an object is the same in both schemas, apart from renamed values. A renaming writes a table's rows
+// anew, and respells the labels in its expressions.
+bool is_unaltered(ObjectId id, const Schema& earlier, const Schema& later);
+
+// Whether the value of one of them has another label in that schema.
+bool is_any_renamed(std::span<const EnumLiteral> literals, const Schema& later);
 
 }  // namespace spillway::sql

@@ -6,9 +6,12 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/table_draft.h"
+#include "sql/executor/function_runner.h"
 #include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 #include "sql/parser/ast/queries.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -128,6 +131,15 @@ std::vector<uint16_t> TableDraft::positions_of(ast::Identifiers columns) const {
 
 void TableDraft::settle_key_types(Index& index) {
   follow_schema();
+  for_each_text_of(index, [&](const std::string& text) {
+    sql::visit(*bind_over_row(StoredExpression(text).node(), table_, planner_), [&](const Expression& node) {
+      const StoredCall* call = StoredCall::of(node);
+      if (call != nullptr && may_be_inlined(call->function()) &&
+          calls_an_overload(call->function(), scratch_))
+        refuse_function_in_index();
+      return true;
+    });
+  });
   if (!index.predicate.empty())
     planner_.binder().require(plan_index_expression(index.predicate, table_, scratch_), TypeId::boolean,
                               "WHERE");

@@ -34,22 +34,18 @@ std::vector<Type> Plan::declared_parameter_types() const {
   return types;
 }
 
-bool Plan::has_renamed_labels(const Schema& later) const {
-  return std::ranges::any_of(enum_literals, [&](const EnumLiteral& literal) {
-    const EnumLabel* label = present_label(later, literal);
-    return label != nullptr && label->text != literal.label.text;
-  });
+std::vector<ObjectId> Plan::relations() const {
+  std::vector<ObjectId> ids;
+  for (const TreeId tree : tables) {
+    if (const Table* table = schema->owner_of(tree)) ids.push_back(table->id);
+  }
+  for (const StoredView* view : views) ids.push_back(view->id);
+  return ids;
 }
 
 bool Plan::keeps_literals(const Schema& later, const SearchPath& path) const {
-  const auto is_unaltered = [&](TreeId tree) {
-    const Table* old = schema->owner_of(tree);
-    const Table* now = old == nullptr ? nullptr : later.find<Table>(old->id);
-    return old == now || (now != nullptr && differ_only_in_labels(*old, *schema, *now, later));
-  };
-  return search_path == path && std::ranges::all_of(tables, is_unaltered) &&
-         std::ranges::all_of(views,
-                             [&](const StoredView* view) { return later.holder_of(view->id) == view; });
+  return search_path == path &&
+         std::ranges::all_of(relations(), [&](ObjectId id) { return is_unaltered(id, *schema, later); });
 }
 
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {

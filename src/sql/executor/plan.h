@@ -43,8 +43,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
-  // Whether one of `enum_literals` has another label there.
-  bool has_renamed_labels(const Schema& later) const;
+  std::vector<ObjectId> relations() const;  // Its tables and views.
   // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
   // and no table or view of the plan has been altered, unless by the renaming of an enum's values.
   bool keeps_literals(const Schema& later, const SearchPath& path) const;

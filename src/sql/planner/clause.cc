@@ -28,12 +28,15 @@ namespace spillway::sql {
 
 namespace {
 
-// Outside views, a subquery or the target of a write has the type of the relation whose columns it has.
-Type row_type_of(const Names& names, std::string_view table, std::span<const RowMember> members,
+// Outside views, the bare name of a subquery or of the target of a write has the type of the relation whose
+// columns it has.
+Type row_type_of(const Names& names, const ast::Star& star, std::span<const RowMember> members,
                  Planner& planner) {
   if (!planner.has_standard_rows()) return TypeId::record;
+  const std::string_view table = star.table;
+  const bool is_bare_name = star.position == 0;
   if (const Type own = names.row_type_of(table);
-      own.has_named_rows() || planner.view_context().outer != nullptr)
+      own.has_named_rows() || !is_bare_name || planner.view_context().outer != nullptr)
     return own;
   const std::span<const NamedValue> columns = names.columns(table);
   const Type named{TypeId::record, columns.empty() ? 0 : static_cast<int32_t>(columns.front().table_oid)};
@@ -182,7 +185,7 @@ const Expression* Clause::table_value(const ast::Star& table) {
   const std::optional<std::vector<RowMember>> members = row_value(node);
   if (!members)
     return names == nullptr ? nullptr : table_column(table.table, names->columns(table.table).front().name);
-  const Type type = names == nullptr ? TypeId::record : row_type_of(*names, table.table, *members, planner_);
+  const Type type = names == nullptr ? TypeId::record : row_type_of(*names, table, *members, planner_);
   return make_only_if(row_witness(node), make_row_of(*members, type, planner_.arena()), planner_.arena());
 }
 

@@ -126,8 +126,7 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {
     const StoredCall* call = StoredCall::of(node);
-    reject(call != nullptr && call->function().volatility == Volatility::immutable,
-           "a user's function in an index, other than one expression in SQL of built-in parts,");
+    if (call != nullptr && call->function().volatility == Volatility::immutable) refuse_function_in_index();
     return true;
   });
   fail(sqlstate::invalid_object_definition, "functions in an index must be marked IMMUTABLE");

@@ -8,6 +8,7 @@
 #include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
+#include "sql/settings/parameters.h"
 
 namespace spillway::sql {
 namespace {
@@ -22,9 +23,10 @@ const Expression* with_immutable_labels(const Expression& body, Arena& arena) {
   });
 }
 
-// Over the function's parameters. Null if it will not do.
-const Expression* bind_body(const StoredFunction& function, Planner& outer) try {
-  const ParseTree tree(function.body, ParseTree::Origin::catalog);
+// Over the function's parameters. Null if it will not do. In the catalog's text, a name means only a built-in
+// function.
+const Expression* bind_body(const StoredFunction& function, ParseTree::Origin origin, Planner& outer) try {
+  const ParseTree tree(function.body, origin);
   const ast::Expr* written =
       tree.statements().size() == 1 ? ast::sole_expression(tree.statements().front()) : nullptr;
   if (written == nullptr) return nullptr;
@@ -71,6 +73,22 @@ bool may_be_inlined(const StoredFunction& function) {
          (function.result.domain == ObjectId{} || function.element.has_value());
 }
 
+bool calls_an_overload(const StoredFunction& function, const Plan& caller) {
+  Plan trial;
+  trial.schema = caller.schema;
+  trial.search_path = caller.search_path;
+  for (const auto& [name, value] : function.settings) {
+    if (name == "search_path")
+      trial.search_path = {*caller.schema, caller.search_path.database(), list_setting(value)};
+  }
+  ParameterTypes none{.may_grow = false};
+  Planner planner(trial, none);
+  StoredFunction unchecked = function;
+  unchecked.result.domain = {};  // Its checks may call whatever they like.
+  bind_body(unchecked, ParseTree::Origin::client, planner);
+  return trial.calls_functions;
+}
+
 bool is_used_by_index(const Schema& schema, const StoredFunction& function) {
   return std::ranges::any_of(schema.dependents_of(function.id), [&](const Object* dependent) {
     const auto* table = dependent->as<Table>();
@@ -79,6 +97,10 @@ bool is_used_by_index(const Schema& schema, const StoredFunction& function) {
                     std::ranges::count(table->indexes, each.from.id, &Index::id) > 0;
            });
   });
+}
+
+void refuse_function_in_index() {
+  unsupported("a user's function in an index, other than one expression in SQL of built-in parts,");
 }
 
 const Expression* inline_calls(const Expression& root, Planner& planner,
@@ -93,7 +115,8 @@ const Expression* inline_calls(const Expression& root, Planner& planner,
   if (!has_any) return &root;
   return rewrite(root, planner.arena(), [&](const Expression& call) -> const Expression* {
     const Expression* body =
-        is_candidate(call) ? bind_body(StoredCall::of(call)->function(), planner) : nullptr;
+        is_candidate(call) ? bind_body(StoredCall::of(call)->function(), ParseTree::Origin::catalog, planner)
+                           : nullptr;
     if (body == nullptr) return nullptr;
     std::vector<const Expression*> arguments;
     for (const Expression* argument : call.arguments)

@@ -11,7 +11,11 @@ namespace spillway::sql {
 
 // By its attributes. Its body may still not do.
 bool may_be_inlined(const StoredFunction& function);
+// Whether a name in its body, such as lower, means a user's overload when `caller` calls it. Then the body
+// that an index would take in computes something else.
+bool calls_an_overload(const StoredFunction& function, const Plan& caller);
 bool is_used_by_index(const Schema& schema, const StoredFunction& function);
+[[noreturn]] void refuse_function_in_index();
 
 // With the body in place of each call that `wants` it, and that can have it.
 const Expression* inline_calls(const Expression& root, Planner& planner,

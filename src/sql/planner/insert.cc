@@ -9,6 +9,7 @@
 #include "sql/expression/tree.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/modify.h"
 #include "sql/planner/new_rows.h"
 #include "sql/planner/partitions.h"
@@ -59,9 +60,14 @@ std::vector<const Index*> find_arbiters(const TargetTable& target, const ast::On
   const Names names = target.names_at(first, planner);
   Clause inference(planner, names, "ON CONFLICT");
   limit_list(clause.keys.size(), "the target of ON CONFLICT");
+  const auto as_in_an_index = [&](const Expression* value) {
+    if (value != nullptr)
+      value = inline_calls(*planner.fold(value), planner, [](const StoredFunction&) { return true; });
+    return planner.fold(value);
+  };
   std::vector<const Expression*> wanted;
-  for (const ast::Expr& key : clause.keys) wanted.push_back(planner.fold(inference.bind_value(key)));
-  const Expression* known = planner.fold(inference.bind_condition(clause.predicate));
+  for (const ast::Expr& key : clause.keys) wanted.push_back(as_in_an_index(inference.bind_value(key)));
+  const Expression* known = as_in_an_index(inference.bind_condition(clause.predicate));
 
   const auto fits = [&](const Index& index) {
     const IndexFormat format = planner.plan().format_of(table, index);

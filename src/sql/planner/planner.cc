@@ -184,7 +184,7 @@ const Expression* Planner::fold(const Expression* expression) {
   if (expression == nullptr) return nullptr;
   if (plan_.calls_functions) {
     expression = inline_calls(*expression, *this, [&](const StoredFunction& function) {
-      return is_used_by_index(schema(), function) &&
+      return is_used_by_index(schema(), function) && !calls_an_overload(function, plan_) &&
              require(function, Privileges::execute) != RequirementId::none;
     });
   }

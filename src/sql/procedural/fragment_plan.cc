@@ -36,8 +36,8 @@ class FragmentPlanner final : public Variables {
         session_(session),
         made_(made) {}
 
-  void plan_source(const FragmentPlan::Dynamic* dynamic) {
-    ParameterTypes parameters{.may_grow = false};
+  void plan_source(const FragmentPlan::Dynamic* dynamic, std::vector<EnumLiteral> kept_labels) {
+    ParameterTypes parameters{.may_grow = false, .enum_literals = std::move(kept_labels)};
     if (dynamic != nullptr) {
       made_.dynamic = *dynamic;
       parameters.types = dynamic->types;
@@ -132,6 +132,7 @@ class FragmentPlanner final : public Variables {
   bool try_expression(const ast::Stmt& statement, ParameterTypes parameters) try {
     auto plan = std::make_shared<Plan>();
     session_.set_context_of(*plan);
+    plan->enum_literals = parameters.enum_literals;
     Planner planner(*plan, parameters);
     planner.set_variables(this);
     const Names none;
@@ -359,10 +360,11 @@ bool FragmentPlan::fits(std::span<const Value> variables) const {
 
 std::unique_ptr<FragmentPlan> plan_fragment(const StoredFunction& function, const Program& program,
                                             const Fragment& fragment, std::span<const Value> variables,
-                                            const FragmentPlan::Dynamic* dynamic, SessionState& session) {
+                                            const FragmentPlan::Dynamic* dynamic,
+                                            std::vector<EnumLiteral> kept_labels, SessionState& session) {
   auto made = std::make_unique<FragmentPlan>();
   FragmentPlanner planner(function, program, fragment, variables, session, *made);
-  planner.plan_source(dynamic);
+  planner.plan_source(dynamic, std::move(kept_labels));
   planner.plan_outputs();
   return made;
 }

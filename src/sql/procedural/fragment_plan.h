@@ -61,6 +61,7 @@ struct FragmentPlan {
 // `variables` are the present values, whose records tell their fields. `dynamic` is null but for EXECUTE.
 std::unique_ptr<FragmentPlan> plan_fragment(const StoredFunction& function, const Program& program,
                                             const Fragment& fragment, std::span<const Value> variables,
-                                            const FragmentPlan::Dynamic* dynamic, SessionState& session);
+                                            const FragmentPlan::Dynamic* dynamic,
+                                            std::vector<EnumLiteral> kept_labels, SessionState& session);
 
 }  // namespace spillway::sql::procedural

@@ -43,8 +43,11 @@ const View* view_to_share(const StoredFunction& function, const Execution* calle
 
 }  // namespace
 
-Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session)
+Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session,
+             KeptLabels& labels)
     : session_(session),
+      labels_(labels),
+      key_(FunctionCache::key_of(invocation)),
       plans_(std::move(plans)),
       parsed_(*plans_->parsed()),
       view_(view_to_share(parsed_.function, invocation.caller)),
@@ -293,10 +296,18 @@ const FragmentPlan& Frame::plan(FragmentId fragment, const FragmentPlan::Dynamic
          known = known->alternative) {
       if (dynamic != nullptr ? known->dynamic == *dynamic && known->fits(values_)
                              : known->assumptions.empty() || known->fits(values_))
-        return *known;
+        return with_labels_noted(fragment, *known);
     }
   }
-  return plan_anew(fragment, dynamic);
+  return with_labels_noted(fragment, plan_anew(fragment, dynamic));
+}
+
+// PostgreSQL reads a body in SQL, a DO and the text of EXECUTE anew each time.
+const FragmentPlan& Frame::with_labels_noted(FragmentId fragment, const FragmentPlan& planned) {
+  if (!planned.plan->enum_literals.empty() && planned.dynamic.text.empty() &&
+      parsed_.function.language == Language::plpgsql && parsed_.function.id != ObjectId{})
+    labels_.note(key_, fragment, *planned.plan);
+  return planned;
 }
 
 const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic) {
@@ -306,7 +317,8 @@ const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dy
     plans_ = std::make_shared<FunctionPlans>(plans_->parsed(), session_);
   }
   std::unique_ptr<FragmentPlan> made =
-      plan_fragment(parsed_.function, parsed_.program, parsed_.program[fragment], values_, dynamic, session_);
+      plan_fragment(parsed_.function, parsed_.program, parsed_.program[fragment], values_, dynamic,
+                    labels_.of(key_, fragment), session_);
   const FragmentPlan& planned = *made;
   plans_->try_add(fragment, made);
   if (made) retained_.emplace_back(std::move(made));

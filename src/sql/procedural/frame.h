@@ -17,6 +17,7 @@
 #include "sql/executor/function_runner.h"
 #include "sql/executor/session_state.h"
 #include "sql/procedural/function_plans.h"
+#include "sql/procedural/kept_labels.h"
 
 namespace spillway::sql::procedural {
 
@@ -39,7 +40,8 @@ class Frame {
   // Keeps what the present step has planned, for a loop.
   using Retained = std::vector<std::shared_ptr<const void>>;
 
-  Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session);
+  Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session,
+        KeptLabels& labels);
 
   const ParsedFunction& parsed() const { return parsed_; }
   SessionState& session() const { return session_; }
@@ -83,6 +85,7 @@ class Frame {
 
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
+  const FragmentPlan& with_labels_noted(FragmentId fragment, const FragmentPlan& planned);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   void fetch_keys_on_entry();
   // Whether its statements must make sure that the standby is up to date.
@@ -97,6 +100,8 @@ class Frame {
   void store_part(const FragmentPlan::BoundTarget& target, Value value);
 
   SessionState& session_;
+  KeptLabels& labels_;
+  const FunctionCache::Key key_;
   const StandbySession::SchemaScope callers_schema_{session_.standby.get()};
   std::shared_ptr<FunctionPlans> plans_;
   const ParsedFunction& parsed_;

@@ -40,6 +40,14 @@ void FunctionPlans::try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& 
                                                std::memory_order_release);
 }
 
+FunctionCache::Key FunctionCache::key_of(const Invocation& invocation) {
+  const StoredFunction& function = invocation.function;
+  const TriggerFiring* const firing = invocation.firing;
+  if (function.element) return {function.id, ObjectId{function.element->oid()}};
+  if (firing == nullptr) return {function.id, {}};
+  return {function.id, firing->trigger.has_transition_tables() ? firing->trigger.id : firing->table.id};
+}
+
 std::shared_ptr<FunctionPlans> FunctionCache::find(Key key, const SearchPath& path) const {
   const std::lock_guard held(mutex_);
   const auto found = entries_.find({key, path});

@@ -11,6 +11,7 @@
 #include <tuple>
 #include <vector>
 
+#include "sql/executor/function_runner.h"
 #include "sql/procedural/fragment_plan.h"
 
 namespace spillway::sql::procedural {
@@ -62,6 +63,7 @@ class FunctionCache {
   // A function, and what else its plans depend on, or zero: the table of its trigger, the trigger itself if
   // that has transition tables, or the type of anyelement.
   using Key = std::pair<ObjectId, ObjectId>;
+  static Key key_of(const Invocation& invocation);
 
   std::shared_ptr<FunctionPlans> find(Key key, const SearchPath& path) const;
   void add(Key key, std::shared_ptr<FunctionPlans> plans);

@@ -84,7 +84,7 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
     confined = std::make_unique<OwnerScope>(session_, nullptr, session_.rights.owner_of(function),
                                             OwnerScope::Confined::yes);
   SettingScope settings(function, session_);
-  Frame frame(plans_of(function, invocation), invocation, session_);
+  Frame frame(plans_of(function, invocation), invocation, session_, labels_);
   const bool may_end_transaction = innermost_.may_end_transaction &&
                                    frame.parsed().program.may_end_transaction &&
                                    (function.is_procedure || function.id == ObjectId{}) && role == invoker &&
@@ -115,16 +115,14 @@ std::shared_ptr<FunctionPlans> Runner::plans_of(const StoredFunction& function,
         std::make_shared<ParsedFunction>(function, table, session_, element), session_);
   };
   if (function.id == ObjectId{}) return parse();
-  const FunctionCache::Key key{function.id, element             ? ObjectId{element->oid()}
-                                            : firing == nullptr ? ObjectId{}
-                                            : firing->trigger.has_transition_tables() ? firing->trigger.id
-                                                                                      : table->id};
+  const FunctionCache::Key key = FunctionCache::key_of(invocation);
   if (const auto own = recent_.find(key); own != recent_.end() && own->second->is_current(session_))
     return own->second;
-  std::shared_ptr<FunctionPlans> plans = shared_.find(key, session_.search_path());
+  const bool has_own_labels = labels_.has_renamed(key);
+  std::shared_ptr<FunctionPlans> plans = has_own_labels ? nullptr : shared_.find(key, session_.search_path());
   if (!plans || !plans->is_current(session_)) {
     plans = parse();
-    if (!session_.catalog.is_private()) shared_.add(key, plans);  // FP3.
+    if (!session_.catalog.is_private() && !has_own_labels) shared_.add(key, plans);  // FP3.
   }
   // Each would keep another version of the schema.
   absl::erase_if(recent_, [&](const auto& entry) {
@@ -140,7 +138,7 @@ void Runner::validate(const StoredFunction& function) try {
   const std::vector<Value> variables(parsed.program.variables.size());
   for (const Fragment& fragment : parsed.program.fragments) {
     if (function.language == Language::sql && !function.is_polymorphic()) {
-      plan_fragment(function, parsed.program, fragment, variables, nullptr, session_);
+      plan_fragment(function, parsed.program, fragment, variables, nullptr, {}, session_);
     } else {
       const ParseTree checked(fragment.text);
     }

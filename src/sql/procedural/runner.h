@@ -7,6 +7,7 @@
 
 #include "sql/executor/function_runner.h"
 #include "sql/procedural/function_plans.h"
+#include "sql/procedural/kept_labels.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql::procedural {
@@ -42,6 +43,7 @@ class Runner final : public FunctionRunner {
   SessionState& session_;
   FunctionCache& shared_;
   HashMap<FunctionCache::Key, std::shared_ptr<FunctionPlans>> recent_;
+  KeptLabels labels_{session_};
   HashMap<uint64_t, ConstantResult> constants_;
   int trigger_depth_ = 0;
   RunningCall innermost_;

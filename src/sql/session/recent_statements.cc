@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/memory_account.h"
+#include "sql/catalog/renamed_labels.h"
 #include "sql/executor/workspace.h"
 #include "sql/session/plan_cache.h"
 #include "sql/statements/statements.h"
@@ -84,7 +85,7 @@ const Plan& RecentStatements::plan(std::string_view text) {
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
   const Plan& old = statement.plan();
   const Schema& schema = *session_.catalog.schema();
-  if (!old.has_renamed_labels(schema) || !old.keeps_literals(schema, session_.search_path()))
+  if (!is_any_renamed(old.enum_literals, schema) || !old.keeps_literals(schema, session_.search_path()))
     return prepare(statement.text(), old.declared_parameter_types());
   const auto own = plan_text(statement.text(), {.types = old.declared_parameter_types(),
                                                 .enum_literals = old.enum_literals});  // N6.
