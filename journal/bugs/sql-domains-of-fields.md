@@ -13,7 +13,9 @@ A value that has the domain already is not checked again, nor is a NULL in a rec
 The first try made each check stable, as that of a cast is. A run beside 0.3.0 showed that indexes and generated columns with such expressions were then refused.
 A check is immutable if its conditions are, and folding leaves a failing one for the row that reaches it.
 
-**What remains:** An index leaves out a check that needs a session. The row type of a view of 0.3.0 knows no domains until the view is replaced.
+An independent test found three more: `view.column%TYPE`, CREATE TABLE AS from a function, and a BEFORE trigger that saw and mended a bad value.
+
+**What remains:** A BEFORE trigger may still fill a NULL that the domain forbids. An index leaves out a check that needs a session. The row type of a view of 0.3.0 knows no domains until the view is replaced.
 
 **Test:** `test/differential/scripts/row_types.sql` and `test_parameters.py`.
 

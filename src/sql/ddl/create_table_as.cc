@@ -4,7 +4,9 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/executor/writes/table_writer.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/select.h"
+#include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
 
@@ -13,20 +15,37 @@ namespace {
 class TableFiller final : public RowSink {
  public:
   TableFiller(Execution& execution, const Table& table)
-      : writer_(table, {}, {}), entries_(execution, table, EntryQueue::Expected::several) {
+      : writer_(table, {}, {}),
+        entries_(execution, table, EntryQueue::Expected::several),
+        definitions_(execution.session()),
+        evaluate_(execution) {
+    // Creating the table may have waited for RENAME VALUE, of which the query's plan knows nothing.
+    for (const Column& column : table.columns) {
+      values_.push_back(definitions_.planner.binder().assign(
+          make_column(values_.size(), column.type, "", definitions_.planner.arena()), column.type,
+          column.name));
+    }
     execution.session().block.note_write(table.lock_tree());
     writer_.publish_as(PublishedTable::of(*execution.session().catalog.schema(), table));
   }
 
   void row(std::span<const Value> values) override {
     check_for_interrupts();
-    writer_.insert(entries_, values.data());
+    evaluate_.reset();
+    evaluate_.context().row = values.data();
+    row_.clear();
+    for (const Expression* value : values_) row_.push_back(evaluate_(*value));
+    writer_.insert(entries_, row_.data());
   }
   void finish() { entries_.flush(); }
 
  private:
   TableWriter writer_;
   EntryQueue entries_;
+  DefinitionPlanner definitions_;
+  Evaluation evaluate_;
+  std::vector<const Expression*> values_;
+  std::vector<Value> row_;
 };
 
 class CreateTableAs final : public Command {

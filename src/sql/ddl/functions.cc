@@ -266,7 +266,7 @@ DeclaredType find_declared_type(const SessionState& session, const ast::TypeSour
   }
   for (const CompositeField& field :
        row_fields_in(schema, {TypeId::record, static_cast<int32_t>(relation.id)})) {
-    if (field.name == source.column) return {field.type};
+    if (field.name == source.column) return {field.type, ObjectId{field.domain}};
   }
   fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", source.column,
        name.name);

@@ -15,15 +15,48 @@ namespace spillway::sql {
 namespace {
 
 struct Overload {
+  // For each argument, that of its parameter, or zero.
+  std::vector<uint32_t> domains() const {
+    std::vector<uint32_t> all;
+    const std::vector<const FunctionParameter*> parameters = function->arguments();
+    for (const size_t place : match.places)
+      all.push_back(static_cast<uint32_t>(parameters[place]->declared.domain));
+    return all;
+  }
+
+  bool has_domains() const {
+    return std::ranges::any_of(domains(), [](uint32_t domain) { return domain != 0; });
+  }
+
+  bool fits_exactly(Expressions arguments) const {
+    const auto type_of = [](const Expression* argument) { return argument->type.unmodified(); };
+    return std::ranges::equal(arguments, domains(), {}, &Expression::domain) &&
+           std::ranges::equal(arguments, match.types, {}, type_of, &Type::unmodified);
+  }
+
+  // Unless it fits exactly, an argument counts as its base type, which no domain equals.
+  size_t inexact_domains(Expressions arguments) const {
+    size_t count = 0;
+    for (size_t i = 0; const uint32_t domain : domains()) {
+      count += domain != 0 && arguments[i]->type.unmodified() == match.types[i].unmodified() ? 1 : 0;
+      ++i;
+    }
+    return count;
+  }
+
   const StoredFunction* function;
   ArgumentMatch match;
 };
 
 // Of those that take the same types, the first on the search path hides the others. Within one schema, a
-// plain one hides a variadic or polymorphic one.
-bool is_hidden_among(const Overload& overload, std::span<const Overload> all) {
+// plain one hides a variadic or polymorphic one. If only their domains differ, the arguments decide.
+bool is_hidden_among(const Overload& overload, std::span<const Overload> all, Expressions arguments) {
   const auto hides = [&](const Overload& other) {
     if (other.match.types != overload.match.types) return false;
+    if (other.domains() != overload.domains()) {
+      return std::pair(!overload.fits_exactly(arguments), overload.inexact_domains(arguments)) >
+             std::pair(!other.fits_exactly(arguments), other.inexact_domains(arguments));
+    }
     if (other.function->parent != overload.function->parent) return &other < &overload;
     return std::pair(overload.function->is_polymorphic(), overload.match.is_spread) >
            std::pair(other.function->is_polymorphic(), other.match.is_spread);
@@ -108,14 +141,21 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
   Routines candidates(rivals.begin(), rivals.end());
   for (const Overload& overload : overloads) {
     check_for_interrupts(static_cast<int32_t>(overloads.size()));
-    if (is_hidden_among(overload, overloads)) continue;
-    // A stand-in takes any type too, so an overload that does is no closer.
-    const bool takes_any_type = overload.function->is_polymorphic() ||
-                                std::ranges::count(overload.match.types, Type(TypeId::record)) > 0;
+    if (is_hidden_among(overload, overloads, arguments)) continue;
+    // A stand-in takes any type too, so an overload that does in the same places is no closer.
+    const std::vector<Type> declared = ArgumentMatch::of(*overload.function, call).value().types;
+    const auto is_as_close = [&](const Routine& rival) {
+      const auto takes_any = [](Type type) { return type.id == TypeId::unknown || type == TypeId::record; };
+      return rival.is_stand_in && std::ranges::any_of(declared, takes_any) &&
+             std::ranges::equal(rival.parameters, declared,
+                                [&](Type theirs, Type own) { return theirs != any_value || takes_any(own); });
+    };
     if (std::ranges::count(rivals, overload.match.types, &Routine::parameters) > 0 ||
-        (takes_any_type && std::ranges::any_of(rivals, &Routine::is_stand_in))) {
-      if (!call.name.schema.empty() || !precedes_builtins(*overload.function, planner.plan().search_path))
-        continue;
+        std::ranges::any_of(rivals, is_as_close)) {
+      const bool wins = overload.has_domains()
+                            ? overload.fits_exactly(arguments)
+                            : precedes_builtins(*overload.function, planner.plan().search_path);
+      if (!call.name.schema.empty() || !wins) continue;
       std::erase_if(candidates, [&](const Routine& rival) {
         return rival.stored_function == 0 && rival.parameters == overload.match.types;
       });

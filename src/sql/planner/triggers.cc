@@ -57,7 +57,16 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
   if (bound.empty()) return nullptr;
   planner.plan().calls_functions = true;
   for (const BoundTrigger& each : bound) planner.plan().used_by_stored_code.insert(&each.function);
-  return std::make_shared<TableTriggers>(table, std::move(bound));
+  const auto sees_new_rows = [](const BoundTrigger& each) {
+    return each.trigger.is_before() && each.trigger.is_for_rows();
+  };
+  const bool is_checked_first = std::ranges::any_of(bound, sees_new_rows);
+  auto triggers = std::make_shared<TableTriggers>(table, std::move(bound));
+  for (size_t column = 0; is_checked_first && column < table.columns.size(); ++column) {
+    if (const Expression* rules = plan_domain_rules(table, column, planner))
+      triggers->check_first(column, rules);
+  }
+  return triggers;
 }
 
 bool may_change_updated_rows(const Schema& schema, const Table& table) {

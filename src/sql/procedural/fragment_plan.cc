@@ -177,7 +177,11 @@ class FragmentPlanner final : public Variables {
 
   std::vector<CompositeField> fields_of_variable(VariableId id) {
     const Variable& variable = program_.variables[id];
-    if (!variable.is_record()) return RowShape(variable.shape).fields();
+    if (!variable.is_record()) {
+      const std::vector<CompositeField> present =
+          session_.catalog.row_fields(variable.declared.type);  // FR4.
+      return present.empty() ? RowShape(variable.shape).fields() : present;
+    }
     if (values_[id].is_null())
       fail(sqlstate::object_not_in_prerequisite_state, R"(record "{}" is not assigned yet)", variable.name);
     const RowShape shape = Composite(values_[id]).shape();
@@ -229,6 +233,7 @@ class FragmentPlanner final : public Variables {
     if (!target.field.empty()) {
       const std::vector<CompositeField> fields = fields_of_variable(target.variable);
       bound.field = position_of_field(target.variable, fields, target.field);
+      bound.shape = RowShape::encode(fields);
       declared = {fields[*bound.field].type, ObjectId{fields[*bound.field].domain}};
     }
     if (!target.subscript) return declared;
@@ -269,7 +274,9 @@ class FragmentPlanner final : public Variables {
     const Target& first = fragment_.targets.front();
     const Variable& variable = program_.variables[first.variable];
     if (fragment_.targets.size() == 1 && first.field.empty() && variable.declared.type.is(TypeId::record)) {
-      made_.outputs = {pack_row(bind(first).type, variable.shape)};
+      const std::string shape =
+          variable.shape.empty() ? "" : RowShape::encode(fields_of_variable(first.variable));
+      made_.outputs = {pack_row(bind(first).type, shape)};
       return;
     }
     for (const Target& target : fragment_.targets) {
@@ -315,6 +322,9 @@ class FragmentPlanner final : public Variables {
       return column->type == TypeId::text || can_cast(column->type, field.type, Coercion::assignment);
     };
     if (!columns_ || (type != TypeId::record && !std::ranges::equal(row_, fields, converts))) {
+      if (packs && type.has_named_rows() && session_.catalog.row_fields(type).size() > fields.size())
+        fail(sqlstate::serialization_failure,
+             "the function's result type has gained a column during the call");
       if (function_.language == Language::plpgsql)
         fail(sqlstate::datatype_mismatch, "structure of query does not match function result type");
       fail(sqlstate::invalid_function_definition, "return type mismatch in function declared to return {}",

@@ -28,6 +28,7 @@ struct FragmentPlan {
     VariableId variable = 0;
     std::optional<size_t> field = {};
     std::optional<FragmentId> subscript = {};
+    std::string shape = {};                   // Of the row that has the field.
     const Expression* array_check = nullptr;  // Over the changed array, if that has a domain.
   };
 

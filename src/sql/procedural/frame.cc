@@ -8,6 +8,7 @@
 #include "sql/executor/operation_list.h"
 #include "sql/executor/operators/tuple_store.h"
 #include "sql/expression/arrays.h"
+#include "sql/procedural/changed_rows.h"
 
 namespace spillway::sql::procedural {
 namespace {
@@ -60,6 +61,11 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
   expressions_.share_view(view_);
   expressions_.start(parsed_.blank, values_, std::nullopt);
   context_ = expressions_.context(arena_);
+  // An earlier call in the same statement may have taken in a change of the schema.
+  if (const Plan* caller = invocation.caller == nullptr ? nullptr : &invocation.caller->plan();
+      caller != nullptr && caller->schema != parsed_.blank.schema && caller->command) [[unlikely]] {
+    follow_row_types(*caller->schema);
+  }
   if (plans_->has_keys_on_entry()) fetch_keys_on_entry();
 }
 
@@ -75,6 +81,21 @@ void Frame::fetch_keys_on_entry() {
   }
   keys.fetch();
   has_fetched_keys_ = count < lookahead;
+}
+
+// FR4. Rows that were made under `earlier`, or when the call began, get the present fields.
+void Frame::follow_row_types(const Schema& earlier) {
+  require_same_places(parsed_.program.result.type, earlier, present_schema());
+  for (VariableId id = 0; id < values_.size(); ++id) follow_row_type(id, earlier);
+}
+
+void Frame::follow_row_type(VariableId id, const Schema& earlier) {
+  const DeclaredType declared{parsed_.program.variables[id].declared.type};
+  if (!declared.type.has_named_rows() || values_[id].is_null() ||
+      earlier.holder_of(declared.definition()) == present_schema().holder_of(declared.definition()))
+    return;
+  const std::array schemas{&earlier, parsed_.blank.schema.get()};
+  set(id, with_present_fields(values_[id], declared.type, schemas, present_schema(), arena_).copy_to(arena_));
 }
 
 void Frame::begin_step() {
@@ -145,9 +166,15 @@ void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
   };
   if (!planned.assumptions.empty() && std::ranges::any_of(planned.targets, is_stale))
     fail(sqlstate::datatype_mismatch, "a record has changed its fields during a loop that assigns to them");
+  // The plan of a loop outlasts those of its body.
+  const bool is_outdated = later_schema_ && later_schema_ != planned.plan->schema;
   for (size_t i = 0; i < planned.targets.size(); ++i) {
     const FragmentPlan::BoundTarget& target = planned.targets[i];
+    if (is_outdated && target.field)
+      require_same_places(parsed_.program.variables[target.variable].declared.type, *planned.plan->schema,
+                          *later_schema_);
     target.field || target.subscript ? store_part(target, outputs[i]) : set(target.variable, outputs[i]);
+    if (is_outdated && !target.field) follow_row_type(target.variable, *planned.plan->schema);
   }
 }
 
@@ -157,8 +184,9 @@ void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
   };
   const Value whole = values_[target.variable];
   if (!target.field) return set(target.variable, changed(whole));
-  const Variable& variable = parsed_.program.variables[target.variable];
-  const RowShape shape = variable.is_record() ? Composite(whole).shape() : RowShape(variable.shape);
+  const RowShape shape = whole.is_null() ? RowShape(target.shape) : Composite(whole).shape();
+  if (!whole.is_null())
+    Composite(whole).field_as(*target.field, RowShape(target.shape).type_of(*target.field));  // It may fail.
   absl::InlinedVector<Value, 16> fields(shape.size());
   for (size_t i = 0; i < fields.size() && !whole.is_null(); ++i)
     fields[i] = Composite(whole).field_as(i, shape.type_of(i));
@@ -315,6 +343,14 @@ const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dy
     // The call goes on with its body and the types of its variables, so it can share no plans from here on.
     retained_.push_back(plans_);
     plans_ = std::make_shared<FunctionPlans>(plans_->parsed(), session_);
+  }
+  if (const auto earlier = later_schema_ ? later_schema_ : parsed_.blank.schema;
+      earlier != session_.catalog.schema()) {
+    // An exception block may go on after a failure here, which must then come again.
+    absl::Cleanup go_back = [&] { later_schema_ = earlier; };
+    later_schema_ = session_.catalog.schema();
+    follow_row_types(*earlier);
+    std::move(go_back).Cancel();
   }
   std::unique_ptr<FragmentPlan> made =
       plan_fragment(parsed_.function, parsed_.program, parsed_.program[fragment], values_, dynamic,

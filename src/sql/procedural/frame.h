@@ -3,6 +3,7 @@
 //   FR2. Other values, and the plans that it gives, hold until the next begin_step().
 //   FR3. Each statement of a volatile function sees all that came before it. Those of any other function see
 //        what its caller sees, and cannot write.
+//   FR4. A variable of a table's row type has the fields that the table has for the statement that uses it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -85,6 +86,9 @@ class Frame {
 
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
+  const Schema& present_schema() const { return later_schema_ ? *later_schema_ : *parsed_.blank.schema; }
+  void follow_row_types(const Schema& earlier);
+  void follow_row_type(VariableId id, const Schema& earlier);
   const FragmentPlan& with_labels_noted(FragmentId fragment, const FragmentPlan& planned);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   void fetch_keys_on_entry();
@@ -105,7 +109,8 @@ class Frame {
   const StandbySession::SchemaScope callers_schema_{session_.standby.get()};
   std::shared_ptr<FunctionPlans> plans_;
   const ParsedFunction& parsed_;
-  const View* view_;  // FR3.
+  const View* view_;                            // FR3.
+  std::shared_ptr<const Schema> later_schema_;  // FR4. Null while it is that of the call's start.
   absl::InlinedVector<Value, 16> values_;
   std::vector<std::string> bytes_;  // FR1. Empty until a variable needs any.
   Arena arena_;

@@ -79,6 +79,23 @@ INSERT INTO w VALUES (2, 5, 6)
 INSERT INTO w VALUES (3, 0.01, 6)
 SELECT x, g FROM w WHERE third(y) = 1.67
 SELECT ROW(-x)::counted FROM w
+DO 'DECLARE n sums.v%TYPE; BEGIN n := -1; END'
+CREATE TABLE thirds AS SELECT third(v) AS v FROM t
+CREATE FUNCTION flip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.v := abs(NEW.v); RETURN NEW; END'
+CREATE TRIGGER flip BEFORE INSERT OR UPDATE ON thirds FOR EACH ROW EXECUTE FUNCTION flip()
+INSERT INTO thirds VALUES (-1)
+UPDATE thirds SET v = -v
+-- Overloads on domains.
+CREATE DOMAIN cents AS int; CREATE DOMAIN yen AS int; CREATE SCHEMA east
+CREATE FUNCTION shown(cents) RETURNS text LANGUAGE sql AS $$SELECT 'cents'$$; CREATE FUNCTION east.shown(yen) RETURNS text LANGUAGE sql AS $$SELECT 'yen'$$
+CREATE FUNCTION abs(cents) RETURNS int LANGUAGE sql AS 'SELECT 0'
+CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT array_to_string($2, $1)'
+SET search_path = east, public
+SELECT shown(1::cents), shown(1::yen), abs(1::cents), abs(1::yen), abs(1), concat('|', 1, 2)
+SELECT shown(1)
+CREATE FUNCTION public.shown(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$
+SELECT shown(1), shown(1::cents), shown(1::yen), shown(1::positive), shown(1::cents + 1)
+RESET search_path
 -- Whole rows.
 SELECT g.*::text AS g, ROW(g.*, 1)::text, to_json(g.*)::text, v.* FROM generate_series(1, 2) g, LATERAL (VALUES (g.*, 5)) v
 CREATE TABLE card (n int, m int); INSERT INTO card VALUES (1, 2)
@@ -92,3 +109,11 @@ ALTER TABLE card ADD k int; UPDATE card SET k = 3; ALTER TABLE card RENAME n TO 
 TABLE overloaded
 SELECT a, b, c, n, x, m FROM whole
 TABLE made
+-- A function that changes what its variables hold.
+CREATE TYPE state AS ENUM ('open'); CREATE TABLE wallet (tier int, balance int, s state, past state[])
+DO $$DECLARE s state := 'open'; BEGIN ALTER TYPE state RENAME VALUE 'open' TO 'due'; INSERT INTO wallet VALUES (3, 10, s, ARRAY[s]); END$$
+DO $$DECLARE w wallet; e wallet; BEGIN SELECT * INTO w FROM wallet; ALTER TABLE wallet DROP tier, ADD n int; e.n := w.balance; INSERT INTO wallet VALUES (w.*), (e.*); END$$
+DO $$DECLARE w wallet; BEGIN SELECT * INTO w FROM wallet WHERE balance = 10; ALTER TABLE wallet ALTER balance TYPE numeric; UPDATE wallet SET s = w.s; END$$
+DO $$DECLARE w wallet; BEGIN FOR w IN SELECT g FROM generate_series(1, 2) g LOOP EXECUTE format('ALTER TABLE wallet ADD c%s int', w.balance); INSERT INTO wallet VALUES (w.*); END LOOP; END$$
+DO $$DECLARE w wallet; BEGIN w.n := 5; BEGIN ALTER TABLE wallet DROP balance; w.c1 := w.n / 0; EXCEPTION WHEN division_by_zero THEN INSERT INTO wallet VALUES (w.*); END; END$$
+SELECT wallet::text FROM wallet

@@ -44,3 +44,5 @@ SELECT '["\ud83d"]'::json ->> 0
 SELECT n AS p, n AS q, grouping(n) FROM generate_series(1, 2) n GROUP BY GROUPING SETS ((q), (p), ())
 SELECT n + 1 AS p, n + 1 AS q FROM generate_series(1, 2) n GROUP BY GROUPING SETS ((q), (p), (n + 1))
 SELECT n + 1 AS p, n + 1 AS q, grouping(n + 1) FROM generate_series(1, 2) n GROUP BY CUBE (q, p)
+SELECT ROW(t.*) = ROW(u.*), ROW(t.*) <> ROW(u.*), ROW(t.*) > ROW(u.*), ROW(t.*) IS DISTINCT FROM ROW(u.*), t.* = u.* FROM (VALUES (1, NULL::int)) t, (VALUES (1, NULL), (1, 2)) u
+SELECT ROW(t.*) = ROW(1, 2), ROW(t.*, 3) IS DISTINCT FROM (1, 2, 3), ROW(t.*) IN (SELECT 1, 2), ROW(t.*) = (SELECT 1, 2), ROW(t.*) IN ((1, 2), (3, 4)) FROM (VALUES (1, NULL), (1, 2)) t

@@ -156,8 +156,8 @@ const Expression* NodeBinder::bind(const ast::AnyOrAll& test) {
 const Expression* NodeBinder::bind_binary(std::string_view symbol, const ast::Expr& left,
                                           const ast::Expr& right) {
   if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>() && comparison_with_symbol(symbol)) {
-    const Operands lefts = bind_all(left.as<ast::RowExpr>()->fields);
-    return compare_rows(symbol, lefts, bind_all(right.as<ast::RowExpr>()->fields));
+    const Operands lefts = bind_fields(*left.as<ast::RowExpr>());
+    return compare_rows(symbol, lefts, bind_fields(*right.as<ast::RowExpr>()));
   }
   if (left.is<ast::RowExpr>() && right.is<ast::SubqueryExpr>())
     return compare_row_with_subquery(symbol, *left.as<ast::RowExpr>(), *right.as<ast::SubqueryExpr>());
@@ -294,9 +294,19 @@ const Expression* NodeBinder::bind_is_distinct(const ast::Expr& left, const ast:
   if (left.is<ast::RowExpr>() && right.is<ast::RowExpr>()) {
     const ast::Exprs lefts = left.as<ast::RowExpr>()->fields;
     const ast::Exprs rights = right.as<ast::RowExpr>()->fields;
-    if (lefts.size() != rights.size())
-      fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
+    const auto is_star = [](const ast::Expr& field) { return field.is<ast::Star>(); };
     Operands tests;
+    if (!std::ranges::equal(lefts, rights, {}, is_star, is_star)) {
+      const Operands ones = bind_fields(*left.as<ast::RowExpr>());
+      const Operands others = bind_fields(*right.as<ast::RowExpr>());
+      if (ones.size() != others.size())
+        fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
+      for (const Expression* one : ones) {
+        const Expressions sides = binder_.apply_operator("=", one, others[tests.size()])->arguments;
+        tests.push_back(make_is_distinct(sides[0], sides[1], arena_));
+      }
+      return make_connective(logical_or, tests, arena_);
+    }
     for (const ast::Expr& field : lefts) tests.push_back(bind_is_distinct(field, rights[tests.size()]));
     return make_connective(logical_or, tests, arena_);
   }
@@ -323,7 +333,7 @@ const Expression* NodeBinder::compare_row_with_subquery(std::string_view symbol,
   reject(link.kind != ast::SubqueryExpr::Kind::scalar || !comparison_with_symbol(symbol),
          "this comparison of a row with a subquery");
   const PlannedSubquery planned = scope_.subquery(link);
-  const Operands lefts = bind_all(left.fields);
+  const Operands lefts = bind_fields(left);
   const Expression* row =
       make_row_subquery(planned, make_packed_row(columns_to_match(lefts, planned, arena_), arena_), arena_);
   // A correlated one runs once for each field.
@@ -337,7 +347,7 @@ const Expression* NodeBinder::bind_row_membership(const ast::SubqueryExpr& link,
                                                   const PlannedSubquery& planned) {
   const bool is_negated = link.kind == ast::SubqueryExpr::Kind::all;
   reject(link.symbol != (is_negated ? "<>" : "="), "ANY or ALL on rows, other than IN and NOT IN,");
-  Operands fields = bind_all(link.left->as<ast::RowExpr>()->fields);
+  Operands fields = bind_fields(*link.left->as<ast::RowExpr>());
   Operands columns = columns_to_match(fields, planned, arena_);
   for (size_t i = 0; i < fields.size(); ++i) {
     const Type type = comparison_type(link.symbol, fields[i], columns[i]);

@@ -125,16 +125,23 @@ const Expression* NodeBinder::bind(const ast::DefaultValue& /*value*/) {
   fail(sqlstate::syntax_error, "DEFAULT is not allowed in this context");
 }
 
-const Expression* NodeBinder::bind(const ast::RowExpr& row) {
+NodeBinder::Operands NodeBinder::bind_fields(const ast::RowExpr& row) {
   constexpr size_t max_fields = 1664;
-  std::vector<RowMember> members;
+  Operands values;
   for (const ast::Expr& field : row.fields) {
     const auto expanded = field.is<ast::Star>() ? scope_.whole_row(field) : std::nullopt;
     for (const RowMember& member : expanded ? *expanded : std::vector<RowMember>{{{}, bind(field)}})
-      members.push_back({arena_.copy(fmt::format("f{}", members.size() + 1)), member.value});
-    if (members.size() > max_fields)
+      values.push_back(member.value);
+    if (values.size() > max_fields)
       fail(sqlstate::too_many_columns, "ROW expressions can have at most {} entries", max_fields);
   }
+  return values;
+}
+
+const Expression* NodeBinder::bind(const ast::RowExpr& row) {
+  std::vector<RowMember> members;
+  for (const Expression* value : bind_fields(row))
+    members.push_back({arena_.copy(fmt::format("f{}", members.size() + 1)), value});
   Expression made = *make_anonymous_row(members, arena_);
   made.index = row.position;  // For coerce_row().
   return arena_.make(made);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/expression/arrays.h"
 #include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/records.h"
+#include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/enumeration.h"
 #include "sql/types/error.h"
@@ -16,6 +18,18 @@ namespace {
 constexpr int32_t max_parameters = 65535;
 
 std::string name_of(Type type) { return to_string(type.unmodified()); }
+
+Value value_of_same_rank(Value value, Value ascending) {
+  const Array values(ascending);
+  const int64_t rank = EnumValue(value).rank();
+  for (size_t low = 0, high = values.size(); low < high;) {
+    const size_t middle = (low + high) / 2;
+    const int64_t found = EnumValue(values[middle]).rank();
+    if (found == rank) return values[middle];
+    found < rank ? low = middle + 1 : high = middle;
+  }
+  return value;
+}
 
 }  // namespace
 
@@ -132,8 +146,32 @@ const Expression* Binder::require(const Expression* expression, Type type, std::
        name_of(expression->type));
 }
 
+// A value holds its label (EN1), and that of a parameter, a variable or a cursor may be older than a
+// renaming.
+const Expression* Binder::with_present_labels(const Expression* value) {
+  const Type type = value->type.element();
+  if (!type.is(TypeId::enumeration) || value->kind == ExpressionKind::constant || enums_ == nullptr)
+    return value;
+  if (value->type.is_array)
+    return make_array_cast(value, with_present_labels(make_column(0, type, "", arena_)), arena_);
+  const Expression*& all = enum_values_[type.modifier];
+  if (all == nullptr) {
+    std::vector<Value> values;
+    for (const EnumLabel& label : enums_->enum_of(type).labels)
+      values.push_back(EnumValue::pack(label, arena_));
+    all = make_constant(type.array(), Array::pack(values, arena_), arena_);
+  }
+  return make_node({.kind = ExpressionKind::function,
+                    .is_strict = true,
+                    .type = type,
+                    .evaluator = strict<value_of_same_rank>,
+                    .name = "LABEL"},
+                   std::array{value, all}, arena_);
+}
+
 const Expression* Binder::assign(const Expression* expression, Type type, std::string_view column) {
-  if (const Expression* converted = coerce(expression, type, Coercion::assignment)) return converted;
+  if (const Expression* converted = coerce(expression, type, Coercion::assignment))
+    return with_present_labels(converted);
   fail(sqlstate::datatype_mismatch, "column \"{}\" is of type {} but expression is of type {}", column,
        name_of(type), name_of(expression->type));
 }

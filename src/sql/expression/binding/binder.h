@@ -191,6 +191,7 @@ class Binder {
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);
+  const Expression* with_present_labels(const Expression* value);
   // row_casts.cc
   const Expression* with_present_fields(const Expression& literal, Type type);
   const Expression* coerce_row(const Expression& row, Type type, Coercion coercion);
@@ -201,6 +202,7 @@ class Binder {
   RowTypes* row_types_;
   std::vector<std::pair<TypeId, std::string_view>> quoted_names_;
   std::vector<const Expression*> name_lookups_;
+  std::map<int32_t, const Expression*> enum_values_;  // An array of all, by the modifier of their type.
   bool is_in_view_ = false;
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
