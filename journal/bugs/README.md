@@ -226,6 +226,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [An exported snapshot kept its history after it had ended](txn-ended-snapshot-kept-history.md) |
 |  | [A cursor that was too old took the history of its session's younger snapshots with it](txn-old-cursor-took-younger-history.md) |
 |  | [Without a majority, whoever queued behind an idle transaction got no error](txn-lock-wait-outlasted-an-outage.md) |
+|  | [A new child went to the row that had taken its parent's key](txn-child-of-the-row-that-took-the-key.md) |
+|  | [A write that had waited for a sharer hit the row that had taken the key](txn-key-taken-behind-a-sharer.md) |
+|  | [FOR SHARE SKIP LOCKED left out rows that others only shared](txn-sharers-turned-each-other-away.md) |
 
 ## SQL
 
@@ -285,6 +288,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`tableoid` was NULL in WHERE](sql-tableoid-was-null-in-where.md) |
 |  | [JDBC's CallableStatement could not read a result or an OUT parameter](sql-void-parameters-of-jdbc.md) |
 |  | [A polymorphic namesake beat the built-in function](sql-polymorphic-namesake.md) |
+|  | [A group of a regular expression took its first alternative](sql-regex-groups.md) |
+|  | [A pattern with a lazy quantifier took another match](sql-regex-lazy-match.md) |
+|  | [A cascade could not move a row to another partition](sql-cascade-across-partitions.md) |
+|  | [A partition's index that sorted otherwise was not adopted](sql-partition-index-of-another-order.md) |
+|  | [Pending checks, cascades and triggers did not spill](sql-pending-work-did-not-spill.md) |
+|  | [A dump lacked the indexes that waited for their check](sql-dump-without-unchecked-indexes.md) |
 
 ## Clients and the library
 

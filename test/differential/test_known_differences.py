@@ -12,12 +12,6 @@ def case(bug, *statements):
 
 
 @pytest.mark.parametrize("statements", [
-    case("groups of a pattern", "SELECT regexp_match('Mrs Smith', '^(Mr|Mrs) ?(.*)$')"),
-    case("lazy patterns", "SELECT substring('12345' from '[0-9]+?|none')"),
-    case("an index of another order",
-         "CREATE TABLE t (b int) PARTITION BY RANGE (b); CREATE TABLE p PARTITION OF t DEFAULT",
-         "CREATE INDEX ON p (b DESC); CREATE INDEX ON t (b)",
-         "SELECT count(*) FROM pg_indexes WHERE tablename = 'p'"),
     case("emptied default privileges",
          "CREATE ROLE ann; CREATE SCHEMA hers AUTHORIZATION ann; SET ROLE ann",
          "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE hers.t (a int)",
