@@ -38,7 +38,8 @@ def test_a_row_variable_has_the_columns_that_its_query_sees(connect, migration):
 
 @pytest.mark.parametrize("migration", MIGRATIONS)
 def test_a_caller_that_expects_the_old_columns_is_told_to_retry(connect, migration):
-    connect().execute(f"{WALLET}; CREATE FUNCTION wallets() RETURNS SETOF wallet LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE wallet; END'")
+    connect().execute(f"""{WALLET};
+        CREATE FUNCTION wallets() RETURNS SETOF wallet LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE wallet; END'""")
     with pytest.raises(errors.SerializationFailure):
         run_behind(connect, migration, "SELECT balance FROM wallets()")
     assert connect().execute("SELECT (balance + 10)::text FROM wallets()").fetchall() == [(MIGRATIONS[migration],)]
