@@ -11,7 +11,8 @@
 A value that has the domain already is not checked again, nor is a NULL in a record, since either may come from an outer join.
 
 The first try made each check stable, as that of a cast is. A run beside 0.3.0 showed that indexes and generated columns with such expressions were then refused.
-A check is immutable if its conditions are, and folding leaves a failing one for the row that reaches it.
+A check is immutable if its conditions are, and folding leaves a failing one for the row that reaches it. An upgrade then showed that an old index on a polymorphic function counted as damaged,
+since its key had gained the domain's scale. `test/old_data/test_old_views.py` has one.
 
 An independent test found three more: `view.column%TYPE`, CREATE TABLE AS from a function, and a BEFORE trigger that saw and mended a bad value.
 

@@ -5,14 +5,17 @@ import subprocess
 import tarfile
 import tempfile
 
-from harness import Cluster
+from harness import Cluster, eventually
 
 from .fixture import HERE
 
 FIXTURE = HERE / "views" / "0.3.0.tar.xz"
 SCRIPT = """
     CREATE TABLE t (n int, s text); INSERT INTO t VALUES (1, 'a'); CREATE TABLE single (n int); INSERT INTO single VALUES (7);
-    CREATE FUNCTION singles() RETURNS SETOF single LANGUAGE sql AS 'TABLE single'"""
+    CREATE FUNCTION singles() RETURNS SETOF single LANGUAGE sql AS 'TABLE single';
+    CREATE DOMAIN tenths AS numeric(5, 1) CHECK (VALUE > 0); CREATE TABLE fee (rate tenths); INSERT INTO fee VALUES (2), (5);
+    CREATE FUNCTION third(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 3';
+    CREATE INDEX thirds ON fee (third(rate))"""
 ANSWERS = {
     "SELECT x.b, x.a::text FROM t, LATERAL (VALUES (t.*, 5)) x(a, b)": [(5, "(1,a)")],
     "SELECT to_json(column1)::text FROM t, LATERAL (VALUES(t . *)) x": [('{"n":1,"s":"a"}',)],
@@ -37,6 +40,9 @@ def test_old_views_and_their_printed_queries_keep_their_answers(tmp_path):
     cluster.run("restore", *cluster.flags(), "--from", tmp_path / "backup")
     with cluster:
         check_answers(cluster)
+        eventually(lambda: cluster.sql("SELECT indisvalid FROM pg_index WHERE indexrelid = 'thirds'::regclass") == [(True,)])
+        cluster.sql("INSERT INTO fee VALUES (6)")
+        assert cluster.sql("DELETE FROM fee WHERE third(rate) = 1.7 RETURNING rate") == [(5,)]
         cluster.sql("COMMENT ON VIEW v0 IS 'stored again'; CREATE VIEW new AS SELECT x.* FROM t, LATERAL (VALUES (t.*, 5)) x")
         cluster.run("switchover")
         check_answers(cluster)

@@ -141,7 +141,8 @@ IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan
     keys.push_back(part.is_computed() ? plan_index_expression(part.expression, table, plan)
                                       : make_column(part.column, type_of(table, part),
                                                     table.columns[part.column].name, plan.arena));
-    if (keys.back()->type != type_of(table, part))
+    // 0.3.0 stored a polymorphic result's type without the scale or length of its domain.
+    if (keys.back()->type.unmodified() != type_of(table, part).unmodified())
       fail(sqlstate::data_corrupted, R"(the definition of index "{}" is damaged)", index.name);
   }
   if (index.predicate.empty()) return {table, index, plan.arena.copy(Expressions(keys)), nullptr};
