@@ -300,6 +300,22 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A STABLE trigger function took a snapshot for each query](sql-stable-trigger-snapshots.md) |
 |  | [A write by key reached rows that were newer than its statement](sql-write-by-key-after-its-function.md) |
 |  | [A write from a cursor under a BEFORE trigger spoiled indexes](sql-write-from-a-cursor.md) |
+|  | [The fields of rows and polymorphic results lost their domains](sql-domains-of-fields.md) |
+|  | [GROUPING meant the wrong one of two equal keys](sql-equal-grouping-keys.md) |
+|  | [CREATE INDEX changed what a function returns](sql-index-changed-a-function.md) |
+|  | [A function read an enum's label anew after RENAME VALUE](sql-label-in-a-function.md) |
+|  | [A prepared label outlasted its table's change](sql-label-outlasted-its-table.md) |
+|  | [A write beside RENAME VALUE stored a label that no longer existed](sql-old-label-was-stored.md) |
+|  | [The upgrade changed what views of 0.3.0 mean](sql-old-views-changed-their-meaning.md) |
+|  | [Another owner's overload failed every function that met it](sql-overload-of-another-owner.md) |
+|  | [Built-in aggregates hid a user's overloads](sql-overloads-of-aggregates.md) |
+|  | [Overloads on domains were mixed up](sql-overloads-on-domains.md) |
+|  | [A dumped view named fields that had been renamed](sql-printed-fields.md) |
+|  | [A function that waited for a migration filled the old row type](sql-row-variable-beside-a-migration.md) |
+|  | [A view's rows kept old fields, and had no type](sql-rows-in-views.md) |
+|  | [`ROW(t.*) = ROW(u.*)` took NULLs for equal](sql-stars-in-compared-rows.md) |
+|  | [An unknown regclass passed, and zones under posix/ were refused](sql-unknown-regclass-and-posix-zones.md) |
+|  | [Other sessions could drop what a temporary table uses](sql-what-a-temporary-table-uses.md) |
 
 ## Clients and the library
 

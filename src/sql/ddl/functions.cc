@@ -266,7 +266,7 @@ DeclaredType find_declared_type(const SessionState& session, const ast::TypeSour
   }
   for (const CompositeField& field :
        row_fields_in(schema, {TypeId::record, static_cast<int32_t>(relation.id)})) {
-    if (field.name == source.column) return {field.type};
+    if (field.name == source.column) return {field.type, ObjectId{field.domain}};
   }
   fail(sqlstate::undefined_column, R"(column "{}" of relation "{}" does not exist)", source.column,
        name.name);
@@ -343,7 +343,7 @@ void create_aggregate(const ast::CreateAggregateStmt& statement, Execution& exec
 
   // Its functions are chosen for a type that nothing converts to, so only a polymorphic parameter takes it.
   constexpr Type stand_in = TypeId::pg_lsn;
-  const StoredFunction instance = function.instance_for(stand_in);
+  const StoredFunction instance = function.instance_for({stand_in});
   DefinitionPlanner scratch(session);
   Type result;
   const auto settle = [&](const ast::ObjectName& name, AggregatePart part) {

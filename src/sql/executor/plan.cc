@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/renamed_labels.h"
 #include "sql/catalog/user_type.h"
 
 namespace spillway::sql {
@@ -27,16 +28,24 @@ void Plan::add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const
 
 std::vector<Type> Plan::declared_parameter_types() const {
   std::vector<Type> types = parameter_types;
-  for (const DomainParameter& parameter : domain_parameters)
-    types[parameter.index] = type_to_look_up(parameter.domain);
+  for (const DomainParameter& parameter : domain_parameters) {
+    if (parameter.domain != 0) types[parameter.index] = type_to_look_up(parameter.domain);
+  }
   return types;
 }
 
-bool Plan::has_renamed_labels(const Schema& later) const {
-  return std::ranges::any_of(enum_literals, [&](const EnumLiteral& literal) {
-    const EnumLabel* label = present_label(later, literal);
-    return label != nullptr && label->text != literal.label.text;
-  });
+std::vector<ObjectId> Plan::relations() const {
+  std::vector<ObjectId> ids;
+  for (const TreeId tree : tables) {
+    if (const Table* table = schema->owner_of(tree)) ids.push_back(table->id);
+  }
+  for (const StoredView* view : views) ids.push_back(view->id);
+  return ids;
+}
+
+bool Plan::keeps_literals(const Schema& later, const SearchPath& path) const {
+  return search_path == path &&
+         std::ranges::all_of(relations(), [&](ObjectId id) { return is_unaltered(id, *schema, later); });
 }
 
 bool Plan::folds_cleanly(std::span<const Value> parameters) const {

@@ -31,7 +31,7 @@ struct SystemRelation;
 
 struct DomainParameter {
   uint32_t index;
-  uint32_t domain;
+  uint32_t domain;          // Zero for a row whose fields have domains.
   const Expression* check;  // It fails if the value does not fit the domain.
 };
 
@@ -43,8 +43,10 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
-  // Whether one of `enum_literals` has another label there.
-  bool has_renamed_labels(const Schema& later) const;
+  std::vector<ObjectId> relations() const;  // Its tables and views.
+  // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
+  // and no table or view of the plan has been altered, unless by the renaming of an enum's values.
+  bool keeps_literals(const Schema& later, const SearchPath& path) const;
 
   // For a simple index, or one that the planner has been asked about.
   IndexFormat format_of(const Table& table, const Index& index) const {
@@ -75,6 +77,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<Assumption> assumptions;              // Of a variant.
   std::vector<Type> parameter_types;                // Of their values.
   std::vector<DomainParameter> domain_parameters;
+  // Casts to regclass and its kin. An unknown name fails the statement even if no row needs it.
+  std::vector<const Expression*> name_lookups;
   size_t slots = 0;
   std::vector<TreeId> tables;          // To be locked before it runs.
   std::vector<TreeId> written_tables;  // Those of them whose rows it may change or lock.
