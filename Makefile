@@ -91,7 +91,7 @@ address-test thread-test: %-test: %-programs
 	$(CTEST) --test-dir build-$*
 
 cluster-test: programs
-	$(PYTEST) -m 'not timing'
+	SPILLWAY_SEEDS=$${SPILLWAY_SEEDS:-10} $(PYTEST) -m 'not timing'
 
 cluster-check: programs
 	$(PYTEST) -m 'not timing and not slow'

@@ -439,6 +439,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After the upgrade, a former writer could become a superuser](rights-upgraded-writer-became-a-superuser.md) |
 |  | [A view that quoted a name in a closed schema could not be read](rights-view-named-a-closed-schema.md) |
 |  | [A caller's function ran with a definer's rights](rights-replacement-in-a-lone-expression.md) |
+|  | [Another grantor was recorded than in PostgreSQL](security-choice-of-a-grantor.md) |
+|  | [Some statements spared a right](security-detours-around-rights.md) |
+|  | [Default privileges of nothing held](security-emptied-default-privileges.md) |
+|  | [A few passwords could be set, but not used](security-passwords-that-libpq-prepares.md) |
+|  | [REFRESH needed rights that PostgreSQL does not ask for](security-refresh-needed-grants.md) |
 
 ## Found by checking the promises
 

@@ -10,9 +10,7 @@ from .twins import Twins
 
 @pytest.fixture(params=range(int(os.environ.get("SPILLWAY_SEEDS", 1))))
 def seed(request):
-    """SPILLWAY_SEEDS=100 searches a hundred times as far.
-
-    Some seeds then meet a difference that the manual lists: of the first ten, 6 and 7 in test_privileges, and 9 in test_partitions."""
+    """SPILLWAY_SEEDS=100 searches a hundred times as far. `make test` takes ten."""
     return request.param
 
 

@@ -12,13 +12,6 @@ def case(bug, *statements):
 
 
 @pytest.mark.parametrize("statements", [
-    case("emptied default privileges",
-         "CREATE ROLE ann; CREATE SCHEMA hers AUTHORIZATION ann; SET ROLE ann",
-         "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE hers.t (a int)",
-         "SELECT has_table_privilege('hers.t', 'SELECT')"),
-    case("types without USAGE",
-         "CREATE ROLE bob; CREATE SCHEMA closed; CREATE TYPE closed.state AS ENUM ('open'); SET ROLE bob",
-         "PREPARE probe(closed.state) AS SELECT $1::text"),
     case("no security barrier", "CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a"),
 ])
 def test_the_answer_is_that_of_postgres(twins, statements):

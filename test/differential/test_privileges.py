@@ -218,7 +218,29 @@ def test_an_error_shows_no_value_that_the_user_may_not_read(office):
                 assert outcome.sqlstate.startswith("23") and ("777" in outcome.message) == is_shown, outcome
 
 
-def test_default_privileges_of_nothing_hold_although_postgres_ignores_them(office):
+def test_default_privileges_of_nothing_are_the_usual_ones(office):
     office.check("SET ROLE ann; ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE n (id int)")
-    ours, theirs = office.run(Statement("TABLE n"))
-    assert (ours.sqlstate, theirs.sqlstate) == ("42501", None)
+    assert office.check("TABLE n").sqlstate is None
+
+
+def test_no_detour_spares_a_right(office):
+    assert not office.check("""CREATE FUNCTION signed(n int) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT md5('key' || n::text) $$;
+        REVOKE ALL ON FUNCTION signed FROM PUBLIC; REVOKE ALL ON TYPE mood FROM PUBLIC; REVOKE ALL ON DOMAIN cents FROM PUBLIC;
+        CREATE TABLE p (id int, risk text) PARTITION BY LIST (risk); GRANT SELECT (id) ON p TO bob;
+        CREATE SCHEMA closed; CREATE TYPE closed.state AS ENUM ('open');
+        CREATE TABLE closed.c (id int PRIMARY KEY CONSTRAINT up REFERENCES closed.c DEFERRABLE);
+        SET ROLE bob; CREATE TABLE mine AS SELECT 1 n""").sqlstate
+    for statement in [
+            "SELECT id, tableoid FROM p", "ALTER TABLE mine ADD s text GENERATED ALWAYS AS (signed(n)) STORED",
+            "CREATE INDEX ON mine (signed(n))", "CREATE INDEX ON mine (n) WHERE signed(n) > 'a'",
+            "CREATE TABLE n AS SELECT 'calm'::mood", "CREATE VIEW n AS SELECT ARRAY['calm'::mood]",
+            "CREATE MATERIALIZED VIEW n AS SELECT 1::cents", "PREPARE probe(closed.state) AS SELECT $1::text",
+            "SET CONSTRAINTS closed.up DEFERRED", "ALTER FUNCTION as_caller LEAKPROOF"]:
+        assert office.check(statement).sqlstate == "42501", statement
+
+
+def test_a_refresh_needs_no_right_to_write(office):
+    office.check("CREATE SCHEMA closed; CREATE MATERIALIZED VIEW closed.m AS TABLE t; ALTER MATERIALIZED VIEW closed.m OWNER TO cyd;"
+                 "REVOKE ALL ON closed.m FROM cyd")
+    assert office.check("REFRESH MATERIALIZED VIEW closed.m").sqlstate == "42501"
+    assert office.check("GRANT SELECT ON t TO cyd; REFRESH MATERIALIZED VIEW closed.m").sqlstate is None

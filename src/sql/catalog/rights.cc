@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
 
 #include "base/codec.h"
 #include "base/memory_account.h"
@@ -99,13 +100,17 @@ RankedRoles Rights::closure_of(const Role& role, std::string_view database_owner
     Role& member = unvisited.front();
     if (needs_inheritance && !member.inherits) continue;
     if (member.name == database_owner) found.emplace(predefined_role::database_owner, found.size());
-    std::ranges::sort(member.memberships, {}, &Membership::role);
+    std::vector<Role> groups;
     for (const Membership& membership : member.memberships) {
       check_for_interrupts();
       std::optional<Role> group = found.contains(membership.role) ? std::nullopt : find_role(membership.role);
-      if (!group) continue;
-      found.emplace(group->name, found.size());
-      unvisited.push_back(*std::move(group));
+      if (group) groups.push_back(*std::move(group));
+    }
+    // Of two that could be a grantor, PostgreSQL takes the older.
+    std::ranges::sort(groups, {}, [](const Role& group) { return std::tie(group.created_at, group.name); });
+    for (Role& group : groups) {
+      found.emplace(group.name, found.size());
+      unvisited.push_back(std::move(group));
     }
   }
   return found;

@@ -72,6 +72,7 @@ std::optional<Role> Role::decode(std::string_view name, Bytes row) {
   if (first == first_role_format)
     role.awaits_upgrade = role.is_direct_member_of(predefined_role::write_all_data);
   role.has_confined_functions = first == first_role_format ? role.awaits_upgrade : get_flag(in);
+  if (first == role_format) role.created_at = in.get<int64_t>();
   role.password = in.rest();
   return in.ok() ? std::optional(std::move(role)) : std::nullopt;
 }
@@ -86,7 +87,7 @@ std::string Role::encode() const {
   out.put(static_cast<uint32_t>(memberships.size()));
   for (const auto& [role, grantor, has_admin_option] : memberships)
     out.put_sized(role).put_sized(grantor).put<uint8_t>(has_admin_option);
-  out.put<uint8_t>(has_confined_functions).put_raw(password);
+  out.put<uint8_t>(has_confined_functions).put(created_at).put_raw(password);
   return row;
 }
 

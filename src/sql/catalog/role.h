@@ -52,6 +52,7 @@ struct Role {
   bool has_confined_functions = false;  // Likewise.
   int32_t connection_limit = -1;
   std::optional<int64_t> valid_until = {};  // A timestamptz, at which the password expires.
+  int64_t created_at = 0;                   // A timestamptz. Zero for a role from before 0.4.0.
   std::string password = {};                // A PasswordVerifier, or empty.
   std::vector<Membership> memberships = {};
 };

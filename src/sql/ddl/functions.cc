@@ -52,8 +52,7 @@ DeclaredType parameter_type(const SessionState& session, const ast::TypeSource& 
 DeclaredType lock_parameter_type(SessionState& session, const ast::TypeSource& source) {
   const DeclaredType declared = parameter_type(session, source);
   if (declared.definition() != ObjectId{}) lock_type(session, declared.definition());
-  if (const auto* type = session.catalog.schema()->find<UserType>(declared.definition()))
-    session.rights.require(*type, Privileges::usage);
+  require_right_to_use(declared, session);
   return declared;
 }
 
@@ -148,11 +147,14 @@ void set_property(StoredFunction& function, const ast::Option& option) {
   }
 }
 
-void set_options(StoredFunction& function, const ast::FunctionOptions& options, const Settings& settings) {
+void set_options(StoredFunction& function, const ast::FunctionOptions& options, SessionState& session) {
+  const Settings& settings = session.settings;
   for (const ast::Option& option : options.properties) {
     if (std::ranges::count(options.properties, option.name, &ast::Option::name) > 1)
       fail(sqlstate::syntax_error, "conflicting or redundant options");
     set_property(function, option);
+    if (option.name == "leakproof" && function.is_leakproof && !session.rights.authority().is_superuser)
+      fail(sqlstate::insufficient_privilege, "only a superuser can call a function LEAKPROOF");
   }
   if (!function.rows.empty() && !function.returns_set)
     fail(sqlstate::invalid_parameter_value, "ROWS is not applicable when function does not return a set");
@@ -307,7 +309,7 @@ void create_function(const ast::CreateFunctionStmt& statement, Execution& execut
   function.name = statement.name.name;
   function.returns_set = statement.returns_set;
   function.is_procedure = statement.is_procedure;
-  set_options(function, statement.options, session.settings);
+  set_options(function, statement.options, execution.session());
   const auto lacks = [&](std::string_view option) {
     return std::ranges::count(statement.options.properties, option, &ast::Option::name) == 0;
   };
@@ -377,7 +379,7 @@ void alter_function(const ast::AlterFunctionStmt& statement, Execution& executio
       lock_named(session, statement.type, statement.function, LockMode::alter);
   require_type(*holder, holder->name, statement.type);
   StoredFunction function = *holder->as<StoredFunction>();
-  set_options(function, statement.options, session.settings);
+  set_options(function, statement.options, execution.session());
   require_same_entries(*holder->as<StoredFunction>(), function, session);
   session.catalog.store(std::move(function));
 }

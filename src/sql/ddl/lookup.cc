@@ -351,6 +351,19 @@ void require_usage_for_quoted_name(SessionState& session, TypeId kind, std::stri
   if (!is_for_missing_object(error)) throw;
 }
 
+void require_right_to_call(const Expression& bound, SessionState& session) {
+  sql::visit(bound, [&](const Expression& node) {
+    if (const StoredCall* call = StoredCall::of(node))
+      session.rights.require(call->function(), Privileges::execute);
+    return true;
+  });
+}
+
+void require_right_to_use(const DeclaredType& type, SessionState& session) {
+  if (const auto* found = session.catalog.schema()->find<UserType>(type.definition()))
+    session.rights.require(*found, Privileges::usage);
+}
+
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution) {
   Respellings respellings = lock_all_referenced(execution.session(), written, table);

@@ -102,6 +102,11 @@ Respellings lock_all_referenced(SessionState& session, const ast::Expr& expressi
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution);
 
+// For an expression that DDL is about to compute for a table's rows.
+void require_right_to_call(const Expression& bound, SessionState& session);
+// For a new column. Built-in types and the rows of relations need no right.
+void require_right_to_use(const DeclaredType& type, SessionState& session);
+
 // Runs a DDL statement. It fails with 55006 if that has changed the rules of a table which a calling
 // statement is writing, since that one's plan would go on by the old rules.
 void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl);

@@ -24,6 +24,7 @@ void TableDraft::set_generation(size_t position, const ast::Expr& written) {
       return true;
     fail(sqlstate::invalid_object_definition, "generation expression is not immutable");
   });
+  if (old_) require_right_to_call(bound, execution_.session());
   // Without the table's name, since partitions copy the text.
   column.default_text = deparse_renaming_column(
       StoredExpression(stored_text(written, bound, table_, execution_)).node(), {}, {});

@@ -47,6 +47,7 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   if (const ast::Expr* written = statement.predicate) {
     const Expression& bound = *bind_check(*written, table_, planner_);
     // A bare literal is a boolean only here.
+    require_right_to_call(bound, execution_.session());
     index.predicate = stored_text(*written, bound, table_, execution_);
     if (written->is<ast::Literal>())
       index.predicate = fmt::format("CAST({} AS pg_catalog.bool)", index.predicate);
@@ -117,6 +118,7 @@ IndexColumn TableDraft::read_index_part(const ast::IndexItem& item, const Index&
     part.column = static_cast<uint16_t>(bound.index);
   } else {
     part.column = IndexColumn::computed;
+    require_right_to_call(bound, execution_.session());
     part.expression = stored_text(item.key, bound, table_, execution_);
   }
   return part;

@@ -226,6 +226,7 @@ StoredView define_view(const ast::CreateViewStmt& statement, Execution& executio
   view.is_mergeable = is_mergeable(select_in(tree), session);
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
   add_columns(view, analysis->columns, statement.columns, execution.schema());
+  for (const ViewColumn& column : view.columns) require_right_to_use({column.type, column.domain}, session);
 
   place(view, analysis->plan);
   record_uses(view, *analysis);

@@ -222,6 +222,7 @@ void SessionRights::set_first_owner(const Object& object, std::string_view owner
   if (const std::optional<Acl> in_schema = rights.find_acl({object.parent, kind, usual.owner})) {
     for (const Grant& grant : in_schema->grants) acl.merge(grant);
   }
+  if (acl.grants.empty()) acl = usual;  // PostgreSQL takes no defaults at all for the usual ones.
   acl.is_initial = std::ranges::is_permutation(acl.grants, usual.grants);
   // The administrator's tables need no row, so they can be made while the Seal is not settled.
   if (acl != rights.acl_of(object)) store(AclKey::of(object), acl, Revokes::no);

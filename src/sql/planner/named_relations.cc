@@ -82,7 +82,7 @@ FromClause::Part FromClause::read(const ast::TableRef& reference) {
     const TableSlots slots = relations_.back().table_slots();
     part.names.add_ctid(slots.key(), planner_.arena(), reading);
     if (slots.table->is_partitioned())
-      part.names.add_system_column("tableoid", slots.partition(), planner_.arena());
+      part.names.add_system_column("tableoid", slots.partition(), planner_.arena(), reading);
   }
   return part;
 }

@@ -45,8 +45,11 @@ void Names::add_ctid(Slot key, Arena& arena, RequirementId reading) {
                                             .reading = reading});
 }
 
-void Names::add_system_column(std::string_view name, Slot slot, Arena& arena) {
-  tables_.front().system_columns.push_back({std::string(name), make_column(slot, TypeId::oid, name, arena)});
+void Names::add_system_column(std::string_view name, Slot slot, Arena& arena, RequirementId reading) {
+  tables_.front().system_columns.push_back({.name = std::string(name),
+                                            .value = make_column(slot, TypeId::oid, name, arena),
+                                            .column_number = -1,
+                                            .reading = reading});
 }
 
 void Names::add(const Names& other) {

@@ -80,7 +80,8 @@ class Names {
 
   // For one stored table, whose key lies in that slot. No star includes it.
   void add_ctid(Slot key, Arena& arena, RequirementId reading);
-  void add_system_column(std::string_view name, Slot slot, Arena& arena);  // Likewise, of type oid.
+  void add_system_column(std::string_view name, Slot slot, Arena& arena,
+                         RequirementId reading = RequirementId::none);  // Likewise, of type oid.
   bool empty() const { return tables_.empty(); }
   bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }
   // What * or alias.* stands for. Fails with 42P01 on an unknown alias.

@@ -68,6 +68,7 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
            max_prepared_queries);
     ParameterTypes parameters;
     for (const ast::TypeName& type : statement.parameter_types) {
+      session.require_usage_of(type.name.schema);
       const DeclaredType declared =
           type_written_as(type, find_user_type(execution.schema(), session.search_path(), type.name));
       parameters.declare(parameters.types.size(), {declared.type, static_cast<uint32_t>(declared.domain)});

@@ -294,6 +294,12 @@ struct PlanSource {
       if (!plan.writes_as.empty() && !writes_only_rows(*statement))
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }
+    if (const Object* view = planner.schema().holder_of(session.refreshed_view)) {
+      std::erase_if(plan.requirements,
+                    [&](const Requirement& needed) {  // REFRESH has asked for its ownership.
+                      return needed.object->id == view->id || needed.object->id == view->parent;
+                    });
+    }
     plan_domain_parameters(planner);
     if (statement != nullptr && is_fully_bound(*statement))
       plan.name_lookups = planner.binder().name_lookups();

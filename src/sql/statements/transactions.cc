@@ -87,6 +87,7 @@ std::vector<ObjectId> foreign_keys_named(const ast::ObjectName& name, bool is_de
                                          const SessionState& session) {
   const Schema& schema = *session.catalog.schema();
   const SearchPath& path = session.search_path();
+  session.require_usage_of(name.schema);
   for (const ObjectId space :
        name.schema.empty() ? path.searched() : std::vector{path.require_namespace(schema, name.schema)}) {
     std::vector<ObjectId> keys;

@@ -92,7 +92,9 @@ void set_attributes(Role& role, ast::List<ast::Option> options, const TimeContex
 
 void create_role(const ast::CreateRoleStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
-  Role role{.name = std::string(statement.role), .can_log_in = statement.is_user};
+  Role role{.name = std::string(statement.role),
+            .can_log_in = statement.is_user,
+            .created_at = session.clock_timestamp()};
   require_manager_of(role, session);
   require_right_to_set(statement.options, role, session);
   if (lock_account(session, role.name))

@@ -7,8 +7,6 @@
 #include <stringprep.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
 #include <vector>
 
 namespace spillway::sql {
@@ -21,15 +19,29 @@ bool parse_digest(const std::string& base64, io::Digest& digest) {
   return true;
 }
 
+// Unlike the RFC, libpq looks for what is prohibited before it normalizes.
+std::vector<Stringprep_profile> steps_of_libpq() {
+  std::vector<Stringprep_profile> steps;
+  for (const Stringprep_profile* step = stringprep_saslprep; step->operation != 0; ++step) {
+    if (step->operation != STRINGPREP_NFKC) steps.push_back(*step);
+  }
+  steps.push_back({.operation = STRINGPREP_NFKC});
+  steps.emplace_back();
+  return steps;
+}
+
 // SASLprep (RFC 4013). As in libpq, a password that it prohibits is taken as it is.
 std::string as_clients_prepare_it(std::string_view password) {
   std::string given(password);
   if (std::ranges::none_of(given, [](char c) { return (c & 0x80) != 0; })) return given;
-  char* prepared = nullptr;
-  if (stringprep_profile(given.c_str(), &prepared, "SASLprep", STRINGPREP_NO_UNASSIGNED) != STRINGPREP_OK)
+  static const std::vector<Stringprep_profile> steps = steps_of_libpq();
+  constexpr size_t most_growth = 11;  // Of UTF-8, under NFKC.
+  std::string prepared = given;
+  prepared.resize(most_growth * given.size() + 1);
+  if (stringprep(prepared.data(), prepared.size(), STRINGPREP_NO_UNASSIGNED, steps.data()) != STRINGPREP_OK)
     return given;
-  const std::unique_ptr<char, decltype(&std::free)> owner(prepared, std::free);
-  return *prepared == '\0' ? given : prepared;
+  prepared.resize(prepared.find('\0'));
+  return prepared.empty() ? given : prepared;
 }
 
 }  // namespace
