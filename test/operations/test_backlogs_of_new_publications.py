@@ -2,7 +2,6 @@
 import pytest
 
 from chaos.connection import Refused
-from harness.marks import known_bug
 from operations.test_changing_publications import MAKE_SLOT, fed
 
 
@@ -13,7 +12,6 @@ def assert_refused_or_fed(cluster, publications, transactions):
         assert "55000" in str(refusal)
 
 
-@known_bug("a backlog of a former partition", "detached")
 @pytest.mark.parametrize("detaches", [False, True], ids=["kept", "detached"])
 def test_the_backlog_of_a_partition_leaves_no_silent_hole(start_cluster, detaches):
     cluster = start_cluster(standbys=0)
@@ -27,7 +25,6 @@ def test_the_backlog_of_a_partition_leaves_no_silent_hole(start_cluster, detache
     assert_refused_or_fed(cluster, "q", [["N1"]])
 
 
-@known_bug("a backlog of other actions", "inserts_only")
 @pytest.mark.parametrize("actions", ["insert, delete", "insert"], ids=["both", "inserts_only"])
 def test_a_backlog_that_an_older_publication_covers_in_part_leaves_no_silent_hole(start_cluster, actions):
     cluster = start_cluster(standbys=0)
@@ -36,3 +33,43 @@ def test_a_backlog_that_an_older_publication_covers_in_part_leaves_no_silent_hol
     for statement in MAKE_SLOT.format("old"), "INSERT INTO u VALUES (1)", "DELETE FROM u", "CREATE PUBLICATION q FOR TABLE u":
         cluster.sql(statement)
     assert_refused_or_fed(cluster, "p,q", [["N1"], ["K1"]])
+
+
+@pytest.fixture
+def unpublished(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0); CREATE TABLE last_word (id int);
+                   CREATE PUBLICATION p FOR TABLE t, last_word WITH (publish = 'insert')""")
+    cluster.sql(MAKE_SLOT.format("old"))
+    return cluster
+
+
+@pytest.mark.parametrize("write", [
+    "UPDATE t SET n = n + 1 WHERE id = 1", "TRUNCATE t", "INSERT INTO t VALUES (2); DELETE FROM t",
+    "CREATE TABLE gone AS SELECT 1 AS id; DROP TABLE gone"])
+def test_a_write_that_nothing_has_captured_leaves_no_silent_hole(unpublished, write):
+    unpublished.sql(write)
+    unpublished.sql("CREATE PUBLICATION q FOR ALL TABLES")
+    with pytest.raises(Refused, match="55000"):
+        fed(unpublished, publication="p,q")
+
+
+def test_writes_that_no_publication_would_have_had_stop_nobody(unpublished):
+    unpublished.sql("""BEGIN; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; DELETE FROM t WHERE id = 2; CREATE INDEX ON t (n);
+                       CREATE UNLOGGED TABLE a AS SELECT 1; CREATE TEMPORARY TABLE b AS SELECT 1;
+                       CREATE MATERIALIZED VIEW c AS SELECT 1; CREATE TABLE d (id int); COMMIT""")
+    unpublished.sql("ALTER TABLE t ALTER n TYPE text")
+    unpublished.sql("CREATE PUBLICATION q FOR ALL TABLES")
+    assert fed(unpublished, publication="q") == []
+
+
+def test_repeated_omissions_take_little_room_and_every_slot_meets_one(unpublished):
+    commits, bytes_of_one = 2000, 37
+    with unpublished.connect() as writer:
+        writer.execute(f"DO $$ BEGIN FOR i IN 1..{commits} LOOP UPDATE t SET n = i; COMMIT; END LOOP; END $$")
+        [(kept,)] = writer.execute("SELECT pg_wal_lsn_diff(spillway_feed_lsn(), confirmed_flush_lsn) FROM pg_replication_slots")
+        assert kept < commits * bytes_of_one / 4
+        for statement in "UPDATE t SET n = 1", MAKE_SLOT.format("new"), "UPDATE t SET n = 2", "CREATE PUBLICATION q FOR ALL TABLES":
+            writer.execute(statement)
+    with pytest.raises(Refused, match="55000"):
+        fed(unpublished, "new", "q")

@@ -166,7 +166,6 @@ def test_a_transaction_whose_dropped_publication_has_missed_nothing_comes_whole(
     assert fed(books) == [["N1", "N3"]]
 
 
-@known_bug("a backlog that nothing published", case="t")
 @pytest.mark.parametrize("table", ["t", "u"])
 def test_a_backlog_that_is_older_than_its_publication_leaves_no_silent_hole(books, table):
     books.sql(f"INSERT INTO {table} VALUES (1)")

@@ -19,18 +19,26 @@ constexpr size_t most_idle_bytes = 1 * KiB;
 
 }  // namespace
 
+void CapturedChanges::keep_description(const PublishedTable& table) {
+  if (std::ranges::count(description_ids_, table.id()) > 0) return;
+  const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
+  description_ids_.push_back(table.id());
+  if (std::ranges::count(copied_ids_, table.id()) > 0) return;
+  copied_ids_.push_back(table.id());
+  Encoder(copied_descriptions_).put_sized(table.description());
+}
+
 template <typename AppendMessage>
-void CapturedChanges::add(const PublishedTable& table, AppendMessage append_message) {
+void CapturedChanges::add(const PublishedTable& table, char action, AppendMessage append_message) {
+  if (!table.publishes(action)) {
+    const Omission omission{table.id(), action};
+    if (std::find(omissions_.rbegin(), omissions_.rend(), omission) != omissions_.rend()) return;
+    keep_description(table);
+    return omissions_.push_back(omission);
+  }
   if (tail_.empty()) preload_buffer(tail_);
   apply_rollback();
-  if (std::ranges::count(description_ids_, table.id()) == 0) {
-    const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
-    description_ids_.push_back(table.id());
-    if (std::ranges::count(copied_ids_, table.id()) == 0) {
-      copied_ids_.push_back(table.id());
-      Encoder(copied_descriptions_).put_sized(table.description());
-    }
-  }
+  keep_description(table);
   append(table.id(), append_message);
 }
 
@@ -53,19 +61,21 @@ void CapturedChanges::append(DescriptionId id, AppendMessage append_message) {
 }
 
 void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row) {
-  if (table.publishes(PublishedTable::action_of(old_row, new_row)))
-    add(table, [&](Appender& out) { table.append_change(old_row, new_row, out); });
+  add(table, PublishedTable::action_of(old_row, new_row),
+      [&](Appender& out) { table.append_change(old_row, new_row, out); });
 }
 
 // The sender makes one message of all that follow each other.
 void CapturedChanges::add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity) {
-  if (table.publishes('T'))
-    add(table, [&](Appender& out) {
-      out.put('T').put(static_cast<char>((cascades ? 1 : 0) | (restarts_identity ? 2 : 0)));
-    });
+  add(table, 'T', [&](Appender& out) {
+    out.put('T').put(static_cast<char>((cascades ? 1 : 0) | (restarts_identity ? 2 : 0)));
+  });
 }
 
-void CapturedChanges::keep_first(uint64_t bytes) { kept_bytes_ = bytes; }
+void CapturedChanges::roll_back_to(Mark mark) {
+  kept_bytes_ = mark.bytes;
+  omissions_.resize(mark.omissions);
+}
 
 void CapturedChanges::apply_rollback() {
   if (!kept_bytes_) return;
@@ -102,12 +112,15 @@ void CapturedChanges::store() {
     for (const std::string& publication : gaps_.settle())
       append(DescriptionId::gap, [&](Appender& out) { out.put_raw(publication); });
   }
-  if (bytes() == 0) return;
-  const FeedHeader header{bytes(), session_.clock_timestamp(), session_.database()};
   FeedLog& log = session_.workspace.replication_slots().log();
-  const FeedLog::Reservation& place = reservation_.emplace(log, description_ids_);
+  if (bytes() == 0 && (omissions_.empty() || !log.is_storing())) return;
+  const FeedLog::Reservation& place = reservation_.emplace(
+      log, description_ids_, bytes() == 0 ? std::span(omissions_) : std::span<Omission>());
   if (place.tree() == TreeId{}) return;
 
+  for (const Omission& omission : omissions_)
+    append(omission.table, [&](Appender& out) { out.put(omission.action); });
+  const FeedHeader header{bytes(), session_.clock_timestamp(), session_.database()};
   for (const DescriptionId id : place.missing_descriptions())
     or_fail(session_.transaction.append(place.tree(), description_key(id, place.name()), description_of(id)));
   const auto stripe = static_cast<char>(place.stripe());
@@ -147,6 +160,7 @@ void CapturedChanges::end(bool has_committed) {
     std::string().swap(copied_descriptions_);
   }
   description_ids_.clear();
+  omissions_.clear();
   std::vector<uint64_t>().swap(spilled_);
   file_.reset();
 }

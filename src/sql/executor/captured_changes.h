@@ -31,16 +31,22 @@ class CapturedChanges {
   void add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity);
 
   // For savepoints.
-  uint64_t bytes() const { return kept_bytes_.value_or(spilled_.size() * feed_piece_bytes + tail_.size()); }
-  void keep_first(uint64_t bytes);
+  struct Mark {
+    uint64_t bytes = 0;
+    size_t omissions = 0;
+  };
+  Mark mark() const { return {bytes(), omissions_.size()}; }
+  void roll_back_to(Mark mark);
 
   // The last thing before the commit. The next must be end(), since consumers wait for it (FL2).
   void store();
   void end(bool has_committed);
 
  private:
+  uint64_t bytes() const { return kept_bytes_.value_or(spilled_.size() * feed_piece_bytes + tail_.size()); }
+  void keep_description(const PublishedTable& table);
   template <typename AppendMessage>
-  void add(const PublishedTable& table, AppendMessage append_message);
+  void add(const PublishedTable& table, char action, AppendMessage append_message);
   template <typename AppendMessage>
   void append(DescriptionId id, AppendMessage append_message);
   void apply_rollback();
@@ -56,6 +62,7 @@ class CapturedChanges {
   std::optional<uint64_t> kept_bytes_;
   std::optional<TemporaryFile> file_;
   absl::InlinedVector<DescriptionId, 4> description_ids_;  // Of the tables that it has changed.
+  absl::InlinedVector<Omission, 4> omissions_;
   // Their plans may be gone by the commit. The copies are kept for the next transaction, if they are few.
   absl::InlinedVector<DescriptionId, 4> copied_ids_;
   std::string copied_descriptions_;  // One for each of those, with its size.

@@ -193,8 +193,9 @@ void TransactionBlock::add_mark(std::string_view name) {
        cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
        sealed_changes_.size(), options_.read_only, sharing_ ? sharing_->shares.size() : 0,
        sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
-       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(), captured_ ? captured_->bytes() : 0,
-       sharing_ ? sharing_->audited.size() : 0, notifier() != nullptr ? notifier()->requests() : 0});
+       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(),
+       captured_ ? captured_->mark() : CapturedChanges::Mark(), sharing_ ? sharing_->audited.size() : 0,
+       notifier() != nullptr ? notifier()->requests() : 0});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -313,7 +314,7 @@ Status TransactionBlock::undo_to(const Mark& mark) {
     sharing_->audited.keep_first(mark.audited_changes);
     if (sharing_->notifier) sharing_->notifier->keep_first(mark.channel_requests);
   }
-  if (captured_) captured_->keep_first(mark.captured_bytes);
+  if (captured_) captured_->roll_back_to(mark.captured);
   advisory_locks_.release_since(mark.advisory_locks);
   RETURN_IF_ERROR(transaction_.rollback_to(mark.savepoint));
   if (captured_) captured_->gaps().forget_undone_writes();

@@ -206,7 +206,7 @@ class TransactionBlock {
     size_t row_shares = 0;
     ForeignKeyChecks::Mark foreign_keys = {};
     TriggerQueue::Mark triggers = {};
-    uint64_t captured_bytes = 0;
+    CapturedChanges::Mark captured;
     size_t audited_changes = 0;
     size_t channel_requests = 0;
   };
@@ -252,7 +252,7 @@ class TransactionBlock {
   RowShareTable& share_table_;
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
-  std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a published table.
+  std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a table.
   std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
   std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
   const Use* innermost_use_ = nullptr;

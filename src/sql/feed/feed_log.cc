@@ -4,6 +4,7 @@
 #include <endian.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
 #include <utility>
 
@@ -56,7 +57,8 @@ void FeedLog::Stripes::unlock() {
   for (const Stripe& stripe : *this) stripe.latch.unlock();
 }
 
-FeedLog::Reservation::Reservation(FeedLog& log, std::span<const DescriptionId> descriptions)
+FeedLog::Reservation::Reservation(FeedLog& log, std::span<const DescriptionId> descriptions,
+                                  std::span<const Omission> sole_omissions)
     : log_(log), stripe_(static_cast<uint8_t>(io::worker_index() % feed_stripes)) {
   const auto refusal = MemoryRefusal::forbidden();
   Stripe& stripe = log.stripes_[stripe_];
@@ -72,6 +74,15 @@ FeedLog::Reservation::Reservation(FeedLog& log, std::span<const DescriptionId> d
   number_ = stripe.first_open + stripe.open.size();
   stripe.open.push_back(begin_);
   if (!log.is_wanted_) return;
+  if (sole_omissions.empty()) {
+    log.end_round();
+  } else {
+    round_ = log.join_round();
+    if (std::exchange(stripe.round, round_) != round_) stripe.omitted.clear();
+    const auto is_stored = [&](const Omission& omission) { return stripe.omitted.contains(omission); };
+    if (std::ranges::all_of(sole_omissions, is_stored)) return;  // FL5.
+    omissions_.assign(sole_omissions.begin(), sole_omissions.end());
+  }
   tree_ = log.segments_.back().tree;
   segments_begun_ = log.segments_begun_;
   for (const DescriptionId id : descriptions) {
@@ -86,6 +97,8 @@ FeedLog::Reservation::~Reservation() {
   const std::lock_guard held(stripe.latch);
   if (has_committed_ && segments_begun_ == log_.segments_begun_)
     stripe.described.insert(missing_.begin(), missing_.end());
+  if (has_committed_ && round_ == stripe.round) stripe.omitted.insert(omissions_.begin(), omissions_.end());
+  if (round_ == 0) log_.end_round();
   stripe.open[number_ - stripe.first_open] = FeedPosition::endless;
   for (; !stripe.open.empty() && stripe.open.front() == FeedPosition::endless; ++stripe.first_open)
     stripe.open.pop_front();
@@ -115,6 +128,7 @@ FeedPosition FeedLog::settled() const {
     const std::lock_guard held(stripe.latch);
     if (!stripe.open.empty()) settled = std::min(settled, stripe.open.front());
   }
+  end_round();
   return settled;
 }
 
@@ -148,6 +162,7 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
     or_fail(io::sleep_for(time_between_looks));
   }
   is_wanted_ = true;
+  end_round();
   const FeedPosition position{end_.last.load()};
   held.unlock();
   act(position);
@@ -157,12 +172,16 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
 void FeedLog::stop_storing() {
   const std::lock_guard held(stripes_);
   const std::lock_guard no_draw(end_.latch);
-  if (std::exchange(is_wanted_, false)) ++end_.last;
+  if (is_wanted_.exchange(false)) ++end_.last;
 }
 
-bool FeedLog::is_storing() const {
-  const std::lock_guard held(stripes_.back().latch);
-  return is_wanted_;
+uint64_t FeedLog::join_round() {
+  const uint64_t round = round_.load();
+  return round % 2 == 1 ? round : round_.fetch_or(1) | 1;
+}
+
+void FeedLog::end_round() const {
+  if (uint64_t round = round_.load(); round % 2 == 1) round_.compare_exchange_strong(round, round + 1);
 }
 
 void FeedLog::begin_segment(TreeId tree) {

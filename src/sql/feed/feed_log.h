@@ -7,11 +7,15 @@
 //        chooses one tree before it has its position. So a tree has nothing beyond its segment's end, but it
 //        may have the last transactions of the segment before.
 //   FL4. Commits on different workers write to only one common cache line, that of the log's end.
+//   FL5. A transaction that has only omissions stores nothing if the same were stored in this round. A round
+//        ends with every change, and whenever somebody learns a position. So no consumer can be between the
+//        two.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -74,12 +78,14 @@ class FeedLog {
   // One transaction's right to a position, from just before its commit until that has succeeded or failed.
   class Reservation {
    public:
-    Reservation(FeedLog& log, std::span<const DescriptionId> descriptions);
+    // `sole_omissions` is empty if the transaction has anything else.
+    Reservation(FeedLog& log, std::span<const DescriptionId> descriptions,
+                std::span<const Omission> sole_omissions);
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
 
-    // Zero if no slot wants the changes.
+    // Zero if no slot wants the changes, or by FL5.
     TreeId tree() const { return tree_; }
     uint8_t stripe() const { return stripe_; }
     // No other transaction in the tree has the same, not even one of an earlier primary.
@@ -97,6 +103,8 @@ class FeedLog {
     TreeId tree_{};
     bool has_committed_ = false;
     std::vector<DescriptionId> missing_;
+    uint64_t round_ = 0;
+    std::vector<Omission> omissions_;
   };
 
   // Before any other call.
@@ -112,7 +120,7 @@ class FeedLog {
   bool try_at_standstill(absl::FunctionRef<void(FeedPosition)> act);
   // It leaves a gap, so that the position of a consumer from before is not where a later slot starts.
   void stop_storing();
-  bool is_storing() const;
+  bool is_storing() const { return is_wanted_; }
 
   // The tree is empty, and all segments but the last have ended.
   void begin_segment(TreeId tree);
@@ -129,21 +137,27 @@ class FeedLog {
     uint64_t first_open = 0;  // The number of that one.
     uint64_t first_of_last_segment = 0;
     std::set<DescriptionId> described;  // In the last segment, by transactions that have committed.
+    uint64_t round = 0;
+    std::set<Omission> omitted;  // In that round, likewise.
   };
   struct Stripes : std::array<Stripe, feed_stripes> {
     void lock();
     void unlock();
   };
 
+  uint64_t join_round();
+  void end_round() const;
+
   Stripes stripes_;
   btree::KeyCounter end_;
 
   // These change under all the stripes' latches, so any one will do for reading them.
   alignas(cache_line_bytes) FeedPosition first_kept_{};
-  bool is_wanted_ = false;
+  std::atomic<bool> is_wanted_ = false;
   bool is_paused_ = false;
   std::deque<Segment> segments_;
   uint64_t segments_begun_ = 0;
+  mutable std::atomic<uint64_t> round_ = 0;  // Odd once somebody has joined it. It needs no latch.
   io::Event goes_on_;
 };
 

@@ -19,6 +19,7 @@ namespace {
 // An update leaves out a value of this size if it has not changed, as PostgreSQL does with a TOASTed one. A
 // payment would otherwise write the whole profiles of its wallet and its merchant.
 constexpr size_t least_omitted_bytes = 128;
+constexpr Bytes mark_of_unlogged_table = "u";
 
 // A part of a key would not tell a consumer which row is meant.
 bool is_known_by_whole_row(const Table& table) {
@@ -73,9 +74,14 @@ TableDescription::Relation describe_relation(const Schema& schema, const Table& 
 
 }  // namespace
 
-bool TableDescription::is_older_than(std::string_view publication) const {
-  return !listings.empty() && listings.back().publication.empty() &&
-         std::ranges::count(listings, publication, &Listing::publication) == 0;
+std::string TableDescription::actions_missed_by(const Publication& publication) const {
+  const bool lists_whole = whole.id != ObjectId{} && publication.lists(whole.id);
+  if (std::ranges::count(listings, publication.name, &Listing::publication) > 0 ||
+      !(lists_whole || publication.lists(own.id)) || (is_unlogged && publication.has_all_tables))
+    return {};
+  std::string actions = publication.actions;
+  if (lists_whole && publication.via_root) std::erase(actions, 'T');
+  return actions;
 }
 
 std::string TableDescription::encode() const {
@@ -87,6 +93,7 @@ std::string TableDescription::encode() const {
   }
   for (const auto& [publication, actions, is_as_whole] : listings)
     out.put_sized(publication).put_sized(actions).put<uint8_t>(is_as_whole);
+  if (is_unlogged) out.put_raw(mark_of_unlogged_table);
   return bytes;
 }
 
@@ -98,17 +105,19 @@ TableDescription TableDescription::decode(Bytes bytes) {
     for (auto count = in.get<uint16_t>(); count > 0 && in.ok(); --count)
       relation->messages.emplace_back(in.get_sized());
   }
-  while (in.ok() && !in.at_end())
+  while (in.ok() && !in.at_end() && in.rest() != mark_of_unlogged_table)
     made.listings.push_back(
         {std::string(in.get_sized()), std::string(in.get_sized()), in.get<uint8_t>() != 0});
   if (!in.ok()) fail_damaged_feed();
+  made.is_unlogged = !in.at_end();
   return made;
 }
 
 std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, const Table& table) {
   const auto* space = schema.find<Namespace>(table.parent);
-  if (space == nullptr) return nullptr;
-  TableDescription description;
+  if (space == nullptr || is_temporary(table.id) || table.definition) return nullptr;
+  TableDescription description{
+      .own = {table.id}, .whole = {table.partition_of.table}, .is_unlogged = table.is_unlogged};
   bool is_published = false;
   for (const Publication* publication : publications_of(schema, space->parent)) {
     const bool is_as_whole = publication->shows_as_whole(table);
@@ -117,8 +126,7 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
     description.listings.push_back({publication->name, has_it ? publication->actions : "", is_as_whole});
     if (is_as_whole) std::erase(description.listings.back().actions, 'T');  // It would empty the whole.
   }
-  if (!is_published) return nullptr;
-  description.listings.emplace_back();
+  if (!is_published) return std::make_shared<const PublishedTable>(table, description, false);
   bool by_whole_row = is_known_by_whole_row(table);
   if (table.is_partition()) {
     const Table& whole = partitioned_table_of(schema, table);
@@ -134,8 +142,10 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
 PublishedTable::PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row)
     : description_(description.encode()),
       id_(DescriptionId{XXH3_64bits(description_.data(), description_.size())}),
+      is_in_a_publication_(!description.own.messages.empty()),
       is_known_by_whole_row_(by_whole_row),
-      columns_(published_columns(table, by_whole_row)) {
+      columns_(is_in_a_publication_ ? published_columns(table, by_whole_row)
+                                    : std::vector<PublishedColumn>()) {
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 

@@ -2,6 +2,7 @@
 // is part of a plan, and immutable.
 //   PT1. Whoever sends those messages needs no schema of their time. All else that it must know is in the
 //        table's description, which is stored beside them.
+//   PT2. Changes that no publication has leave an Omission, since a later publication may ask for them.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 
 #include "base/appender.h"
 #include "base/bytes.h"
+#include "sql/catalog/publication.h"
 #include "sql/catalog/schema.h"
 #include "sql/types/value.h"
 
@@ -20,6 +22,14 @@ namespace spillway::sql {
 // A hash of the description. A change with the id `gap` is none, but names a publication for which its
 // transaction is not whole (GA3 in sql/executor/publication_gaps.h).
 enum class DescriptionId : uint64_t { gap = 0 };
+
+// PT2. It is stored as a change that has nothing after its action.
+struct Omission {
+  DescriptionId table;
+  char action;
+
+  auto operator<=>(const Omission&) const = default;
+};
 
 struct TableDescription {
   struct Relation {
@@ -32,15 +42,17 @@ struct TableDescription {
     bool is_as_whole = false;
   };
 
-  bool is_older_than(std::string_view publication) const;
+  // The actions that the publication would have had, if it is younger than the description.
+  std::string actions_missed_by(const Publication& publication) const;
   std::string encode() const;
   static TableDescription decode(Bytes bytes);
 
-  Relation own;
+  Relation own;    // Neither has messages if no publication has the table.
   Relation whole;  // The partitioned table, for a partition.
-  // One for each publication of its time, without actions if that left the table out. The last has no name,
-  // and says that the list is complete. 0.3.0 listed only those that had the table.
+  // One for each publication of its time, without actions if that left the table out. 0.3.0 listed only
+  // those that had the table, so the others count as younger.
   std::vector<Listing> listings;
+  bool is_unlogged = false;
 };
 
 struct PublishedColumn {
@@ -51,12 +63,13 @@ struct PublishedColumn {
 
 class PublishedTable {
  public:
-  // Null if no publication has the table.
+  // Null if no publication can have the table.
   static std::shared_ptr<const PublishedTable> of(const Schema& schema, const Table& table);
   PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row);
 
   DescriptionId id() const { return id_; }
   const std::string& description() const { return description_; }
+  bool is_in_a_publication() const { return is_in_a_publication_; }
   bool publishes(char action) const { return std::ranges::count(actions_, action) > 0; }
 
   // An insert has no old row, and a deletion no new one.
@@ -69,6 +82,7 @@ class PublishedTable {
  private:
   const std::string description_;
   const DescriptionId id_;
+  const bool is_in_a_publication_;
   const bool is_known_by_whole_row_;
   const std::vector<PublishedColumn> columns_;
   std::string actions_;

@@ -193,7 +193,8 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, con
 
     doubted_keys = invalidate_foreign_keys(tools, session);  // RB4.
     const Schema& schema = *session.catalog().schema();
-    if (!PublishedTable::of(schema, old)) return session.commit();
+    const auto published = PublishedTable::of(schema, old);
+    if (!published || !published->is_in_a_publication()) return session.commit();
     report += "\nThe table is published, so the replication slots of its database are lost.";
     tools.workspace.replication_slots().lose_by_repair(schema.find<Namespace>(old.parent)->parent,
                                                        [&] { session.commit(); });

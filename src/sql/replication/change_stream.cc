@@ -135,18 +135,17 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (start > slots.log().settled())
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
          to_string(start));
-  FeedReader::Publications tables_of;
+  FeedReader::Publications definitions;
   for (const std::string& publication : publications) {
     const Schema& schema = *session.catalog.schema();
     const Publication* found = find_publication(schema, slot.database, publication);
     if (found == nullptr) fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", publication);
-    std::set<ObjectId>& tables = tables_of[publication];
-    for (const Table* table : tables_published_differently(schema, nullptr, found)) tables.insert(table->id);
+    definitions.emplace(publication, *found);
   }
   // It runs for months, so it is no transaction and has no timeout.
   session.block.rollback();
   session.transaction.begin_statement();
-  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(tables_of)).run();
+  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(definitions)).run();
 }
 
 }  // namespace spillway::sql

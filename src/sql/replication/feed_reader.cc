@@ -209,11 +209,14 @@ void FeedReader::take_change(Bytes change) {
     if (publications_.contains(publication)) fail_at_gap(publication, end_);
     return;
   }
-  if (change.size() < sizeof(DescriptionId) + 2) fail_damaged_feed();
+  if (change.size() <= sizeof(DescriptionId)) fail_damaged_feed();
   KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
   const Bytes message = change.substr(sizeof(DescriptionId));
   const char action = message.front();
+  if (const auto missed = table.missed_actions.find(action); missed != table.missed_actions.end())
+    fail_at_gap(missed->second, end_);
   if (std::ranges::count(table.actions, action) == 0) return;
+  if (message.size() == 1) fail_damaged_feed();  // An omission of what was published.
 
   if (!std::exchange(has_begun_, true)) add_begin();
   if (action != 'T' || message[1] != truncation_flags_) add_truncation();
@@ -257,13 +260,13 @@ FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
     table.actions += actions;
     if (is_as_whole) table.relation = description.whole;
   }
-  for (const auto& [publication, tables] : publications_) {
-    if (table.actions.empty() && tables.contains(description.own.id) &&
-        description.is_older_than(publication))
-      fail_at_gap(publication, end_);
+  for (const auto& [name, publication] : publications_) {
+    for (const char action : description.actions_missed_by(publication)) {
+      if (std::ranges::count(table.actions, action) == 0) table.missed_actions.emplace(action, name);
+    }
   }
   if (table.relation.id == table.whole) std::erase(table.actions, 'T');
-  if (table.relation.messages.empty()) fail_damaged_feed();
+  if (table.relation.messages.empty() && !table.actions.empty()) fail_damaged_feed();
   if (tables_.size() == most_known_tables) {
     tables_.clear();
     announced_.clear();

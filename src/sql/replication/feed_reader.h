@@ -3,6 +3,7 @@
 //   FR1. It gives only durable transactions, whole and in the order of the log, and passes over none that has
 //        a change for one of the publications.
 //   FR2. It holds no lock and no snapshot between its calls, so a slow consumer holds up nothing.
+//   FR3. It fails at a change that it does not give only because a publication did not exist yet.
 #pragma once
 
 #include <map>
@@ -24,8 +25,8 @@ class FeedReader {
     std::set<std::pair<ObjectId, ObjectId>> tables;
   };
 
-  // For each name, the tables that it has at the reader's start.
-  using Publications = std::map<std::string, std::set<ObjectId>, std::less<>>;
+  // As they are at the reader's start.
+  using Publications = std::map<std::string, Publication, std::less<>>;
 
   // It begins with the first transaction that ends after `start`.
   FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
@@ -42,6 +43,7 @@ class FeedReader {
     TableDescription::Relation relation;
     ObjectId whole{};
     std::string actions;
+    std::map<char, std::string_view> missed_actions;  // FR3. Each with a publication that asks for it.
     uint64_t announced_in_round = 0;
   };
 

@@ -60,7 +60,7 @@ class TableWriter {
   }
   std::span<const Assignment> generated_columns() const { return generated_; }
   void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
-  bool is_published() const { return published_ != nullptr; }
+  bool is_published() const { return published_ && published_->is_in_a_publication(); }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
 
   // As in TableTriggers.
