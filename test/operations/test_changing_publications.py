@@ -8,7 +8,6 @@ import pytest
 from chaos.connection import Refused
 from chaos.feed import Consumer, rows_in
 from harness import eventually
-from harness.marks import known_bug
 from harness.wire import Wire
 
 MAKE_SLOT = "SELECT pg_create_logical_replication_slot('{}', 'pgoutput')"
@@ -181,7 +180,6 @@ def test_a_backlog_that_a_new_publication_does_not_need_stops_nobody(books, tabl
     assert fed(books, publication=publications) == transactions
 
 
-@known_bug("a gap that is none")
 def test_a_slot_that_is_younger_than_its_publication_meets_no_gap(books):
     with books.connect() as writer:
         writer.execute("BEGIN; INSERT INTO u VALUES (1)")
@@ -190,3 +188,27 @@ def test_a_slot_that_is_younger_than_its_publication_meets_no_gap(books):
         books.sql("CREATE PUBLICATION p FOR TABLE last_word")
         run_beside(books, MAKE_SLOT.format("new"), writer, "COMMIT")
     assert fed(books, "new") == []
+
+
+def test_a_slot_waits_only_for_the_writers_that_it_finds(books):
+    with ThreadPoolExecutor() as threads, books.connect() as first, books.connect() as second:
+        first.execute("BEGIN; INSERT INTO u VALUES (1)")
+        making = threads.submit(books.sql, MAKE_SLOT.format("new"))
+        eventually(lambda: books.sql("SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+        second.execute("BEGIN; INSERT INTO u VALUES (2)")
+        first.execute("COMMIT")
+        making.result(timeout=60)
+        second.execute("INSERT INTO u VALUES (3); COMMIT")
+    assert fed(books, "new") == [["N2", "N3"]]
+
+
+@pytest.mark.parametrize("isolation", ["REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("rows", [1, 100_000])
+def test_the_first_slot_fails_no_writer_with_an_older_snapshot(start_cluster, isolation, rows):
+    cluster = start_cluster(standbys=0)
+    cluster.sql(f"CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE last_word (id int); {MAKE_P}")
+    with cluster.connect() as writer:
+        writer.execute(f"BEGIN ISOLATION LEVEL {isolation}; TABLE u")
+        cluster.sql(MAKE_SLOT.format("old"))
+        writer.execute(f"INSERT INTO u SELECT generate_series(1, {rows}); COMMIT")
+    assert [len(transaction) for transaction in fed(cluster)] == [rows]

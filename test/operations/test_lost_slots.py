@@ -11,7 +11,7 @@ from chaos.connection import Refused
 from chaos.disks import Volume
 from chaos.feed import Consumer, rows_in
 from harness import eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 from operations.test_backup import restored
 from operations.test_bad_redo import spoil
@@ -177,7 +177,6 @@ def test_a_drop_that_is_refused_leaves_the_slot(start_cluster):
     assert refusal.value.sqlstate in (None, "08007") or read_to_the_end(cluster)[1] == []
 
 
-@known_bug("a copy that is put back looks like a power cut, so its replication slots are not lost")
 @pytest.mark.slow
 def test_a_copy_that_is_put_back_refuses_a_consumer_of_the_abandoned_history(start_cluster, tmp_path):
     cluster = publish(start_cluster(standbys=0))

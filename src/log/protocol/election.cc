@@ -229,7 +229,8 @@ void Election::decide() {
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
-  mandate.lineage = best->lineage.continued(best->report.synced, TimelineId{raw(writer_)}, is_vouched_for());
+  mandate.lineage = best->lineage.continued(best->report.synced, new_timeline(raw(writer_), has_gone_back()),
+                                            is_vouched_for());
   forget_before(mandate.lineage, std::min(remembered_from, best->report.synced));
   mandate.membership.epoch = epoch_;
   mandate.membership.signature.clear();
@@ -336,6 +337,17 @@ std::string Election::obstacle() const {
     return roll_.explain(membership_) + (suspicion_.empty() ? "" : "; " + suspicion_);
   if (!suspicion_.empty()) return suspicion_;
   return fmt::format("waiting for a storage node that holds the database, among {}", fmt::join(seeds_, ", "));
+}
+
+bool Election::has_gone_back() const {
+  if (!needs_recollections() || has_had_no_writer(membership_)) return false;
+  std::vector<const Ballot*> ballots;
+  for (const io::Address& node : membership_.voting_members()) {
+    if (roll_.counts(node)) ballots.push_back(&ballots_.at(node).ballot);
+  }
+  return std::ranges::any_of(recollections_, [&](const Recollection& known) {
+    return !known.find_what_they_lack(membership_, ballots).empty();
+  });
 }
 
 }  // namespace spillway::log

@@ -78,6 +78,8 @@ class Election {
   void ask_for_promises();
   void decide();
   bool is_vouched_for() const;
+  // Whether the operator has overruled a proof that the log has gone back in time (EL9).
+  bool has_gone_back() const;
   // Whether its log is of another history than that of the majority which vouches.
   bool is_stranger(const Ballot& ballot) const;
   // EL5. Empty if they are all of one history.

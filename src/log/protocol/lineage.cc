@@ -56,6 +56,20 @@ Lineage Lineage::recent() const {
   return {history, {timelines.end() - count, timelines.end()}};
 }
 
+// So the fact is as durable as the timeline. One in 16 million other ids has the mark too, which is safe.
+TimelineId new_timeline(uint64_t random_bits, bool has_gone_back) {
+  constexpr uint64_t mark = 0xBAC0DE;
+  constexpr uint64_t bits_of_mark = 0xFFFFFF;
+  return TimelineId{has_gone_back ? (random_bits & ~bits_of_mark) | mark : random_bits};
+}
+
+bool Lineage::has_gone_back_since(TimelineId timeline) const {
+  for (auto later = timelines.rbegin(); later != timelines.rend() && later->id != timeline; ++later) {
+    if (later->id == new_timeline(raw(later->id), /*has_gone_back=*/true)) return true;
+  }
+  return false;
+}
+
 Lineage Lineage::continued(Lsn end, TimelineId fresh, bool is_vouched_for) const {
   CHECK(fresh != TimelineId{});
   if (is_vouched_for && history != TimelineId{} && timelines.back().start < end) return *this;

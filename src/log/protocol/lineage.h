@@ -6,6 +6,7 @@
 //   LI2. So a timeline never uses a position twice, and a TimelinePoint names all of the log before it.
 //   LI3. Whatever is made from the log bears such a point, and is used only with a log that includes it.
 //   LI4. A timeline that has been forgotten cannot be told from another history's, and is taken for one.
+//   LI5. A timeline's id says whether its log was known to have gone back in time when it began.
 #pragma once
 
 #include <tuple>
@@ -17,6 +18,9 @@ namespace spillway::log {
 
 // Zero is that of an empty database, and of all that was written before there were timelines.
 enum class TimelineId : uint64_t {};
+
+// LI5.
+TimelineId new_timeline(uint64_t random_bits, bool has_gone_back);
 
 struct TimelinePoint {
   TimelineId history{};  // See Lineage.
@@ -51,6 +55,8 @@ struct Lineage {
   TimelineId current() const { return timelines.back().id; }
   // Where the log leaves that timeline: max_lsn for the current one, and no_lsn for one that is not its own.
   Lsn end_of(TimelineId timeline) const;
+  // LI5. Whether that holds for a later timeline, or for any if that one is not its own.
+  bool has_gone_back_since(TimelineId timeline) const;
   // The index of the timeline that has the byte at `position`.
   size_t index_at(Lsn position) const;
 

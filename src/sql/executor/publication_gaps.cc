@@ -4,6 +4,8 @@
 
 #include "sql/catalog/publication.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/workspace.h"
+#include "sql/feed/replication_slots.h"
 #include "txn/api/outbox.h"
 
 namespace spillway::sql {
@@ -31,6 +33,7 @@ void PublicationGaps::follow(const Schema& old, const Schema& now) {
 }
 
 void PublicationGaps::note_own_drop(const Publication& publication) {
+  session_.workspace.replication_slots().note_dropped(publication);  // GA3.
   OwnDrop drop{publication.name, publication.id, {}, publication.has_all_tables};
   for (const Table* table : tables_published_differently(*session_.catalog.schema(), &publication, nullptr))
     drop.lock_trees.insert(table->lock_tree());

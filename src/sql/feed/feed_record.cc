@@ -15,11 +15,20 @@ constexpr FeedPosition mark_of_second_format = FeedPosition::endless;
 std::string FeedRecord::encode() const {
   std::string bytes;
   Encoder out(bytes);
-  out.put(mark_of_second_format).put(history.value()).put(room_bytes);
+  out.put(mark_of_second_format)
+      .put(history.value())
+      .put(timeline)
+      .put_sized(unproven_release)
+      .put(room_bytes);
   out.put(first_kept).put(end).put_vector(trees).put_vector(segments);
   for (const ReplicationSlot& slot : slots) {
     if (!slot.is_temporary)
-      out.put_sized(slot.name).put(slot.database).put(slot.confirmed).put(slot.start).put(slot.loss);
+      out.put_sized(slot.name)
+          .put(slot.database)
+          .put(slot.confirmed)
+          .put(slot.start)
+          .put(slot.furthest_sent)
+          .put(slot.loss);
   }
   return bytes;
 }
@@ -31,6 +40,8 @@ FeedRecord FeedRecord::decode(Bytes bytes) {
   const bool is_first_format = record.first_kept != mark_of_second_format;
   if (!is_first_format) {
     record.history = in.get<log::TimelineId>();
+    record.timeline = in.get<log::TimelineId>();
+    record.unproven_release = in.get_sized();
     record.room_bytes = in.get<uint64_t>();
     record.first_kept = in.get<FeedPosition>();
   }
@@ -43,9 +54,10 @@ FeedRecord FeedRecord::decode(Bytes bytes) {
                          .confirmed = in.get<FeedPosition>()};
     if (!is_first_format) {
       slot.start = in.get<FeedPosition>();
+      slot.furthest_sent = in.get<FeedPosition>();
       slot.loss = in.get<ReplicationSlot::Loss>();
     }
-    if (slot.loss > ReplicationSlot::Loss::damage) in.fail();
+    if (slot.loss > ReplicationSlot::Loss::unproven_release) in.fail();
     record.slots.push_back(std::move(slot));
   }
   if (!in.ok()) fail_damaged_feed();

@@ -19,7 +19,7 @@ struct ReplicationSlot {
   // The id of the session that uses the slot. Nobody else may, for as long as that keeps the pointer.
   using Claim = std::shared_ptr<const int32_t>;
   // The numbers are stored.
-  enum class Loss : uint8_t { none, fell_behind, restore, repair, damage };
+  enum class Loss : uint8_t { none, fell_behind, restore, repair, damage, old_copy, unproven_release };
 
   bool is_lost() const { return loss != Loss::none; }
 
@@ -28,6 +28,8 @@ struct ReplicationSlot {
   bool is_temporary = false;  // It goes with its claim, and is not stored.
   FeedPosition start{};       // Where it was made. Zero if that was before 0.4.0.
   FeedPosition confirmed{};
+  // RP7. No consumer of this log can have come further.
+  FeedPosition furthest_sent = FeedPosition::endless;
   Loss loss = Loss::none;
   Claim::weak_type claim = {};
 };
@@ -43,7 +45,9 @@ struct FeedRecord {
   void drop_segments_until(FeedPosition position, ReplicationSlot::Loss why);
 
   std::optional<log::TimelineId> history;  // Of the log that it was written to. 0.3.0 did not record that.
-  uint64_t room_bytes = 0;                 // See DiskRoom.
+  log::TimelineId timeline{};
+  std::string unproven_release;  // That note of the engine, at the time.
+  uint64_t room_bytes = 0;       // See DiskRoom.
   FeedPosition first_kept{};
   FeedPosition end{};
   std::vector<TreeId> trees;

@@ -49,10 +49,10 @@ void check_slot_name(std::string_view name) {
 
 // Consumers may know positions that are not here, so the feed goes on far beyond them. Two restores of one
 // backup go on far from each other.
-void abandon_feed(FeedRecord& record, SlotLoss why, log::TimelineId history) {
+void abandon_feed(FeedRecord& record, SlotLoss why, log::TimelineId timeline) {
   record.lose_slots(why);
   for (FeedLog::Segment& segment : record.segments) segment.end = std::min(segment.end, record.end);
-  record.end = FeedPosition{raw(record.end) + least_gap_bytes + raw(history) % least_gap_bytes};
+  record.end = FeedPosition{raw(record.end) + least_gap_bytes + raw(timeline) % least_gap_bytes};
 }
 
 // False if the feed is damaged.
@@ -80,6 +80,10 @@ std::string_view explain_loss(SlotLoss loss) {
       return "a repair gave up rows of a published table";
     case SlotLoss::damage:
       return "a page of the change feed was damaged";
+    case SlotLoss::old_copy:
+      return "the database has gone back to an old copy of its log";
+    case SlotLoss::unproven_release:
+      return "a page was released without proof";
     case SlotLoss::none:
       break;
   }
@@ -90,7 +94,11 @@ std::string_view explain_loss(SlotLoss loss) {
 
 void ReplicationSlots::open(Database& database) {
   database_ = &database;
-  history_ = txn::DatabaseParts::lineage_of(database).history;
+  const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
+  history_ = lineage.history;
+  timeline_ = lineage.current();
+  unproven_release_ = or_fail(txn::DatabaseParts::engine_of(database).catalog().read_note(
+      txn::Note::unproven_release, io::after(std::chrono::seconds(30))));
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::snapshot, .read_only = true}));
   if (!or_fail(transaction.get(first_tree, key_of_slots(), recorded_))) {
@@ -104,11 +112,14 @@ void ReplicationSlots::open(Database& database) {
   recorded_end_ = found.end;
   if (found.room_bytes > 0) disk_room_.note(found.room_bytes);
 
-  const bool is_restored =
-      found.history ? found.history != history_ : txn::DatabaseParts::has_begun_history(database);
-  const bool is_abandoned = is_restored || !find_end_of_feed(found, transaction);
+  SlotLoss loss = loss_since(found, lineage);
+  if (!find_end_of_feed(found, transaction) && loss == SlotLoss::none) loss = SlotLoss::damage;
   transaction.rollback();
-  if (is_abandoned) abandon_feed(found, is_restored ? SlotLoss::restore : SlotLoss::damage, history_);
+  for (ReplicationSlot& slot : found.slots) {
+    if (found.timeline != timeline_) slot.furthest_sent = std::min(slot.furthest_sent, found.end);
+  }
+  const bool is_abandoned = loss != SlotLoss::none;
+  if (is_abandoned) abandon_feed(found, loss, timeline_);
   if (!found.segments.empty()) found.segments.back().end = FeedPosition::endless;
   adopt_slots(found.slots);
   log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
@@ -120,6 +131,13 @@ void ReplicationSlots::open(Database& database) {
   } catch (const SqlError& error) {
     spdlog::warn("cannot record for now that the replication slots are lost: {}", error.message);
   }
+}
+
+SlotLoss ReplicationSlots::loss_since(const FeedRecord& record, const log::Lineage& lineage) const {
+  if (record.history ? record.history != history_ : txn::DatabaseParts::has_begun_history(*database_))
+    return SlotLoss::restore;
+  if (lineage.has_gone_back_since(record.timeline)) return SlotLoss::old_copy;
+  return record.unproven_release == unproven_release_ ? SlotLoss::none : SlotLoss::unproven_release;
 }
 
 // In an outage each holder waits seconds for its refusal, and clients must not queue up for that.
@@ -210,6 +228,49 @@ void ReplicationSlots::require_changes_after(std::string_view name, FeedPosition
     error.hint = "Copy the tables anew, or start at 0/0 to do without the changes in between.";
     throw error;
   }
+}
+
+void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition position) {
+  require_changes_after(slot.name, position);
+  if (position > log_.settled())
+    fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
+         to_string(position));
+  if (position > slot.furthest_sent) {
+    SqlError error(
+        sqlstate::object_not_in_prerequisite_state,
+        fmt::format(
+            R"(requested starting point {} is beyond {}, the most that replication slot "{}" has sent)",
+            to_string(position), to_string(slot.furthest_sent), slot.name));
+    error.hint =
+        "If a copy of the storage nodes' directories was put back, drop the slot and copy the tables anew.";
+    throw error;
+  }
+  if (slot.furthest_sent == FeedPosition::endless) return;
+  const std::unique_lock alone = take_turn();
+  record([&](FeedRecord& next) {
+    for (ReplicationSlot& each : next.slots) {
+      if (each.name == slot.name) each.furthest_sent = FeedPosition::endless;
+    }
+  });
+}
+
+void ReplicationSlots::note_dropped(const Publication& publication) {
+  const auto refusal = MemoryRefusal::forbidden();
+  const ChargedTo nobody(nullptr);
+  const std::lock_guard held(mutex_);
+  Publication& all = dropped_[publication.parent];
+  all.has_all_tables |= publication.has_all_tables;
+  std::set tables(all.tables.begin(), all.tables.end());
+  tables.insert(publication.tables.begin(), publication.tables.end());
+  all.tables.assign(tables.begin(), tables.end());
+}
+
+Publication ReplicationSlots::dropped_publications(ObjectId database) const {
+  const std::lock_guard held(mutex_);
+  const auto found = dropped_.find(database);
+  Publication all = found == dropped_.end() ? Publication() : found->second;
+  all.parent = database;
+  return all;
 }
 
 void ReplicationSlots::confirm(std::string_view name, FeedPosition position) {
@@ -330,6 +391,8 @@ void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
   const std::deque<FeedLog::Segment> segments = log_.segments();
   const uint64_t room_bytes = disk_room_.bytes();
   FeedRecord next{.history = history_,
+                  .timeline = timeline_,
+                  .unproven_release = unproven_release_,
                   .room_bytes = room_bytes == 0 ? 0 : room_bytes | (unit_of_recorded_room_bytes - 1),
                   .first_kept = log_.first_kept(),
                   .end = log_.settled(),
@@ -364,6 +427,7 @@ void ReplicationSlots::adopt_slots(const std::vector<ReplicationSlot>& recorded)
   for (const ReplicationSlot& slot : recorded) {
     ReplicationSlot& own = slots_.try_emplace(slot.name, slot).first->second;
     if (slot.is_lost()) own.loss = slot.loss;
+    own.furthest_sent = slot.furthest_sent;
   }
 }
 

@@ -9,6 +9,9 @@
 //   RP5. A slot that cannot give every change after its position is lost, and nothing undoes that.
 //   RP6. A slot is made, lost or dropped in the record first, and only then in memory. So no failover takes
 //        back what anybody has seen.
+//   RP7. A new timeline may be that of an old copy, whose positions were given out for other commits. So
+//   until a
+//        slot is streamed again, a consumer that has come beyond the timeline's start is refused.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -23,6 +26,7 @@
 #include "io/tasks/sync.h"
 #include "spillway/database.h"
 #include "spillway/transaction.h"
+#include "sql/catalog/publication.h"
 #include "sql/feed/disk_room.h"
 #include "sql/feed/feed_log.h"
 #include "sql/feed/feed_record.h"
@@ -48,9 +52,16 @@ class ReplicationSlots {
   // Fails with 55000 unless the slot has all that a consumer at this position has yet to confirm. A segment's
   // tree that was locked before the call still has its changes.
   void require_changes_after(std::string_view name, FeedPosition position) const;
+  // The same before a stream begins there, and it applies RP7.
+  void admit_consumer(const ReplicationSlot& slot, FeedPosition position);
   // It is recorded by the next tidy(). A lost slot stays where it is.
   void confirm(std::string_view name, FeedPosition position);
   std::vector<ReplicationSlot> all() const;
+
+  // Writers from before the drop of a publication may still be open, and a new slot has to wait for them.
+  void note_dropped(const Publication& publication);
+  // It has the tables of all those of the database.
+  Publication dropped_publications(ObjectId database) const;
 
   // For a repair that changes published rows behind the feed's back. It loses the slots of the database and
   // calls `commit`, and no slot is made in between.
@@ -64,6 +75,7 @@ class ReplicationSlots {
   uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
+  ReplicationSlot::Loss loss_since(const FeedRecord& record, const spillway::log::Lineage& lineage) const;
   std::unique_lock<io::Mutex> take_turn();
   // RP6. Memory follows the record once that is durable.
   void record(absl::FunctionRef<void(FeedRecord&)> change);
@@ -74,6 +86,8 @@ class ReplicationSlots {
 
   Database* database_ = nullptr;
   spillway::log::TimelineId history_{};
+  spillway::log::TimelineId timeline_{};
+  std::string unproven_release_;
   FeedLog log_;
   DiskRoom disk_room_;
   std::atomic<FeedPosition> recorded_end_{};
@@ -89,6 +103,7 @@ class ReplicationSlots {
 
   mutable std::mutex mutex_;
   std::map<std::string, ReplicationSlot, std::less<>> slots_;
+  std::map<ObjectId, Publication> dropped_;
 };
 
 }  // namespace spillway::sql

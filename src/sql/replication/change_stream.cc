@@ -131,10 +131,7 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (slot.database != session.search_path().database())
     fail(sqlstate::object_not_in_prerequisite_state,
          R"(replication slot "{}" was not created in this database)", name);
-  slots.require_changes_after(name, start);
-  if (start > slots.log().settled())
-    fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
-         to_string(start));
+  slots.admit_consumer(slot, start);
   FeedReader::Publications definitions;
   for (const std::string& publication : publications) {
     const Schema& schema = *session.catalog.schema();

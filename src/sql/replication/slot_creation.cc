@@ -32,17 +32,20 @@ void await_makers_of_tables(SessionState& session, ObjectId database) {
 }
 
 // One that began before its table was published has captured nothing, and must not commit after the slot's
-// start. The tables are taken one at a time, so that no payment is caught in a deadlock.
+// start. Nor must one that has captured for a dropped publication, whose name may have been used again.
 void await_writers_of_published_tables(SessionState& session, ObjectId database) {
   session.catalog.refresh();
   or_fail(session.transaction.confirm());  // Every later statement then knows the publications.
   await_makers_of_tables(session, database);
-  std::set<ObjectId> tables;
-  for (const Publication* publication : publications_of(*session.catalog.schema(), database)) {
+  const Publication dropped = session.workspace.replication_slots().dropped_publications(database);
+  std::vector<const Publication*> publications = publications_of(*session.catalog.schema(), database);
+  publications.push_back(&dropped);
+  std::set<TreeId> trees;
+  for (const Publication* publication : publications) {
     for (const Table* table : tables_published_differently(*session.catalog.schema(), nullptr, publication))
-      tables.insert(table->is_partition() ? table->partition_of.table : table->id);
+      trees.insert(table->lock_tree());
   }
-  for (const ObjectId table : tables) await_holders(session, table, LockMode::sole_writer);
+  for (const TreeId tree : trees) or_fail(txn::Outbox::await_writers(session.transaction, tree));
 }
 
 }  // namespace

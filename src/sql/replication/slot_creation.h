@@ -18,7 +18,8 @@ struct SlotStart {
   std::optional<View> view;
 };
 
-// It waits for the open transactions that write to published tables. With a claim, the slot is temporary.
+// It waits for the open transactions that write to published tables, and holds up no others. With a claim,
+// the slot is temporary.
 SlotStart create_slot(SessionState& session, std::string_view name, std::string_view plugin,
                       const ReplicationSlot::Claim& claim);
 

@@ -29,4 +29,13 @@ bool Outbox::has_written(const Transaction& transaction, TreeId tree) {
                              [tree](const Draft& draft) { return draft.tree->id() == tree; });
 }
 
+Status Outbox::await_writers(Transaction& transaction, TreeId tree) {
+  const auto refusal = MemoryRefusal::forbidden();
+  Context& context = transaction.session_->context();
+  RETURN_IF_ERROR(context.enter());
+  Tree* const found = context.find_tree(tree);
+  if (found == nullptr) return {};
+  return context.locks().await_writers(context.locker(), found->lock(), context.interrupt());
+}
+
 }  // namespace spillway::txn

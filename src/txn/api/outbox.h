@@ -13,6 +13,9 @@ struct Outbox {
   // Making, truncating or dropping a tree counts too. What was rolled back does not.
   static bool has_written(const Transaction& transaction);
   static bool has_written(const Transaction& transaction, TreeId tree);
+
+  // Waits for the transactions that may be writing to the tree now. Unlike a lock, it keeps nobody out.
+  static Status await_writers(Transaction& transaction, TreeId tree);
 };
 
 }  // namespace spillway::txn

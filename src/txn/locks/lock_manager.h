@@ -39,6 +39,9 @@ class LockManager {
                    const Interlude* interlude = nullptr) {
     return trees_.acquire(locker, lock, mode, wait, interrupt, interlude);
   }
+  Status await_writers(Locker& locker, const TreeLock& lock, const Interrupt& interrupt) {
+    return trees_.await_writers(locker, lock, interrupt);
+  }
 
   RowName name_of(TreeId tree, Bytes key) const { return rows_.name_of(tree, key); }
   void preload(RowName name) { rows_.preload(name); }

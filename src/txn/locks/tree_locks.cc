@@ -57,6 +57,14 @@ void note_hold(Locker& locker, TreeLock& lock, TreeMode mode) {
   locker.trees.push_back({&lock, mode, ++locker.tree_holds_taken});
 }
 
+std::optional<uint32_t> first_conflicting_hold(Locker& other, const TreeLock& lock, TreeMode mode) {
+  const std::lock_guard guard(other.latch);
+  for (const TreeHold& hold : other.trees) {
+    if (hold.lock == &lock && conflict(hold.mode, mode)) return hold.serial;
+  }
+  return std::nullopt;
+}
+
 Status unavailable() { return error(Code::lock_unavailable, "another transaction has locked the tree"); }
 
 }  // namespace
@@ -199,11 +207,7 @@ class TreeLocks::StrongRequest {
   }
 
   std::optional<uint32_t> conflicting_hold(Locker& other) const {
-    const std::lock_guard guard(other.latch);
-    for (const TreeHold& hold : other.trees) {
-      if (hold.lock == &lock_ && conflict(hold.mode, mode_)) return hold.serial;
-    }
-    return std::nullopt;
+    return first_conflicting_hold(other, lock_, mode_);
   }
 
   bool has_left(const Holder& holder) const { return conflicting_hold(*holder.locker) != holder.serial; }
@@ -338,6 +342,29 @@ Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWai
     if (interlude == nullptr || !interlude->is_needed()) return {};
     RETURN_IF_ERROR(request.step_back_for(*interlude));
   }
+}
+
+Status TreeLocks::await_writers(Locker& locker, const TreeLock& lock, const Interrupt& interrupt) {
+  const auto hold_of = [&](Locker& other) { return first_conflicting_hold(other, lock, TreeMode::all_rows); };
+  std::vector<std::pair<Locker*, uint32_t>> writers;
+  lockers_.for_each([&](Locker& other) {
+    if (const std::optional<uint32_t> serial = hold_of(other); serial && &other != &locker)
+      writers.emplace_back(&other, *serial);
+  });
+  const auto stays = [&](const auto& writer) { return hold_of(*writer.first) == writer.second; };
+  io::Deadline next_look;
+  const auto have_left = [&] {
+    next_look = io::after(look_interval_when_open);
+    return std::ranges::none_of(writers, stays);
+  };
+  const auto list_blockers = [&](Blockers& blockers) {
+    for (const auto& writer : writers) {
+      if (blockers.take_steps(1) && stays(writer)) blockers.lockers.push_back(writer.first);
+    }
+  };
+  if (have_left()) return {};
+  locker.wanted = {lock.tree(), kind_of(TreeMode::all_rows)};
+  return waits_.wait(locker, interrupt, have_left, list_blockers, next_look);
 }
 
 Status TreeLocks::wait_to_enter(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,

@@ -117,6 +117,8 @@ class TreeLocks {
 
   Status acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait, const Interrupt& interrupt,
                  const Interlude* interlude = nullptr);
+  // Until all others who hold it in mode `write` or above have let go once. It makes no claim.
+  Status await_writers(Locker& locker, const TreeLock& lock, const Interrupt& interrupt);
   // Releases all but the first `kept` of the locker's trees.
   void release(Locker& locker, size_t kept);
   // Out of order. An empty hold keeps its place, since savepoints count the holds.

@@ -124,6 +124,14 @@ Result<std::string> judge_list(btree::Forest& forest, PageId id, std::span<const
       fmt::join(unlisted, ", "));
 }
 
+// Copies that were made from the database, as through the change feed, may have what it is about to lose.
+Status note_unproven_release(btree::Forest& forest, btree::TreeName tree, Contents& contents) {
+  const std::string mark = fmt::to_string(raw(forest.workshop().tail.end()));
+  if (tree.root != catalog_root) return write_note(forest, Note::unproven_release, mark, unhurried);
+  for (const auto& [key, value] : entries_of_note(Note::unproven_release, mark)) contents[key] = value;
+  return {};
+}
+
 Result<Release> release_in_forest(btree::Forest& forest, PageId id, bool is_proof_waived) {
   ASSIGN_OR_RETURN(const bool is_needed, btree::is_quarantined(forest.workshop(), id, unhurried));
   if (!is_needed) return not_quarantined(id);
@@ -146,6 +154,7 @@ Result<Release> release_in_forest(btree::Forest& forest, PageId id, bool is_proo
     ASSIGN_OR_RETURN(risk, judge_list(forest, id, entries));
   }
   if (salvaged.is_doubtful && !is_proof_waived) return refusal(id, risk, true);
+  if (salvaged.is_doubtful) RETURN_IF_ERROR(note_unproven_release(forest, tree, salvaged.contents));
   RETURN_IF_ERROR(btree::rebuild_in_place(forest.workshop(), tree, std::move(salvaged.contents), unhurried));
   return once_durable(forest, free_strays(forest).status(), rebuilt);
 }

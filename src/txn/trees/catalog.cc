@@ -163,11 +163,20 @@ Result<std::string> Catalog::read_note(Note note, io::Deadline deadline) {
   return text;
 }
 
+std::map<std::string, std::string> entries_of_note(Note note, Bytes text) {
+  return {{note_key(Note::format), std::string(present_format)}, {note_key(note), std::string(text)}};
+}
+
+Status write_note(btree::Forest& forest, Note note, Bytes text, io::Deadline deadline) {
+  const std::map<std::string, std::string> entries = entries_of_note(note, text);
+  std::vector<btree::Mutation> mutations;
+  mutations.reserve(entries.size());
+  for (const auto& [key, value] : entries) mutations.push_back({catalog_root, key, value});
+  return forest.apply(mutations, deadline).status();
+}
+
 Status Catalog::write_note(Note note, Bytes text, io::Deadline deadline) {
-  const std::array keys{note_key(Note::format), note_key(note)};
-  const std::array<btree::Mutation, 2> mutations{
-      {{catalog_root, keys[0], present_format}, {catalog_root, keys[1], text}}};
-  return forest_.apply(mutations, deadline).status();
+  return txn::write_note(forest_, note, text, deadline);
 }
 
 std::string Catalog::base_value(RootId root) const {

@@ -10,6 +10,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,10 +47,14 @@ Status verify_entries(btree::Forest& forest, io::Deadline deadline);
 enum class Note : char {
   format = 'f',  // The others must sort after it.
   // How far the upgrade of an earlier version's database has come.
-  rows_compared = 'r',  // It ends as `indexes_current`. 0.3.0 left it at `upgrade_done`.
-  strays_freed = 's',   // It ends as `upgrade_done`.
-  refusals = 'n',       // See txn/repair/refusals.h.
+  rows_compared = 'r',     // It ends as `indexes_current`. 0.3.0 left it at `upgrade_done`.
+  strays_freed = 's',      // It ends as `upgrade_done`.
+  refusals = 'n',          // See txn/repair/refusals.h.
+  unproven_release = 'u',  // It changes whenever a leaf is taken without proof (RL3 in txn/repair/release.h).
 };
+// The entries of the list of trees that hold a note.
+std::map<std::string, std::string> entries_of_note(Note note, Bytes text);
+Status write_note(btree::Forest& forest, Note note, Bytes text, io::Deadline deadline);
 inline constexpr Bytes upgrade_done = "done";
 inline constexpr Bytes indexes_current = "0.4.0";
 
