@@ -18,7 +18,7 @@ namespace spillway {
 struct EmbeddedOptions {
   uint64_t cache_bytes = uint64_t{256} << 20;
   uint64_t log_limit_bytes = uint64_t{256} << 20;
-  size_t workers = 4;  // Threads.
+  size_t workers = 4;  // Threads for bodies. Storage and the log have their own.
 };
 
 class EmbeddedDatabase {

@@ -22,9 +22,9 @@ class Consumer(Connection):
     def __init__(self, dsn, timeout_s=10):
         super().__init__(f"{dsn} replication=database", timeout_s)
 
-    def start(self, slot, publication, position=0):
+    def start(self, slot, publication, position=0, options=""):
         self._link.send_query(f"START_REPLICATION SLOT {slot} LOGICAL {position >> 32:X}/{position % 2**32:X} "
-                              f"(proto_version '1', publication_names '{publication}')".encode())
+                              f"(proto_version '1', publication_names '{publication}'{options})".encode())
         self._gather(self._failure())
 
     def _failure(self):
@@ -71,7 +71,7 @@ class Consumer(Connection):
 
 
 def rows_in(message):
-    """Of an Insert, Update or Delete, by their letters. A value is its text, None, or ... if it has not changed."""
+    """Of an Insert, Update or Delete, by their letters. A value is its text or binary form, None, or ... if it has not changed."""
     rows, offset = {}, 5
     while offset < len(message):
         letter, columns = struct.unpack_from("!cH", message, offset)
@@ -79,9 +79,9 @@ def rows_in(message):
         row = rows[letter.decode()] = []
         for _ in range(columns):
             form, offset = message[offset:offset + 1], offset + 1
-            if form == b"t":
+            if form in b"tb":
                 start, offset = offset + 4, offset + 4 + struct.unpack_from("!I", message, offset)[0]
-                row.append(message[start:offset].decode())
+                row.append(message[start:offset].decode() if form == b"t" else message[start:offset])
             else:
                 row.append(None if form == b"n" else ...)
     return rows

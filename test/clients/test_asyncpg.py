@@ -5,7 +5,6 @@ import asyncpg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 from . import samples
 from .tools import parts
@@ -93,7 +92,6 @@ def test_the_timeout_for_idle_transactions_spares_a_client_that_has_only_prepare
     with_prepared_query(dsn, connection, story, {"idle_in_transaction_session_timeout": "200ms"})
 
 
-@known_bug("row types in asyncpg")
 def test_the_rows_of_a_table_are_sent_and_read_whole(dsn):
     async def story(pool):
         await pool.execute("CREATE TABLE wallet (id int PRIMARY KEY, owner text)")

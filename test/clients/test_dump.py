@@ -173,7 +173,6 @@ def test_a_restored_view_means_what_it_meant_before_a_migration(dsn, schema):
     assert rows(target, "TABLE v") == rows(source, "TABLE v")
 
 
-@known_bug("binary arrays of an enum")
 def test_binary_copy_moves_an_array_of_an_enum(dsn, postgres_dsn, tmp_path):
     schema = "CREATE TYPE tag AS ENUM ('new'); CREATE TABLE item (tags tag[]);"
     psql(postgres_dsn, f"{schema} INSERT INTO item VALUES ('{{new}}');\n\\copy item TO '{tmp_path}/items' (FORMAT binary)")

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from harness import SPILLWAY
-from harness.marks import known_bug
 
 from .tools import run
 
@@ -47,7 +46,6 @@ def test_the_examples_build_with_gcc_against_the_installed_library(tmp_path):
 
 
 @pytest.mark.slow
-@known_bug("a body that computes", strict=False)
 def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
     run("cmake", "--install", SPILLWAY.parent, "--prefix", tmp_path / "installed")
     (tmp_path / "CMakeLists.txt").write_text(f"""

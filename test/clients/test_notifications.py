@@ -4,7 +4,6 @@ import select
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 
 
 class Listener:
@@ -74,7 +73,6 @@ def test_a_stuck_listener_holds_nobody_up_and_learns_of_its_loss(dsn):
             stuck.execute("SELECT")
 
 
-@known_bug("notifications of a bulk write", case="dsn")
 def test_a_listener_hears_all_of_one_large_commit(pair):
     sender, listener = pair
     sender.execute("SELECT count(pg_notify('jobs', n || repeat('x', 7000))) FROM generate_series(1, 3000) n; NOTIFY jobs, 'end'")

@@ -8,7 +8,6 @@ import psycopg
 import pytest
 
 from harness.cluster import ClusterWithoutIoUring
-from harness.marks import known_bug
 
 
 def test_one_who_queues_behind_an_idle_transaction_gets_class_53(start_cluster):
@@ -26,7 +25,6 @@ def test_one_who_queues_behind_an_idle_transaction_gets_class_53(start_cluster):
         assert refusal.value.sqlstate.startswith("53")
 
 
-@known_bug("last words without io_uring", strict=False)
 def test_a_switchover_gives_57P01_without_io_uring():
     with ClusterWithoutIoUring() as cluster, contextlib.closing(cluster.connect(sslmode="disable")) as session:
         session.execute("BEGIN; SELECT 1")

@@ -10,7 +10,7 @@ from chaos.connection import Refused
 from chaos.disks import Volume
 from chaos.feed import Consumer, rows_in
 from harness import Background, eventually
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 from postgres import PROGRAMS, Postgres
 
@@ -258,8 +258,7 @@ def test_a_confirmation_counts_while_the_consumer_reads_no_more(cluster, feed):
 
 @pytest.mark.parametrize("second", [
     "INSERT INTO t SELECT 2, scan FROM t",
-    pytest.param("ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET id = 2",
-                 marks=known_bug("a change of more than half a reader's memory stops its consumer"))])
+    "ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET id = 2"])
 def test_a_consumer_with_a_readers_memory_gets_the_longest_rows(start_cluster, second):
     cluster = start_cluster(standbys=0)
     cluster.sql("""CREATE TABLE t (id int PRIMARY KEY, scan bytea); CREATE PUBLICATION p FOR TABLE t;

@@ -90,8 +90,10 @@ class EpollRing final : public Ring {
       list.erase(found);
       return true;
     };
-    if (withdraw_from(watched_[request.socket.number()].waiting) || withdraw_from(queued_))
-      finish(request, -ECANCELED);
+    Watched& watched = watched_[request.socket.number()];
+    // As with io_uring, it is tried once. Otherwise a cancelled task could not send its last words.
+    if (withdraw_from(queued_)) attempt(request, watched);
+    if (withdraw_from(watched.waiting)) finish(request, -ECANCELED);
   }
 
   int watch(int descriptor, uint32_t events) {

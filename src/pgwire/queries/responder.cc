@@ -200,6 +200,7 @@ void Responder::end(sql::Failure reason) {
 // Replies that are still here may acknowledge commits. Were they simply dropped, the client would
 // take the farewell for the answer to those.
 void Responder::send_farewell() {
+  if (is_amid_message_) return;
   if (!replies_.bytes().empty()) confirm();
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
   link_.send_replies().ignore();
@@ -335,10 +336,30 @@ void Responder::begin_copy_both() {
   reply(Dependency::log).begin_copy(CopyDirection::both, 0, /*binary=*/false);
 }
 
-void Responder::write_stream_data(Bytes message, absl::FunctionRef<void(Bytes)> take) {
-  reply(Dependency::log).copy_data(message);
-  if (is_full()) flush_stream(take);
-  if (message.size() >= long_string_bytes) replies_.shrink();
+// A long message leaves piece by piece, since there may be no memory for a second copy.
+void Responder::write_stream_data(std::span<const Bytes> parts, absl::FunctionRef<void(Bytes)> take) {
+  constexpr size_t piece_bytes = 1 * MiB;
+  size_t bytes = 0;
+  for (const Bytes part : parts) bytes += part.size();
+  const auto refusal = MemoryRefusal::forbidden();
+  const absl::Cleanup end_if_torn = [this] {
+    if (is_amid_message_) end(failure(sqlstate::connection_failure, "the stream has ended within a message"));
+  };
+  reply(Dependency::log).begin_copy_data(bytes);
+  size_t room = piece_bytes;
+  for (Bytes part : parts) {
+    for (; part.size() > room; room = piece_bytes) {
+      reply(Dependency::log).continue_copy_data(part.substr(0, room));
+      part.remove_prefix(room);
+      is_amid_message_ = true;
+      flush_stream(take);
+    }
+    reply(Dependency::log).continue_copy_data(part);
+    room -= part.size();
+  }
+  if (is_full() || is_amid_message_) flush_stream(take);
+  is_amid_message_ = false;
+  if (bytes >= long_string_bytes) replies_.shrink();
 }
 
 bool Responder::exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) {

@@ -86,7 +86,7 @@ class Responder final : public sql::Client {
   void write_copy_data(Bytes line) override;
   void end_copy_out() override;
   void begin_copy_both() override;
-  void write_stream_data(Bytes message, absl::FunctionRef<void(Bytes)> take) override;
+  void write_stream_data(std::span<const Bytes> parts, absl::FunctionRef<void(Bytes)> take) override;
   bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
@@ -128,6 +128,7 @@ class Responder final : public sql::Client {
 
   uint64_t reported_version_ = 0;
   std::vector<std::optional<std::string>> reported_values_;
+  bool is_amid_message_ = false;  // So the client would take anything else for the rest of that.
   bool has_client_ended_stream_ = false;
 };
 

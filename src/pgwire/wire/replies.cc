@@ -171,6 +171,10 @@ void Replies::begin_copy(CopyDirection direction, size_t columns, bool binary) {
 
 void Replies::copy_data(Bytes data) { Frame(buffer_, 'd').raw(data).end(); }
 
+void Replies::begin_copy_data(size_t bytes) {
+  append_big_endian<uint32_t>(buffer_ += 'd', sizeof(uint32_t) + bytes);
+}
+
 void Replies::report(Severity severity, const sql::SqlError& error, const sql::Encoding* encoding) {
   constexpr std::array<std::string_view, 5> names{"INFO", "NOTICE", "WARNING", "ERROR", "FATAL"};
   const std::string_view name = names.at(static_cast<size_t>(severity));

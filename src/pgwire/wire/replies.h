@@ -62,6 +62,9 @@ class Replies {
   void command_complete(const sql::Completion& completion);
   void begin_copy(CopyDirection direction, size_t columns, bool binary);
   void copy_data(Bytes data);
+  // The same in steps, which must add up to so many bytes.
+  void begin_copy_data(size_t bytes);
+  void continue_copy_data(Bytes data) { buffer_ += data; }
   void report(Severity severity, const sql::SqlError& error, const sql::Encoding* encoding = nullptr);
   void ready_for_query(sql::TransactionStatus status);
 

@@ -80,8 +80,9 @@ class Client : public RowSink {
   virtual void end_copy_out() = 0;
   // For replication, which goes on like a COPY TO.
   virtual void begin_copy_both() = 0;
-  // As write_copy_data(). While the client does not read, `take` is given what it sends.
-  virtual void write_stream_data(Bytes message, absl::FunctionRef<void(Bytes)> take) = 0;
+  // As write_copy_data(), for one message that lies in parts. While the client does not read, `take` is given
+  // what it sends.
+  virtual void write_stream_data(std::span<const Bytes> parts, absl::FunctionRef<void(Bytes)> take) = 0;
   // Sends what has been written, and takes what comes within `patience`. False once the client has ended its
   // half.
   virtual bool exchange_copy_data(std::chrono::nanoseconds patience, absl::FunctionRef<void(Bytes)> take) = 0;

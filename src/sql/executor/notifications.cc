@@ -11,14 +11,26 @@ namespace spillway::sql {
 
 void NotificationQueue::trim() {
   constexpr size_t most_bytes = 16 * MiB;
-  while (!entries_.empty() && (entries_.front().readers_left == 0 || bytes_ > most_bytes)) {
+  while (!entries_.empty() &&
+         (entries_.front().readers_left == 0 || bytes_ - exemption_.bytes > most_bytes)) {
     const Entry& oldest = entries_.front();
+    if (first_ >= exemption_.first && exemption_.bytes > 0) exemption_.bytes -= oldest.bytes();
+    seconds_unread_ = 0;
     ++first_;
     if (oldest.readers_left > 0)
       channels_.at({oldest.database, oldest.notification.channel}).lost_before = first_;
     bytes_ -= oldest.bytes();
     entries_.pop_front();
   }
+}
+
+void NotificationQueue::expire() {
+  constexpr uint32_t patience_seconds = 30;
+  const std::lock_guard held(mutex_);
+  if (++seconds_unread_ != patience_seconds) return;
+  exemption_ = {};
+  trim();
+  if (entries_.empty()) std::deque<Entry>().swap(entries_);  // A sender may be charged with it.
 }
 
 Notifier::~Notifier() {
@@ -48,6 +60,8 @@ void Notifier::keep_first(size_t count) {
 }
 
 void Notifier::publish(LogPosition commit) {
+  constexpr size_t least_exempt_bytes = 4 * MiB;
+  MemoryAccount* const sender = MemoryContext::current().account;
   const ChargedTo nobody(nullptr);  // The queue has a bound of its own, and outlives the sender.
   const std::lock_guard held(queue_.mutex_);
   if (!is_listening()) next_ = queue_.end_;
@@ -56,14 +70,27 @@ void Notifier::publish(LogPosition commit) {
     if (verb == Verb::listen && since_.try_emplace(channel, queue_.end_).second)
       ++queue_.channels_[{database_, channel}].listeners;
   }
-  for (const auto& [verb, channel, payload] : requests_) {
-    const auto heard = queue_.channels_.find({database_, channel});
-    if (verb != Verb::notify || heard == queue_.channels_.end()) continue;
-    queue_.entries_.push_back({{channel, payload, backend_id_}, database_, commit, heard->second.listeners});
-    queue_.bytes_ += queue_.entries_.back().bytes();
-    ++queue_.end_;
-    queue_.trim();
+  distinct_.clear();
+  std::erase_if(requests_, [this](const Request& request) {
+    return request.verb != Verb::notify || !queue_.channels_.contains({database_, request.channel});
+  });
+  size_t bytes = 0;
+  for (const auto& [verb, channel, payload] : requests_)
+    bytes += sizeof(NotificationQueue::Entry) + channel.size() + payload.size();
+  const bool is_exempt = bytes > std::max(least_exempt_bytes, queue_.exemption_.bytes);
+  if (is_exempt) {
+    queue_.exemption_ = {queue_.end_, bytes};
+    queue_.seconds_unread_ = 0;
   }
+  const ChargedTo payer(is_exempt ? sender : nullptr);
+  for (; !requests_.empty(); requests_.pop_front()) {
+    const auto& [verb, channel, payload] = requests_.front();
+    const size_t listeners = queue_.channels_.at({database_, channel}).listeners;
+    queue_.entries_.push_back({{channel, payload, backend_id_}, database_, commit, listeners});
+    ++queue_.end_;
+  }
+  queue_.bytes_ += bytes;
+  queue_.trim();
   own_commit_ = commit;
 }
 

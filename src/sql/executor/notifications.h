@@ -3,6 +3,8 @@
 //   in order. NO2. It is delivered only once that commit is durable (R5), and only between a listener's
 //   transactions. NO3. No listener holds up a sender. One that falls so far behind that it would miss any is
 //   told so.
+//   NO4. One commit alone puts nobody behind. The largest does not count towards the queue's bound, and stays
+//        charged to its sender.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -28,6 +30,10 @@ struct Notification {
 
 // Those of all sessions that some listener has yet to get. Any thread may use it, through its own Notifier.
 class NotificationQueue {
+ public:
+  // Every second or so. It ends NO4's exemption once the oldest entry has long lain unread.
+  void expire();
+
  private:
   friend class Notifier;
   using ChannelKey = std::pair<ObjectId, std::string>;  // With its database.
@@ -45,6 +51,12 @@ class NotificationQueue {
     size_t readers_left;
   };
 
+  // NO4.
+  struct Exemption {
+    uint64_t first = 0;
+    size_t bytes = 0;  // That are left of the entries from there on.
+  };
+
   void trim();
 
   std::mutex mutex_;
@@ -53,6 +65,8 @@ class NotificationQueue {
   uint64_t first_ = 0;  // The number of the first entry.
   std::atomic<uint64_t> end_ = 0;
   size_t bytes_ = 0;
+  Exemption exemption_;
+  uint32_t seconds_unread_ = 0;
 };
 
 // One session's side.
@@ -70,6 +84,7 @@ class Notifier {
   void request(Verb verb, std::string_view channel, std::string_view payload = {});
   size_t requests() const { return requests_.size(); }
   void keep_first(size_t count);
+  // It uses up the requests.
   void publish(LogPosition commit);
 
   bool is_listening() const { return !since_.empty(); }

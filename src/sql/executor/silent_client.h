@@ -19,7 +19,8 @@ class SilentClient : public Client {
   void write_copy_data(Bytes /*line*/) override {}
   void end_copy_out() override {}
   void begin_copy_both() override {}
-  void write_stream_data(Bytes /*message*/, absl::FunctionRef<void(Bytes)> /*take*/) override {}
+  void write_stream_data(std::span<const Bytes> /*parts*/, absl::FunctionRef<void(Bytes)> /*take*/) override {
+  }
   bool exchange_copy_data(std::chrono::nanoseconds /*patience*/,
                           absl::FunctionRef<void(Bytes)> /*take*/) override {
     return false;

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/memory_account.h"
 #include "base/varint.h"
+#include "sql/types/codecs/big_endian.h"
 #include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
@@ -24,36 +26,56 @@ void append_packed_text(Bytes text, Appender& out) {
 
 bool is_letter_of_a_row(char letter) { return letter == 'N' || letter == 'O' || letter == 'K'; }
 
-void append_sent_text(Bytes text, Appender& out) {
-  out.put('t').put(big_endian(static_cast<uint32_t>(text.size()))).put_raw(text);
+void append_sent_value(char form, Bytes value, Appender& out, std::vector<LongValue>* long_values = nullptr) {
+  out.put(form).put(big_endian(static_cast<uint32_t>(value.size())));
+  if (long_values != nullptr && value.size() >= LongValue::least_bytes)
+    return long_values->push_back({out.size(), value});
+  out.put_raw(value);
 }
 
-void append_sent_time(TypeId type, int64_t time, Appender& out) {
-  const size_t start = out.put('t').put(uint32_t{0}).size();
-  append_in_utc(type, Value::of_integer(time), out.flushed());
+void spell_sent_value(Type type, Value value, bool in_binary, Appender& out) {
+  const size_t start = out.put(in_binary ? 'b' : 't').put(uint32_t{0}).size();
+  in_binary ? append_binary(type, value, out.flushed()) : append_in_utc(type, value, out.flushed());
   out.replace(start - sizeof(uint32_t), big_endian(static_cast<uint32_t>(out.size() - start)));
 }
 
-void append_unpacked_column(Decoder& in, Appender& out) {
+// Each value says which form it has, so one that there is no memory to convert need not stop its consumer.
+void append_sent_text(Bytes text, std::optional<Type> binary, Appender& out,
+                      std::vector<LongValue>* long_values) {
+  constexpr size_t copies_to_convert = 8;
+  if (binary && (binary->is(TypeId::text) || binary->is(TypeId::varchar)))
+    return append_sent_value('b', text, out, long_values);
+  if (!binary || (text.size() >= LongValue::least_bytes &&
+                  !has_memory_for(copies_to_convert * text.size(), MemoryNeed::refusable)))
+    return append_sent_value('t', text, out, long_values);
+  Arena arena;
+  spell_sent_value(*binary, parse_text(*binary, text, {.is_stored_text = true}, arena), /*in_binary=*/true,
+                   out);
+}
+
+void append_unpacked_column(Decoder& in, std::optional<Type> binary, Appender& out,
+                            std::vector<LongValue>* long_values) {
   const auto form = in.get<PackedForm>();
   if (form == PackedForm::null || form == PackedForm::unchanged) {
     out.put(form);
     return;
   }
   const uint64_t number = get_varint(in);
-  const auto integer = static_cast<int64_t>(form == PackedForm::negative ? ~number : number);
+  const Value integer =
+      Value::of_integer(static_cast<int64_t>(form == PackedForm::negative ? ~number : number));
   switch (form) {
     case PackedForm::text:
-      return append_sent_text(in.get_raw(number), out);
+      return append_sent_text(in.get_raw(number), binary, out, long_values);
     case PackedForm::natural:
     case PackedForm::negative: {
-      const fmt::format_int digits(integer);
-      return append_sent_text({digits.data(), digits.size()}, out);
+      if (binary) return spell_sent_value(*binary, integer, /*in_binary=*/true, out);
+      const fmt::format_int digits(integer.integer());
+      return append_sent_value('t', {digits.data(), digits.size()}, out);
     }
     case PackedForm::timestamp:
-      return append_sent_time(TypeId::timestamp, integer, out);
+      return spell_sent_value(TypeId::timestamp, integer, binary.has_value(), out);
     case PackedForm::timestamp_tz:
-      return append_sent_time(TypeId::timestamp_tz, integer, out);
+      return spell_sent_value(TypeId::timestamp_tz, integer, binary.has_value(), out);
     default:
       return in.fail();
   }
@@ -80,7 +102,7 @@ void append_packed_column(Type type, Value value, Appender& out) {
   append_packed_text(text, out);
 }
 
-bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out) {
+bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out, const UnpackOptions& options) {
   Decoder in(change);
   out.put(in.get<char>()).put(big_endian(static_cast<uint32_t>(relation)));
   while (!in.at_end()) {
@@ -89,7 +111,10 @@ bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out) {
     const size_t count_at = out.put(letter).size();
     uint16_t count = 0;
     out.put(count);
-    for (; !in.at_end() && !is_letter_of_a_row(in.rest().front()); ++count) append_unpacked_column(in, out);
+    for (; !in.at_end() && !is_letter_of_a_row(in.rest().front()); ++count) {
+      const auto binary = count < options.binary_types.size() ? options.binary_types[count] : std::nullopt;
+      append_unpacked_column(in, binary, out, options.long_values);
+    }
     out.replace(count_at, big_endian(count));
   }
   return in.ok();

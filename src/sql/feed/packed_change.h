@@ -3,8 +3,13 @@
 // their messages would, and it is the sender who spells them.
 #pragma once
 
+#include <optional>
+#include <span>
+#include <vector>
+
 #include "base/appender.h"
 #include "base/bytes.h"
+#include "base/units.h"
 #include "sql/catalog/schema.h"
 #include "sql/types/value.h"
 
@@ -21,8 +26,23 @@ enum class PackedForm : char {
   timestamp_tz = 'z',
 };
 
+// A value that is not copied into its message. It points into the change.
+struct LongValue {
+  static constexpr size_t least_bytes = 1 * KiB;
+
+  size_t offset;  // In the output, where it belongs.
+  Bytes bytes;
+};
+
+struct UnpackOptions {
+  // The types of the columns that are sent in binary.
+  std::span<const std::optional<Type>> binary_types;
+  std::vector<LongValue>* long_values = nullptr;
+};
+
 void append_packed_column(Type type, Value value, Appender& out);
 // Appends pgoutput's Insert, Update or Delete. False if the change is malformed.
-[[nodiscard]] bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out);
+[[nodiscard]] bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out,
+                                          const UnpackOptions& options = {});
 
 }  // namespace spillway::sql

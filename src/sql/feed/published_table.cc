@@ -1,5 +1,6 @@
 #include "sql/feed/published_table.h"
 
+#include <endian.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -16,9 +17,9 @@
 namespace spillway::sql {
 namespace {
 
-// An update leaves out a value of this size if it has not changed, as PostgreSQL does with a TOASTed one. A
-// payment would otherwise write the whole profiles of its wallet and its merchant.
-constexpr size_t least_omitted_bytes = 128;
+// An update leaves out a value of this size if it has not changed, as PostgreSQL does with a TOASTed one.
+// That happens only in rows of more than this, so consumers of shorter rows count on all values.
+constexpr size_t least_omitted_bytes = 2032;
 constexpr Bytes mark_of_unlogged_table = "u";
 
 // A part of a key would not tell a consumer which row is meant.
@@ -73,6 +74,25 @@ TableDescription::Relation describe_relation(const Schema& schema, const Table& 
 }
 
 }  // namespace
+
+std::vector<std::optional<Type>> TableDescription::Relation::built_in_types() const {
+  Decoder in(messages.back());
+  const auto skip_name = [&] { in.get_raw(in.rest().find('\0') + 1); };
+  in.get_raw(sizeof 'R' + sizeof(uint32_t));
+  skip_name();
+  skip_name();
+  in.get<char>();
+  std::vector<std::optional<Type>> types(be16toh(in.get<uint16_t>()));
+  for (std::optional<Type>& type : types) {
+    in.get<char>();
+    skip_name();
+    type = type_with_oid(be32toh(in.get<uint32_t>()));
+    in.get<int32_t>();
+    if (type && (internal_name(type->id).starts_with("reg") || type->id == TypeId::tid)) type.reset();
+  }
+  if (!in.ok()) fail_damaged_feed();
+  return types;
+}
 
 std::string TableDescription::actions_missed_by(const Publication& publication) const {
   const bool lists_whole = whole.id != ObjectId{} && publication.lists(whole.id);

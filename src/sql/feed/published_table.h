@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,9 @@ struct Omission {
 
 struct TableDescription {
   struct Relation {
+    // For each column. None if its text cannot be read without the schema of its time.
+    std::vector<std::optional<Type>> built_in_types() const;
+
     ObjectId id{};
     std::vector<std::string> messages;  // Those that must be sent before its first change.
   };

@@ -27,11 +27,12 @@ constexpr io::Duration patience_with_consumer = 60s;
 class ChangeStream {
  public:
   ChangeStream(SessionState& session, const ReplicationSlot& slot, FeedPosition start,
-               FeedReader::Publications publications)
+               FeedReader::Publications publications, bool in_binary)
       : session_(session),
         slots_(session.workspace.replication_slots()),
         slot_(slot.name),
-        reader_(session.catalog.catalog().database(), slots_, slot, std::move(publications), start) {}
+        reader_(session.catalog.catalog().database(), slots_, slot, std::move(publications), start,
+                in_binary) {}
 
   void run() {
     session_.client.begin_copy_both();
@@ -69,9 +70,18 @@ class ChangeStream {
 
   void send(const FeedReader::Batch& batch) {
     for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
+    auto long_value = batch.long_values.begin();
+    std::vector<Bytes> parts;
     for (Decoder in(batch.messages); !in.at_end();) {
       check_for_interrupts();
-      session_.client.write_stream_data(in.get_sized(), [this](Bytes reply) { take(reply); });
+      parts = {in.get_sized()};
+      const size_t end = batch.messages.size() - in.rest().size();
+      for (; long_value != batch.long_values.end() && long_value->offset <= end; ++long_value) {
+        const Bytes rest = Bytes(batch.messages).substr(long_value->offset, end - long_value->offset);
+        parts.back().remove_suffix(rest.size());
+        parts.insert(parts.end(), {long_value->bytes, rest});
+      }
+      session_.client.write_stream_data(parts, [this](Bytes reply) { take(reply); });
     }
   }
 
@@ -123,7 +133,7 @@ class ChangeStream {
 }  // namespace
 
 void stream_changes(SessionState& session, std::string_view name, FeedPosition start,
-                    std::vector<std::string> publications) {
+                    std::vector<std::string> publications, bool in_binary) {
   reject(session.settings.client_encoding() != nullptr, "replication in another encoding than UTF8");
   ReplicationSlots& slots = session.workspace.replication_slots();
   const auto claim = std::make_shared<const int32_t>(session.backend_id());
@@ -142,7 +152,7 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   // It runs for months, so it is no transaction and has no timeout.
   session.block.rollback();
   session.transaction.begin_statement();
-  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(definitions)).run();
+  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(definitions), in_binary).run();
 }
 
 }  // namespace spillway::sql

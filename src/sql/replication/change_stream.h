@@ -12,6 +12,6 @@ namespace spillway::sql {
 
 // It returns once the client has ended the stream. The user's rights are checked again for each batch.
 void stream_changes(SessionState& session, std::string_view slot, FeedPosition start,
-                    std::vector<std::string> publications);
+                    std::vector<std::string> publications, bool in_binary);
 
 }  // namespace spillway::sql

@@ -18,6 +18,7 @@ namespace {
 constexpr size_t feed_batch_bytes = 512 * KiB;
 constexpr size_t feed_read_ahead_bytes = 3 * feed_batch_bytes;
 constexpr size_t most_idle_feed_bytes = 8 * feed_batch_bytes;
+constexpr size_t long_change_bytes = 2 * feed_piece_bytes;
 constexpr size_t most_known_tables = 4096;
 
 [[noreturn]] void fail_at_gap(std::string_view publication, FeedPosition end) {
@@ -41,11 +42,12 @@ void FeedReader::write_message(FeedPosition position, Append append) {
 }
 
 FeedReader::FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-                       Publications publications, FeedPosition start)
+                       Publications publications, FeedPosition start, bool in_binary)
     : slots_(slots),
       slot_(slot.name),
       database_(slot.database),
       publications_(std::move(publications)),
+      in_binary_(in_binary),
       transaction_(database, Confirmation::deferred),
       scanned_(start),
       reached_(start) {}
@@ -68,6 +70,8 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   const bool has_news = scanned_ < settled;
   batch_.messages.clear();
   if (batch_.messages.capacity() > most_idle_feed_bytes) batch_.messages.shrink_to_fit();
+  batch_.long_values.clear();
+  batch_.long_changes.clear();
   batch_.tables.clear();
   if (has_news) {
     sent_at_ = now;
@@ -170,7 +174,10 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   scanned_ = end;
   Bytes pending = header_.database == database_ ? in.rest() : Bytes();
   const bool continues_change = !unread_.empty();
-  if (continues_change) pending = unread_.append(pending);
+  if (continues_change) {
+    make_room_for_next_change();
+    pending = unread_.append(pending);
+  }
 
   size_t taken = 0;
   for (Decoder changes(pending); !changes.at_end();) {
@@ -181,12 +188,14 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
     taken += sizeof(uint32_t) + change.size();
     position_ = FeedPosition{raw(position_) + sizeof(uint32_t) + change.size()};
   }
-  if (continues_change) {
+  if (taken >= long_change_bytes) {
+    if (!continues_change) fail_damaged_feed();
+    batch_.long_changes.push_front(std::exchange(unread_, unread_.substr(taken)));
+  } else if (continues_change) {
     unread_.erase(0, taken);
   } else if (taken < pending.size()) {
     unread_ = pending.substr(taken);
   }
-  if (unread_.size() < 2 * feed_piece_bytes) make_room_for_next_change();
   if (end < end_) return true;
   if (!unread_.empty()) fail_damaged_feed();
   if (std::exchange(has_begun_, false)) add_commit();
@@ -194,9 +203,8 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   return true;
 }
 
-// A row may take a third of a session's memory, so no buffer may grow by doubling for it, or stay that large.
+// A change may take most of a session's memory, so it is held only once, in a buffer that does not double.
 void FeedReader::make_room_for_next_change() {
-  if (unread_.capacity() > most_idle_feed_bytes) unread_.shrink_to_fit();
   if (unread_.size() < sizeof(uint32_t)) return;
   const uint64_t bytes = load<uint32_t>(unread_.data());
   if (bytes > header_.bytes) fail_damaged_feed();
@@ -227,10 +235,9 @@ void FeedReader::take_change(Bytes change) {
     if (std::ranges::count(truncated_, id) == 0) truncated_.push_back(id);
     return;
   }
-  if (message.size() > feed_batch_bytes)
-    out_.flushed().reserve(out_.size() + message.size() + feed_batch_bytes);
+  auto* const long_values = message.size() >= long_change_bytes ? &batch_.long_values : nullptr;
   write_message(position_, [&](Appender& out) {
-    if (!append_unpacked_change(message, id, out)) fail_damaged_feed();
+    if (!append_unpacked_change(message, id, out, {table.binary_types, long_values})) fail_damaged_feed();
   });
 }
 
@@ -267,6 +274,7 @@ FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
   }
   if (table.relation.id == table.whole) std::erase(table.actions, 'T');
   if (table.relation.messages.empty() && !table.actions.empty()) fail_damaged_feed();
+  if (in_binary_ && !table.actions.empty()) table.binary_types = table.relation.built_in_types();
   if (tables_.size() == most_known_tables) {
     tables_.clear();
     announced_.clear();

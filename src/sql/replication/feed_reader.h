@@ -6,6 +6,7 @@
 //   FR3. It fails at a change that it does not give only because a publication did not exist yet.
 #pragma once
 
+#include <forward_list>
 #include <map>
 #include <set>
 #include <string>
@@ -13,6 +14,7 @@
 
 #include "base/appender.h"
 #include "spillway/transaction.h"
+#include "sql/feed/packed_change.h"
 #include "sql/feed/replication_slots.h"
 
 namespace spillway::sql {
@@ -20,7 +22,9 @@ namespace spillway::sql {
 class FeedReader {
  public:
   struct Batch {
-    std::string messages;  // For each, its size and then its XLogData.
+    std::string messages;  // For each, its size and then its XLogData. Both leave out the long values.
+    std::vector<LongValue> long_values;
+    std::forward_list<std::string> long_changes;  // Into which those point.
     // The relations that they are about, each with its partitioned table or zero.
     std::set<std::pair<ObjectId, ObjectId>> tables;
   };
@@ -30,7 +34,7 @@ class FeedReader {
 
   // It begins with the first transaction that ends after `start`.
   FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-             Publications publications, FeedPosition start);
+             Publications publications, FeedPosition start, bool in_binary);
 
   // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the slot is lost,
   // and is of no use after any failure. The messages say that they were sent `now`.
@@ -44,6 +48,7 @@ class FeedReader {
     ObjectId whole{};
     std::string actions;
     std::map<char, std::string_view> missed_actions;  // FR3. Each with a publication that asks for it.
+    std::vector<std::optional<Type>> binary_types;
     uint64_t announced_in_round = 0;
   };
 
@@ -68,6 +73,7 @@ class FeedReader {
   const std::string slot_;
   const ObjectId database_;
   const Publications publications_;
+  const bool in_binary_;
   Transaction transaction_;
   std::optional<View> view_;  // These three, while a segment is read.
   TreeId tree_{};             // That of the piece in hand.

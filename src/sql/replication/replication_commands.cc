@@ -93,7 +93,13 @@ class ReplicationCommands::Words {
 
 namespace {
 
-bool is_turned_on(std::string_view value) { return value != "false" && value != "off" && value != "0"; }
+bool is_turned_on(const std::map<std::string, std::string>& options, const std::string& name) {
+  const auto option = options.find(name);
+  const std::string value = option == options.end() ? "off" : absl::AsciiStrToLower(option->second);
+  if (value == "true" || value == "on" || value == "1") return true;
+  if (value == "false" || value == "off" || value == "0") return false;
+  fail(sqlstate::syntax_error, "{} requires a Boolean value", name);
+}
 
 }  // namespace
 
@@ -162,7 +168,8 @@ void ReplicationCommands::create(Words& words) {
   if (words.take("two_phase")) options["two_phase"] = "true";
   words.expect_end();
   const std::string snapshot = options.try_emplace("snapshot", "export").first->second;
-  reject(is_turned_on(options.try_emplace("two_phase", "false").first->second), "two-phase decoding");
+  options.try_emplace("two_phase", "false");
+  reject(is_turned_on(options, "two_phase"), "two-phase decoding");
   if (options.size() > 2 || (snapshot != "export" && snapshot != "use" && snapshot != "nothing"))
     fail(sqlstate::invalid_parameter_value, "unrecognized option of CREATE_REPLICATION_SLOT");
 
@@ -218,17 +225,17 @@ void ReplicationCommands::start(Words& words) {
   session_.block.forbid_block("START_REPLICATION");
 
   for (const auto& [option, value] : options) {
-    // A consumer that asks for these must take text and whole transactions too, and there are no messages.
-    const bool is_harmless = option == "binary" || option == "streaming" || option == "messages" ||
-                             (option == "two_phase" && !is_turned_on(value));
-    if (!is_harmless && option != "proto_version" && option != "publication_names")
+    if (option == "proto_version" || option == "publication_names" || option == "binary") continue;
+    // The first only allows a transaction to come before its commit, and nothing here emits messages.
+    const bool is_met = option == "streaming" || option == "messages";
+    if ((!is_met && option != "two_phase") || (is_turned_on(options, option) && !is_met))
       unsupported(fmt::format("the option {} of pgoutput", option));
   }
   const std::string& version = options["proto_version"];
   reject(version != "1" && version != "2" && version != "3", "a proto_version other than 1, 2 or 3");
   std::vector<std::string> publications = list_setting(options["publication_names"]);
   if (publications.empty()) fail(sqlstate::invalid_parameter_value, "publication_names parameter missing");
-  stream_changes(session_, slot, position, std::move(publications));
+  stream_changes(session_, slot, position, std::move(publications), is_turned_on(options, "binary"));
   session_.client.complete({"COPY", 0});
 }
 

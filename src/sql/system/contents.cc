@@ -266,6 +266,7 @@ void fill_classes(RowWriter& writer) {
         writer.schema().find<Table>(sequence != nullptr ? sequence->owning_column().id : holder.id);
     if (table != nullptr && table->is_unlogged) writer.amend({{"relpersistence", "u"}});
     if (is_temporary(id)) writer.amend({{"relpersistence", "t"}});
+    if (id == holder.id && sequence == nullptr) writer.amend({{"reltype", id}});
     if (id != holder.id) writer.amend({{"relacl", Value::null()}});
   };
   for (const Table* table : writer.tables()) {
@@ -294,7 +295,7 @@ void fill_classes(RowWriter& writer) {
   for (const auto* type : writer.all<UserType>()) {
     if (!type->is_composite()) continue;
     add_stored(*type, type->id, type->name, "c", type->fields.size());
-    writer.amend({{"reltype", type->id}, {"relacl", Value::null()}});
+    writer.amend({{"relacl", Value::null()}});
   }
   for (const auto* view : writer.all<StoredView>())
     add_stored(*view, view->id, view->name, "v", view->columns.size());
@@ -477,18 +478,8 @@ void fill_types(RowWriter& writer) {
     writer.amend({{"typelem", oid_of(type)}});
   }
   for (const auto* type : writer.all<UserType>()) add_user_type(writer, *type);
-  // Drivers read all of pg_type when they connect, so a relation's row type is listed only if a function uses
-  // it.
-  std::set<ObjectId> used;
-  for (const auto* function : writer.all<StoredFunction>()) {
-    used.insert(function->result.definition());
-    for (const FunctionParameter& parameter : function->parameters)
-      used.insert(parameter.declared.definition());
-  }
-  for (const ObjectId id : used) {
-    const Object* definition = writer.schema().holder_of(id);
-    if (definition != nullptr && definition->kind() != ObjectKind::type) add_row_type(writer, *definition);
-  }
+  for (const Table* table : writer.tables()) add_row_type(writer, *table);
+  for (const auto* view : writer.all<StoredView>()) add_row_type(writer, *view);
   for (const Type type : {int2_vector, oid_vector}) {
     add_type(writer, type, to_string(type));
     writer.amend({{"typelem", oid_of(type.element())}});

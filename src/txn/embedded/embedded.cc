@@ -1,9 +1,13 @@
 #include "spillway/embedded.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <atomic>
 #include <exception>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
@@ -18,6 +22,8 @@ using namespace std::chrono_literals;
 // The kernel keeps the files of a killed process for a moment.
 constexpr io::Duration patience_with_the_lock = 3s;
 constexpr io::Duration patience_with_recovery = 10min;
+// They come first, and run no bodies. One that computes would keep the keeper from answering.
+constexpr size_t storage_workers = storage::Node::recommended_workers;
 
 Status check_embedded_options(const EmbeddedOptions& options) {
   if (options.workers < 1 || options.workers > 256)
@@ -42,10 +48,11 @@ Status create_unless_there(io::Environment& environment, const std::string& dire
 
 struct EmbeddedDatabase::Parts {
   explicit Parts(size_t workers)
-      : environment({.workers = workers,
+      : environment({.workers = storage_workers + workers,
                      .has_reserved_worker = true,
                      .has_private_network = true,
-                     .thread_name = "spillway"}) {}
+                     .thread_name = "spillway"}),
+        calls(workers) {}
 
   Status start(const std::string& directory, const EmbeddedOptions& options) {
     RETURN_IF_ERROR(environment.disk().create_directories(directory));
@@ -71,7 +78,7 @@ struct EmbeddedDatabase::Parts {
   io::RealEnvironment environment;
   std::unique_ptr<storage::Node> node;
   std::unique_ptr<Database> database;
-  std::atomic<size_t> calls = 0;
+  std::vector<std::atomic<size_t>> calls;  // That are under way, on each worker for bodies.
 };
 
 EmbeddedDatabase::EmbeddedDatabase(const EmbeddedOptions& options)
@@ -100,7 +107,11 @@ Result<std::unique_ptr<EmbeddedDatabase>> EmbeddedDatabase::open(const std::stri
 Status EmbeddedDatabase::run(const std::function<Status(Database&)>& work) {
   Status outcome;
   std::exception_ptr thrown;
-  io::run_task(parts_->environment, parts_->calls++ % parts_->environment.worker_count(), [&] {
+  const auto calls =
+      std::ranges::min_element(parts_->calls, {}, [](const auto& count) { return count.load(); });
+  ++*calls;
+  const absl::Cleanup leave = [calls] { --*calls; };
+  io::run_task(parts_->environment, storage_workers + (calls - parts_->calls.begin()), [&] {
     try {
       outcome = work(*parts_->database);
     } catch (...) {

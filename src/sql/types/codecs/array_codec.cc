@@ -119,7 +119,9 @@ Value parse_binary_array(Type element, std::string_view bytes, Arena& arena, con
   const auto dimensions = reader.read<int32_t>();
   const auto flags = reader.read<uint32_t>();
   if (dimensions < 0 || flags > 1) fail(sqlstate::invalid_binary_representation, "invalid array header");
-  if (reader.read<uint32_t>() != oid_of(element)) {
+  // A user's type has another OID in each database.
+  if (const auto oid = reader.read<uint32_t>();
+      oid != oid_of(element) && std::max(oid, oid_of(element)) < first_user_oid) {
     fail(sqlstate::datatype_mismatch, "binary array does not have element type {}", to_string(element));
   }
   if (dimensions > 1) reject_shape();

@@ -1,0 +1,58 @@
+"""The values in the change feed are PostgreSQL's, in either form and at any length."""
+import contextlib
+import random
+
+import pytest
+
+from chaos.connection import Refused
+from chaos.feed import Consumer, rows_in
+from operations.test_changing_publications import MAKE_SLOT
+
+VALUES = """(-3)::int2, 4::int4, -5::int8, 1.50::numeric(8, 2), 0.1::float4, 1e-300::float8 / 3, true, 'é'::text, 'a'::char(3),
+    'b'::varchar(9), '\\x00ff'::bytea, '2020-02-29'::date, '1:02:03.4'::time, '0001-01-01 BC'::timestamp, now(), 'infinity'::timestamptz,
+    '-1 mon 2 days -3.5 s'::interval, gen_random_uuid(), '{"a":  1}'::json, '{"a": [1.0]}'::jsonb, '10.0.0.1/8'::inet,
+    '10/8'::cidr, ARRAY[1, NULL], ARRAY['a b', ''], ARRAY[now()], ARRAY['x']::char(2)[], '{}'::numeric[], 'n'::name, 7::oid,
+    '1/A'::pg_lsn, convert_to(repeat('ab', 900000), 'UTF8'), repeat('cd', 900000)"""
+
+
+def first_transaction(dsn, options=""):
+    with contextlib.closing(Consumer(dsn)) as consumer:
+        consumer.start("s", "p", options=options)
+        return [rows_in(message) for message in next(consumer.transactions(120))[1] if message[:1] in b"IUD"]
+
+
+@pytest.fixture
+def published(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("CREATE PUBLICATION p FOR ALL TABLES")
+    return cluster
+
+
+def test_binary_values_are_those_of_a_binary_query(published):
+    with published.connect() as connection:
+        columns = ", ".join(f"c{n}" for n in range(len(connection.execute(f"SELECT {VALUES}").description)))
+        connection.execute(MAKE_SLOT.format("s"))
+        connection.execute(f"CREATE TABLE t AS SELECT * FROM (SELECT {VALUES}) v ({columns})")
+        queried = connection.execute("TABLE t", binary=True).pgresult
+        row = [queried.get_value(0, column) for column in range(queried.nfields)]
+    with pytest.raises(Refused, match="42601"):
+        first_transaction(published.dsn, ", binary 'perhaps'")
+    assert first_transaction(published.dsn, ", binary 'True', streaming 'on', messages") == [{"N": row}]
+
+
+def test_an_update_gives_all_values_of_a_row_that_postgresql_would_not_toast(published):
+    published.sql("CREATE TABLE t (id int PRIMARY KEY, n int, memo text); INSERT INTO t VALUES (1, 0, repeat('x', 1900))")
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql("UPDATE t SET n = 1 WHERE id = 1")
+    assert first_transaction(published.dsn) == [{"N": ["1", "1", 1900 * "x"]}]
+
+
+@pytest.mark.parametrize(("columns", "size"), [(1, 16_700_000), (600, 27_000)])
+def test_a_consumer_that_may_only_read_gets_several_of_the_longest_rows(published, columns, size):
+    scan = random.Random(1).randbytes(size)
+    published.sql(f"""CREATE TABLE t (id int PRIMARY KEY{"".join(f", c{n} bytea" for n in range(columns))});
+                      CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'; GRANT SELECT ON t TO scribe""")
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql(f"INSERT INTO t SELECT generate_series(1, 2){columns * ', %(scan)b'}", {"scan": scan})
+    rows = first_transaction(f"{published.dsn} user=scribe password='a long enough secret'")
+    assert [row["N"][0] for row in rows if row["N"][1:] == columns * ["\\x" + scan.hex()]] == ["1", "2"]
