@@ -70,6 +70,11 @@ bool Lineage::has_gone_back_since(TimelineId timeline) const {
   return false;
 }
 
+bool Lineage::has_begun_within(uint64_t bytes, Lsn end) const {
+  const auto first = std::ranges::find(timelines, history, &Timeline::id);
+  return history != TimelineId{} && first != timelines.end() && end <= first->start + bytes;
+}
+
 Lineage Lineage::continued(Lsn end, TimelineId fresh, bool is_vouched_for) const {
   CHECK(fresh != TimelineId{});
   if (is_vouched_for && history != TimelineId{} && timelines.back().start < end) return *this;

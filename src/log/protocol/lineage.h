@@ -57,6 +57,8 @@ struct Lineage {
   Lsn end_of(TimelineId timeline) const;
   // LI5. Whether that holds for a later timeline, or for any if that one is not its own.
   bool has_gone_back_since(TimelineId timeline) const;
+  // Whether the history has at most so many bytes before `end`, in however many timelines.
+  bool has_begun_within(uint64_t bytes, Lsn end) const;
   // The index of the timeline that has the byte at `position`.
   size_t index_at(Lsn position) const;
 

@@ -67,5 +67,22 @@ TEST(Lineage, DoesNotIncludeWhatFollowedACopyHoweverLongAgoThatWasPutBack) {
   EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})));
 }
 
+TEST(Lineage, ARestoredLogIsStillNewAfterAPowerCutBeforeItsFirstCommit) {
+  const Lineage first = Lineage::from_origin(TimelineId{7}).continued(Lsn{9000}, TimelineId{1}, false);
+  const Lineage second = first.continued(Lsn{9064}, TimelineId{2}, false);
+  EXPECT_TRUE(second.has_begun_within(2048, Lsn{9128}));
+  EXPECT_FALSE(second.has_begun_within(2048, Lsn{12000}));
+}
+
+TEST(Lineage, ItRemembersThatItsLogHasGoneBack) {
+  const TimelineId back = new_timeline(1ULL << 40, /*has_gone_back=*/true);
+  const Lineage lineage = Lineage()
+                              .continued(Lsn{100}, TimelineId{1}, false)
+                              .continued(Lsn{200}, back, false)
+                              .continued(Lsn{300}, TimelineId{3}, false);
+  EXPECT_TRUE(lineage.has_gone_back_since(TimelineId{1}));
+  EXPECT_FALSE(lineage.has_gone_back_since(back));
+}
+
 }  // namespace
 }  // namespace spillway::log

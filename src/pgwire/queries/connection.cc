@@ -14,6 +14,7 @@ namespace sqlstate = sql::sqlstate;
 // What a connection takes that has prepared a few statements and posts payments.
 constexpr size_t promised_bytes = 20 * KiB;
 constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
+constexpr io::Duration long_time_in_line = std::chrono::milliseconds(250);
 constexpr int32_t steps_of_a_message = 5;
 // asyncpg prepares a statement without a Sync, and may run it hours later. Its tables must not stay locked
 // until then, nor now() stand still.
@@ -128,7 +129,7 @@ Status Connection::receive() {
   RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
   session_.begin_request();
   // An open transaction never queues, since it may have locks for which those inside are waiting.
-  if (begins_transaction) pass_.emplace(turnstile_);
+  if (begins_transaction) await_turn();
   if (pass_) pass_->set_waits_for_client(false);
   preload();
   // A pipeline needs the rest only after its pages have come.
@@ -139,10 +140,18 @@ Status Connection::receive() {
   }
   // Under overload many clients give up, and their work would keep the others waiting until those give up
   // too.
-  if (begins_transaction && pass_->has_waited_long() && has_given_up()) [[unlikely]] {
+  if (begins_transaction && pass_->time_in_line() > long_time_in_line && has_given_up()) [[unlikely]] {
     return error(Code::unavailable, "the client has gone");
   }
   return {};
+}
+
+void Connection::await_turn() {
+  const std::chrono::milliseconds timeout = settings_.limits().timeout;
+  pass_.emplace(turnstile_, timeout, [this] {
+    return session_.activity().has_cancel_request() || session_.activity().is_terminated();
+  });
+  if (timeout.count() > 0) session_.note_time_in_line(pass_->time_in_line());
 }
 
 // A listener looks for itself, so that no commit has to wake anybody.

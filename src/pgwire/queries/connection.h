@@ -37,6 +37,7 @@ class Connection {
   void become_idle();
   void release_buffers();
   Status receive();
+  void await_turn();
   io::Deadline next_look_for_notifications(io::Deadline end_of_patience);
   bool has_given_up();
   void note_arrival(const Status& received);

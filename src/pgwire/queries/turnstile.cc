@@ -12,17 +12,19 @@ namespace {
 constexpr io::Duration review_interval = std::chrono::milliseconds(2);
 // A worker is busy if a task that becomes ready waits this long for it.
 constexpr io::Duration busy_delay = std::chrono::microseconds(150);
-constexpr io::Duration long_wait = std::chrono::milliseconds(250);
+constexpr io::Duration time_between_calls = std::chrono::milliseconds(200);
 constexpr uint8_t weight_of_a_conversation = 3;
 constexpr size_t fewest_added_places = 8;
 
 }  // namespace
 
-Turnstile::Pass::Pass(Turnstile& turnstile) : turnstile_(turnstile), since_(io::now()) {
+Turnstile::Pass::Pass(Turnstile& turnstile, io::Duration timeout, const std::function<bool()>& is_cancelled)
+    : turnstile_(turnstile), since_(io::now()) {
   if (turnstile.line_.empty() && turnstile.has_free_place()) [[likely]] {
     take_place(since_);
   } else {
-    wait_in_line();
+    // Unbounded: the reviewer keeps the line moving (G2).
+    wait_in_line(timeout > io::Duration() ? since_ + timeout : io::no_deadline, is_cancelled);
   }
 }
 
@@ -31,20 +33,21 @@ Turnstile::Pass::~Pass() {
   turnstile_.let_in();
 }
 
-void Turnstile::Pass::wait_in_line() {
+void Turnstile::Pass::wait_in_line(io::Deadline deadline, const std::function<bool()>& is_cancelled) {
   Turnstile& turnstile = turnstile_;
   turnstile.line_.push_back(*this);
   if (turnstile.reviewer_ == nullptr) turnstile.reviewer_ = this;
   while (state_ == State::in_line && !io::is_cancelled()) {
-    // Unbounded: the reviewer keeps the line moving (G2).
-    const Status called =
-        called_.wait(turnstile.reviewer_ == this ? io::after(review_interval) : io::no_deadline);
+    const Status called = called_.wait(turnstile.reviewer_ == this ? io::after(review_interval) : deadline);
     called_.reset();
-    if (called.is(Code::timed_out)) turnstile.review_places();
+    if (called.is(Code::timed_out) && turnstile.reviewer_ == this) turnstile.review_places();
+    if (state_ == State::in_line && (io::now() >= deadline || (is_cancelled && is_cancelled())))
+      break;  // G5.
   }
   if (state_ == State::in_line) {
     turnstile.line_.erase(*this);
     state_ = State::without_place;
+    time_in_line_ = io::now() - since_;
   }
   if (turnstile.reviewer_ != this) return;
   turnstile.reviewer_ = turnstile.line_.empty() ? nullptr : turnstile.line_.last();
@@ -52,7 +55,7 @@ void Turnstile::Pass::wait_in_line() {
 }
 
 void Turnstile::Pass::take_place(io::Instant now) {
-  has_waited_long_ = now - std::exchange(since_, now) > long_wait;
+  time_in_line_ = now - std::exchange(since_, now);
   state_ = State::working;
   ++turnstile_.taken_;
   turnstile_.passes_.push_back(*this);
@@ -103,6 +106,11 @@ void Turnstile::review_places() {
     added_places_ = added_places_ * 3 / 4;
   }
   let_in();
+  if (!is_line_stuck || now < next_call_) return;
+  next_call_ = now + time_between_calls;
+  for (Pass* pass = line_.first(); pass != nullptr && pass->since_ + time_between_calls <= now;
+       pass = pass->next)
+    pass->called_.wake();
 }
 
 }  // namespace spillway::pgwire

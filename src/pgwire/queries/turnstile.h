@@ -12,7 +12,10 @@
 //   G4. Such a transaction then counts three times, since it holds its rows over round trips, and each
 //   further
 //       one makes those longer.
+//   G5. Whoever times out or is cancelled in the line leaves it without a place, to report that.
 #pragma once
+
+#include <functional>
 
 #include "base/latch.h"
 #include "io/tasks/intrusive_list.h"
@@ -28,26 +31,28 @@ class alignas(cache_line_bytes) Turnstile {
   // Making one may wait.
   class Pass : public io::ListLinks<Pass> {
    public:
-    explicit Pass(Turnstile& turnstile);
+    // A timeout of zero is none.
+    explicit Pass(Turnstile& turnstile, io::Duration timeout = {},
+                  const std::function<bool()>& is_cancelled = {});
     Pass(const Pass&) = delete;
     ~Pass();
 
-    bool has_waited_long() const { return has_waited_long_; }
+    io::Duration time_in_line() const { return time_in_line_; }
     void set_waits_for_client(bool waits);
 
    private:
     friend class Turnstile;
     enum class State : uint8_t { in_line, working, waiting_for_client, without_place };
 
-    void wait_in_line();
+    void wait_in_line(io::Deadline deadline, const std::function<bool()>& is_cancelled);
     void take_place(io::Instant now);
     void give_up_place();
 
     Turnstile& turnstile_;
     State state_ = State::in_line;
-    bool has_waited_long_ = false;
     uint8_t weight_ = 1;
     io::Instant since_;  // When it joined the line, or got its place.
+    io::Duration time_in_line_{};
     io::Wakeup called_;
   };
 
@@ -61,6 +66,7 @@ class alignas(cache_line_bytes) Turnstile {
   size_t taken_ = 0;
   size_t waiting_for_client_ = 0;
   size_t added_places_ = 0;
+  io::Instant next_call_;     // Of those who have waited long, so that they look whether they are cancelled.
   Pass* reviewer_ = nullptr;  // The one in the line that has a timer. The others sleep until they are called.
 };
 

@@ -127,5 +127,26 @@ TEST(Waits, ACancelRequestCountsForAStatementThatIsStillAtTheTurnstile) {
   with_server({}, story, /*workers=*/1);
 }
 
+TEST(Waits, AStatementTimesOutAtTheTurnstile) {
+  const auto story = [](TestServer& server) {
+    TestClient holder = server.log_in();
+    TestClient late = server.log_in();
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(1)");
+    late.query("SET statement_timeout = 20");
+    std::vector<TestClient> crowd;
+    while (crowd.size() < Turnstile::places) crowd.push_back(server.log_in());
+    for (TestClient& each : crowd) each.send(query_message("SELECT pg_advisory_xact_lock(1)"));
+    ASSERT_OK(io::sleep_for(10ms));
+    constexpr std::string_view insert = "INSERT INTO t VALUES (1)";
+    for (const std::string& request : {query_message(insert), run_message(insert) + frame('S')}) {
+      late.send(request);
+      EXPECT_EQ(late.replies(35ms), "E(ERROR 57014) Z(I)");
+    }
+    ASSERT_OK(io::sleep_for(Turnstile::patience));
+    EXPECT_EQ(late.query("SELECT id FROM t"), "T C(SELECT 0) Z(I)");
+  };
+  with_server({}, story, /*workers=*/1);
+}
+
 }  // namespace
 }  // namespace spillway::pgwire

@@ -168,6 +168,12 @@ void SessionState::begin_statement(Message message) {
     follow_server_defaults();
     activity.begin_transaction();
   }
+  if (time_in_line_ > io::Duration()) [[unlikely]] {
+    const io::Duration waited = std::exchange(time_in_line_, {});
+    if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
+      fail(Status(Code::timed_out, "the statement ran out of time"));
+    time_carried_over_ += waited;
+  }
   start_timer();
   if (standby && !block.has_failed()) [[unlikely]] {
     standby->begin_statement();

@@ -36,6 +36,7 @@ class SessionState final : public FunctionHost {
   void start_timer();
   void pause_timer();
   void reset_timer() { time_carried_over_ = {}; }
+  void note_time_in_line(io::Duration time) { time_in_line_ = time; }
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
   // request has been cancelled, also between two of its statements or messages. The statements of one message
@@ -164,6 +165,7 @@ class SessionState final : public FunctionHost {
   int64_t statement_start_ = 0;
   std::optional<io::Instant> timer_start_;  // Only if there is a timeout.
   io::Duration time_carried_over_{};
+  io::Duration time_in_line_{};
   std::vector<uint64_t> random_words_;
   std::unique_ptr<FunctionRunner> functions_;
 

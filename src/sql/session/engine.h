@@ -75,7 +75,7 @@ class Engine {
   Seal& seal() const;
   Revocations& revocations() const;
 
-  // The primary runs this in a task, until that is cancelled.
+  // The primary runs this in a task, until that is cancelled. It also expires notifications.
   void tend_change_feed();
   bool has_replication_slots() const;
   // By how much the data could grow before a page store's disk is full. It is read every few seconds.

@@ -393,6 +393,8 @@ void Session::cancel() { state_->activity.cancel(); }
 
 void Session::terminate() { state_->activity.terminate(); }
 
+void Session::note_time_in_line(io::Duration time) { state_->note_time_in_line(time); }
+
 void Session::note_arrival() {
   if (state_->standby) state_->standby->note_arrival();
 }

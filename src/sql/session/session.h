@@ -142,6 +142,8 @@ class Session {
   void cancel();
   // From here on a cancel request counts, even if the request has yet to wait for its turn.
   void begin_request();
+  // That counts towards the timeout of the request's first statement.
+  void note_time_in_line(io::Duration time);
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.

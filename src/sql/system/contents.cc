@@ -1,7 +1,6 @@
 #include "sql/system/contents.h"
 
 #include <charconv>
-#include <set>
 
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/stored_function.h"

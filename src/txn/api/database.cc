@@ -70,9 +70,7 @@ log::Lineage txn::DatabaseParts::lineage_of(const Database& database) {
 
 bool txn::DatabaseParts::has_begun_history(const Database& database) {
   const log::Lineage lineage = lineage_of(database);
-  return lineage.history != log::TimelineId{} && lineage.current() == lineage.history &&
-         database.parts_->backend->tail().start() <=
-             lineage.timelines.back().start + log::room_kept_for_markers;
+  return lineage.has_begun_within(log::room_kept_for_markers, database.parts_->backend->tail().start());
 }
 
 Lsn txn::DatabaseParts::durable_end_of(const Database& database) {

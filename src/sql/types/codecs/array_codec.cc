@@ -1,5 +1,6 @@
 #include "sql/types/codecs/array_codec.h"
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
