@@ -15,7 +15,7 @@ A mark at CREATE PUBLICATION would come after the skipped changes.
 
 ## What is left
 
-A change that no publication captured, or that 0.3.0 captured, is still skipped without an error. The first has an expected failure.
+A change that no publication captured, or that 0.3.0 captured, needed [another fix](feed-backlog-that-nothing-published.md).
 
 ## Tests
 

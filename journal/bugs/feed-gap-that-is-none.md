@@ -10,8 +10,14 @@ Marks and descriptions go by name, and a new slot waits only for the writers of 
 
 ## Fix
 
-None was tried, for lack of time. Without the mark, the slot would get the writer's first rows, which were captured under that name. A slot that waits for the writers of all tables would hold up tables that nobody publishes.
+A new slot also waits for the writers of tables whose publications this primary has dropped. Writers of earlier primaries have ended.
+
+Without the mark, the slot would get the writer's first rows, which were captured under that name. A slot that waits for the writers of all tables would wait for jobs that have nothing to do with the feed.
 
 ## Tests
 
-`test_a_slot_that_is_younger_than_its_publication_meets_no_gap`, expected to fail, in `test/operations/test_changing_publications.py`.
+`test_a_slot_that_is_younger_than_its_publication_meets_no_gap` in `test/operations/test_changing_publications.py`.
+
+## Cost
+
+The primary remembers the id of each such table.

@@ -18,4 +18,4 @@ Each buffer gets just the room that a long change needs, and gives it back, so o
 
 ## Cost
 
-None. A change whose text is more than half of a reader's memory, such as an update of that row under `REPLICA IDENTITY FULL`, still needs a role that may write.
+None. A change whose text is more than half of a reader's memory, such as an update of that row under `REPLICA IDENTITY FULL`, needed [another fix](feed-long-change-held-twice.md).

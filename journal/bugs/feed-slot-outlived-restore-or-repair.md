@@ -17,8 +17,7 @@ counts as restored if the primary that finds it has itself begun the history.
 
 A repair that gives up rows of a published table records the loss of its database's slots just before it commits, and no slot is made in between.
 
-A copy of the directories that is put back has the same bytes as after a power cut, so its slots stay. Its consumer is refused only while it is ahead of the feed; an expected failure shows the rest.
-`release-page --without-proof` works beneath the SQL layer, and loses no slot either, although the leaf that it takes may hold an old publication or record. That was not attempted.
+A copy of the directories that is put back, and `release-page --without-proof`, needed [another fix](feed-slot-outlived-an-old-copy.md).
 
 ## Tests
 

@@ -61,7 +61,6 @@ void Notifier::keep_first(size_t count) {
 
 void Notifier::publish(LogPosition commit) {
   constexpr size_t least_exempt_bytes = 4 * MiB;
-  MemoryAccount* const sender = MemoryContext::current().account;
   const ChargedTo nobody(nullptr);  // The queue has a bound of its own, and outlives the sender.
   const std::lock_guard held(queue_.mutex_);
   if (!is_listening()) next_ = queue_.end_;
@@ -82,7 +81,7 @@ void Notifier::publish(LogPosition commit) {
     queue_.exemption_ = {queue_.end_, bytes};
     queue_.seconds_unread_ = 0;
   }
-  const ChargedTo payer(is_exempt ? sender : nullptr);
+  const ChargedTo payer(is_exempt ? account_ : nullptr);
   for (; !requests_.empty(); requests_.pop_front()) {
     const auto& [verb, channel, payload] = requests_.front();
     const size_t listeners = queue_.channels_.at({database_, channel}).listeners;

@@ -17,6 +17,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/object.h"
 
@@ -108,6 +109,7 @@ class Notifier {
   NotificationQueue& queue_;
   const ObjectId database_;
   const int32_t backend_id_;
+  MemoryAccount* const account_ = MemoryContext::current().account;  // Another task may run its commit.
   std::deque<Request> requests_;
   std::set<std::pair<std::string_view, std::string_view>> distinct_;  // The notifications among them.
   std::map<std::string, uint64_t, std::less<>>
