@@ -5,7 +5,6 @@ import psycopg
 import pytest
 
 
-
 class Listener:
     def __init__(self, connection):
         self.connection, self._heard = connection, []
