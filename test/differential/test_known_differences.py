@@ -12,8 +12,6 @@ def case(bug, *statements):
 
 
 @pytest.mark.parametrize("statements", [
-    case("groups of a pattern", "SELECT regexp_match('Mrs Smith', '^(Mr|Mrs) ?(.*)$')"),
-    case("lazy patterns", "SELECT substring('12345' from '[0-9]+?|none')"),
     case("overloads of aggregates",
          "CREATE FUNCTION count(int) RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'",
          "SELECT count(1)"),
@@ -26,10 +24,6 @@ def case(bug, *statements):
     case("domains in a record",
          "CREATE DOMAIN amount AS int CHECK (VALUE > 0); CREATE TABLE t (v amount); INSERT INTO t VALUES (1)",
          "DO 'DECLARE r record; BEGIN SELECT * INTO r FROM t; r.v := -1; END'"),
-    case("an index of another order",
-         "CREATE TABLE t (b int) PARTITION BY RANGE (b); CREATE TABLE p PARTITION OF t DEFAULT",
-         "CREATE INDEX ON p (b DESC); CREATE INDEX ON t (b)",
-         "SELECT count(*) FROM pg_indexes WHERE tablename = 'p'"),
     case("emptied default privileges",
          "CREATE ROLE ann; CREATE SCHEMA hers AUTHORIZATION ann; SET ROLE ann",
          "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM ann; CREATE TABLE hers.t (a int)",
