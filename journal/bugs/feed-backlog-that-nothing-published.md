@@ -30,6 +30,6 @@ The last three tests in `test/operations/test_backlogs_of_new_publications.py`, 
 
 ## Cost
 
-Every written row looks through its transaction's few omissions. While a slot exists, commits to unpublished tables take part in the feed: a large one delays the stream
+Every written row looks through its transaction's few omissions, and a connection that writes holds 1.1 kB more. While a slot exists, commits to unpublished tables take part in the feed: a large one delays the stream
 for as long as it commits, and a damaged page at the feed's end fails them too. As in PostgreSQL 15, a subscriber that adds a new publication of a busy table must first have confirmed its making.
 A backlog of 0.3.0 stops a consumer needlessly if ALTER PUBLICATION gave it a table that another publication had.

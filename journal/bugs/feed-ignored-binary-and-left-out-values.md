@@ -27,4 +27,5 @@ The first two tests in `test/operations/test_feed_values.py`.
 
 ## Cost
 
-A published payment also stores the profiles of its wallet and its merchant. FEEDCOST
+A published payment also stores the profiles of its wallet and its merchant. An update of one row with a profile of 400 bytes takes 446 bytes of the feed instead of 44, so the limit on a backlog covers far less time.
+The rate was not measured again.

@@ -23,4 +23,4 @@ and the rate fell from 28,000 to 9,500 a second. Refusing instead would fail cli
 
 ## Cost
 
-Under overload, clients with a short timeout get errors where they used to wait. TURNCOST
+Under overload, clients with a short timeout get errors where they used to wait. The rate under overload was not measured again.
