@@ -36,7 +36,7 @@ int main(int, char** arguments) {
     }
     return Status();
   };
-  // Calls go round the four workers, so it takes a few to meet each.
+  // It takes a few calls to meet each worker.
   for (int i = 0; i < 12 && !stop; ++i) (*database)->transact(compute, {.read_only = true}).ignore();
   stop = true;
 }
