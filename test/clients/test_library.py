@@ -57,4 +57,5 @@ def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
     build = tmp_path / "build"
     run("cmake", "-S", tmp_path, "-B", build, "-G", "Ninja", "-DCMAKE_CXX_COMPILER=g++", f"-DCMAKE_PREFIX_PATH={tmp_path / 'installed'}")
     run("ninja", cwd=build)
-    assert run(build / "long_body", tmp_path / "data") == ""
+    printed = run(build / "long_body", tmp_path / "data").splitlines()
+    assert [line for line in printed if not line.startswith("[")] == []  # The others are the library's log.
