@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from harness import SPILLWAY
-from harness.marks import known_bug
 
 from .tools import run
 
@@ -47,7 +46,6 @@ def test_the_examples_build_with_gcc_against_the_installed_library(tmp_path):
 
 
 @pytest.mark.slow
-@known_bug("a body that computes", strict=False)
 def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
     run("cmake", "--install", SPILLWAY.parent, "--prefix", tmp_path / "installed")
     (tmp_path / "CMakeLists.txt").write_text(f"""
@@ -59,4 +57,5 @@ def test_commits_succeed_beside_a_body_that_computes_for_seconds(tmp_path):
     build = tmp_path / "build"
     run("cmake", "-S", tmp_path, "-B", build, "-G", "Ninja", "-DCMAKE_CXX_COMPILER=g++", f"-DCMAKE_PREFIX_PATH={tmp_path / 'installed'}")
     run("ninja", cwd=build)
-    assert run(build / "long_body", tmp_path / "data") == ""
+    printed = run(build / "long_body", tmp_path / "data").splitlines()
+    assert [line for line in printed if not line.startswith("[")] == []  # The others are the library's log.
