@@ -165,9 +165,10 @@ TEST_F(Settings, KeepersWithThreeLimitsAndNoRecordGetTheMiddleOne) {
   tell(SimulatedFleet::small_options(), [&] {
     stop_coordinator();
     for (size_t keeper = 0; keeper < 3; ++keeper) {
-      for (const char* path : {settings_path, copy_path})
+      for (const char* path : {settings_path, copy_path, "/node/log/configured"})
         ASSERT_OK(fleet().machine(keeper).disk().remove(path));
-      ASSERT_OK(fleet().machine(keeper).disk().sync_directory("/node"));
+      for (const char* directory : {"/node", "/node/log"})
+        ASSERT_OK(fleet().machine(keeper).disk().sync_directory(directory));
       fleet().options(keeper).log_limit_bytes = (3 + keeper) * MiB;
       restart(keeper);
     }

@@ -29,6 +29,9 @@ struct OpenOptions {
   bool create = false;     // If it is missing.
   bool direct = false;     // Bypasses the kernel's cache; everything must be aligned to block_size.
   bool read_only = false;  // Then the file system may be so too.
+  // Overwriting a new file then takes no room, even where the file system would copy on write. Implied by
+  // `direct`.
+  bool in_place = false;
 };
 
 struct ReadRequest {

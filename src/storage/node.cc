@@ -72,11 +72,16 @@ struct Node::Parts {
     }
     RedoSource& source = keeper ? static_cast<RedoSource&>(*relay) : *remote;
     StoreOptions of_store = store_options(options, store_id);
-    of_store.check_node_files = [this, &environment, directory = options.directory] {
+    of_store.check_node_files = [this, &environment, directory = options.directory,
+                                 check_others = options.check_other_files] {
       const std::lock_guard one_at_a_time(checking_files);
-      if (settings) return settings->check_files();
-      return check_and_repair_file(environment.disk(), store_id_path(directory), encode_store_id(store_id));
+      const Status own = settings ? settings->check_files()
+                                  : check_and_repair_file(environment.disk(), store_id_path(directory),
+                                                          encode_store_id(store_id));
+      const Status others = check_others ? check_others() : Status();
+      return own.ok() ? others : own;
     };
+    if (keeper) of_store.ask_log_for_room = [this] { keeper->on_pages_growing(); };
     ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
     if (relay)
       relay->serve(*server, [this, &environment](Bytes request) {

@@ -7,6 +7,7 @@
 // so that flushing never stands between a commit and its sync.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -45,6 +46,8 @@ struct NodeOptions {
   // payments was not measured by itself (journal/backups.md).
   std::string archive;
   const BackupHooks* backup_hooks = &BackupHooks::refusing();
+  // `verify` and the scrub call it, for what a higher layer keeps in the directory.
+  std::function<Status()> check_other_files;
 
   // If not zero, the nodes stand in for slow shared storage: together they send no more pages a second than
   // this, and each of them 3 ms late. That gains benchmarks in which a local disk cannot hide what the memory

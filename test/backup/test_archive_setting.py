@@ -2,7 +2,6 @@
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 from .tools import restore_and_ask
 
@@ -12,7 +11,7 @@ def damage(file):
         opened.write(b"\xff" * 16)
 
 
-@pytest.mark.parametrize("file", ["storage-0/settings", "storage-1/settings-copy", "storage-3/id"])
+@pytest.mark.parametrize("file", ["storage-0/settings", "storage-1/settings-copy", "storage-2/head", "storage-3/id"])
 def test_verify_finds_and_mends_a_small_file(start_cluster, file):
     cluster = start_cluster(memory_nodes=0, standbys=0, storage_nodes=4)
     path = cluster.directory / file
@@ -37,7 +36,6 @@ def test_the_archive_outlives_damage_to_the_settings_of_all_keepers(start_cluste
     assert str(tmp_path / "archive") in cluster.run("configure").stdout
 
 
-@known_bug("removed settings")
 def test_keepers_whose_settings_were_removed_do_not_go_on_without_an_archive(start_cluster, tmp_path):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     cluster.run("configure", "--archive", tmp_path / "archive")
@@ -45,7 +43,11 @@ def test_keepers_whose_settings_were_removed_do_not_go_on_without_an_archive(sta
     for file in cluster.directory.glob("storage-*/settings*"):
         file.unlink()
     cluster.run("up", check=False)
-    eventually(lambda: "holds the log back" in cluster.run("status", check=False).stdout, timeout_s=5)
+    eventually(lambda: "holds the log back" in cluster.run("status", check=False).stdout)
+    found = cluster.run("verify", check=False)
+    assert found.returncode == 1 and "settings and its copy" in found.stdout + found.stderr
+    cluster.run("configure", "--archive", tmp_path / "archive", "--log-limit", "256MiB")
+    eventually(lambda: cluster.status()["health"] == "healthy")
 
 
 def test_a_restore_says_that_the_new_cluster_has_no_archive(start_cluster, tmp_path):

@@ -10,7 +10,7 @@ import pytest
 
 from chaos.disks import BtrfsVolume, Volume
 from harness import eventually, noise
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig
 
 KEEPERS, STORES, PRIMARY = (1, 2, 3), (4, 5, 6, 7, 8), 11
@@ -43,7 +43,6 @@ def write(rig, turn, first=0, rows=2000):
                      "ON CONFLICT (id) DO UPDATE SET memo = excluded.memo")
 
 
-@known_bug("full btrfs", strict=False)
 def test_a_full_btrfs_stops_no_node(rig, mount):
     disk = mount("shared", "700M", BtrfsVolume)
     rig.data = {number: disk.data / str(number) for number in KEEPERS}
@@ -54,9 +53,27 @@ def test_a_full_btrfs_stops_no_node(rig, mount):
             write(rig, turn, first=turn * 300, rows=300)
     assert [rig.log(number)[-200:] for number in KEEPERS if rig.processes[number].poll() is not None] == []
     assert refusal.value.sqlstate.startswith("53")
+    disk.make_room()
+    rig.sql_somewhere([PRIMARY], "UPDATE entry SET memo = 'again'")
 
 
-@known_bug("copy with holes", strict=False)
+def test_a_full_btrfs_with_a_snapshot_stops_no_node(rig, mount):
+    """Then even a file that is overwritten in place needs room."""
+    disk = mount("shared", "700M", BtrfsVolume)
+    rig.data = {number: disk.data / str(number) for number in KEEPERS}
+    start(rig, "64MiB")
+    write(rig, 0)
+    subprocess.run(["btrfs", "subvolume", "snapshot", disk.root, disk.root / "snapshot"], check=True)
+    subprocess.run(["dd", "if=/dev/zero", f"of={disk.root}/filler", "bs=1M", "conv=fsync"], capture_output=True, timeout=120)
+    with pytest.raises(psycopg.Error):
+        for turn in range(2000):
+            write(rig, turn)
+    assert [rig.log(number)[-200:] for number in KEEPERS if rig.processes[number].poll() is not None] == []
+    disk.make_room()
+    rig.sql_somewhere([PRIMARY], "UPDATE entry SET memo = 'again'")
+    assert rig.sql(PRIMARY, "SELECT count(*) FROM entry WHERE memo = 'again'") == [(2000,)]
+
+
 def test_a_full_disk_does_not_stop_a_keeper_whose_directory_was_copied_with_holes(rig, mount):
     start(rig, "256MiB")
     rig.kill(3, signal.SIGTERM)
@@ -72,9 +89,9 @@ def test_a_full_disk_does_not_stop_a_keeper_whose_directory_was_copied_with_hole
     with contextlib.suppress(subprocess.TimeoutExpired):
         rig.processes[3].wait(2)
     assert rig.processes[3].poll() is None, rig.log(3)[-300:]
+    assert "waits for room" not in rig.log(3)
 
 
-@known_bug("log for a dead keeper", strict=False)
 def test_the_log_that_is_kept_for_a_dead_keeper_stops_no_commit(rig, mount):
     rig.data = {number: mount(number, "680M").data for number in KEEPERS}
     start(rig, "512MiB")
@@ -84,7 +101,6 @@ def test_the_log_that_is_kept_for_a_dead_keeper_stops_no_commit(rig, mount):
         write(rig, turn, first=turn % 65 * 2000)
 
 
-@known_bug("lost holders beside full disks", strict=False)
 def test_two_lost_holders_are_replaced_although_the_log_has_filled_the_keepers_disks(rig, mount):
     rig.data = {number: mount(number, "200M").data for number in KEEPERS}
     start(rig, "512MiB")

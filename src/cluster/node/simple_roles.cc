@@ -8,6 +8,7 @@
 #include "base/readings.h"
 #include "cluster/registry/registry.h"
 #include "cluster/witnesses/witness.h"
+#include "io/tasks/run_task.h"
 #include "memory/node.h"
 
 namespace spillway::cluster {
@@ -155,9 +156,14 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   storage::NodeOptions named = options;
   named.backup_hooks = &backup::node_hooks();
   named.name = settings.self.name;
+  const auto witness = std::make_shared<std::shared_ptr<Witness>>();  // It needs the node's server.
+  named.check_other_files = [&environment, witness, worker = io::worker_index()] {
+    return io::run_task(environment, worker, [&] { return *witness ? (*witness)->check_file() : Status(); });
+  };
   ASSIGN_OR_RETURN(std::unique_ptr<storage::Node> node, storage::Node::start(environment, named));
   if (options.keepers.empty())
-    Witness::serve(environment, options.directory, node->server(), io::Service::witness_in_storage);
+    *witness =
+        Witness::serve(environment, options.directory, node->server(), io::Service::witness_in_storage);
   return std::make_unique<StorageRole>(environment, settings, options.directory, std::move(node));
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "cluster/registry/etcd.h"
+#include "storage/common/small_file.h"
 
 namespace spillway::cluster {
 namespace {
@@ -85,8 +86,8 @@ std::unique_ptr<WitnessClient> WitnessClient::of_etcd(io::Environment& environme
   return std::make_unique<EtcdClient>(environment, cluster, std::move(endpoints));
 }
 
-std::shared_ptr<const Witness> Witness::serve(io::Environment& environment, const std::string& directory,
-                                              io::ChannelServer& server, io::Service service) {
+std::shared_ptr<Witness> Witness::serve(io::Environment& environment, const std::string& directory,
+                                        io::ChannelServer& server, io::Service service) {
   std::shared_ptr<Witness> witness(new Witness(environment.disk(), directory + "/head"));
   // One that cannot be read is as good as lost, and the primary brings another.
   Result<std::string> saved = environment.disk().read_file(witness->path_);
@@ -97,6 +98,17 @@ std::shared_ptr<const Witness> Witness::serve(io::Environment& environment, cons
   };
   server.serve_on(io::worker_index(), service, answer_all, limits);
   return witness;
+}
+
+Status Witness::check_file() {
+  // The first look holds up no write.
+  const std::string expected = head_;
+  const Result<std::string> found = disk_.read_file(path_);
+  if (expected.empty() || is_saving_ || head_ != expected || (found.ok() && *found == expected)) return {};
+  is_saving_ = true;
+  Status checked = storage::check_and_repair_file(disk_, path_, expected);
+  is_saving_ = false;
+  return checked;
 }
 
 Status Witness::answer(io::Channel& channel) {

@@ -36,10 +36,12 @@ class WitnessClient {
 class Witness {
  public:
   // The server keeps it alive.
-  static std::shared_ptr<const Witness> serve(io::Environment& environment, const std::string& directory,
-                                              io::ChannelServer& server, io::Service service);
+  static std::shared_ptr<Witness> serve(io::Environment& environment, const std::string& directory,
+                                        io::ChannelServer& server, io::Service service);
 
   const std::string& head() const { return head_; }
+  // Writes the file again if it is damaged or missing, and then fails.
+  Status check_file();
 
  private:
   Witness(io::Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}

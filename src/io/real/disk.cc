@@ -1,7 +1,11 @@
 #include "io/real/disk.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -72,6 +76,20 @@ class RealFile final : public File {
     return check_disk_call(result, "locking", path_);
   }
 
+  // btrfs takes the attribute only while the file is empty. Without it, a write may have to wait for room.
+  void turn_off_copy_on_write() {
+    perform_aside(calls_, [&] {
+      struct statfs file_system{};
+      struct stat facts{};
+      int flags = 0;
+      if (fstatfs(file_.number(), &file_system) != 0 || file_system.f_type != BTRFS_SUPER_MAGIC) return;
+      if (fstat(file_.number(), &facts) != 0 || facts.st_size != 0) return;
+      if (ioctl(file_.number(), FS_IOC_GETFLAGS, &flags) != 0) return;
+      flags = (flags & ~(FS_COMPR_FL | FS_NOCOMP_FL)) | FS_NOCOW_FL;
+      ioctl(file_.number(), FS_IOC_SETFLAGS, &flags);
+    });
+  }
+
   Status read(uint64_t offset, std::span<char> buffer) override {
     while (!buffer.empty()) {
       const int result = perform(operation::Read{file_.number(), offset, buffer});
@@ -113,6 +131,8 @@ class RealFile final : public File {
   Status allocate(uint64_t offset, uint64_t bytes) override {
     const int result = perform(operation::Allocate{file_.number(), 0, offset, bytes});
     if (result == -EOPNOTSUPP) return lack_of("fallocate", path_);
+    // A full XFS or btrfs refuses even a range that is reserved already.
+    if (result == -ENOSPC && has_no_hole_before(offset + bytes)) return {};
     return check_disk_call(result, "allocating", path_);
   }
 
@@ -157,6 +177,12 @@ class RealFile final : public File {
   }
 
  private:
+  bool has_no_hole_before(uint64_t end) {
+    struct stat facts{};
+    perform_aside(calls_, [&] { fstat(file_.number(), &facts); });
+    return static_cast<uint64_t>(facts.st_size) >= end && facts.st_blocks * S_BLKSIZE >= facts.st_size;
+  }
+
   Status write_all(uint64_t offset, Bytes bytes, int flags) {
     while (!bytes.empty()) {
       const int result = perform(operation::Write{file_.number(), offset, bytes, flags});
@@ -255,6 +281,7 @@ class FileSystemDisk final : public Disk {
                       (options.direct ? O_DIRECT : 0);
     ASSIGN_OR_RETURN(Descriptor opened, open_path(path, flags));
     auto file = std::make_unique<RealFile>(calls_, mark_, std::move(opened), path);
+    if (options.create && (options.direct || options.in_place)) file->turn_off_copy_on_write();
     if (options.direct && !options.read_only) RETURN_IF_ERROR(file->mark_as_written_directly());
     return file;
   }

@@ -44,6 +44,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/units.h"
+#include "log/keeper/overwrite.h"
 #include "log/protocol/encoding.h"
 
 namespace spillway::log {
@@ -178,7 +179,7 @@ Status ControlFile::save(const ControlState& state) {
   copy_bytes(buffer.data() + sizeof(Header), encoded);
   store(buffer.data(), checksum_of(buffer.bytes(), encoded.size()));
   for (const size_t index : {first_to_write_, 1 - first_to_write_}) {
-    RETURN_IF_ERROR(environment_.halt_unless_synced("the log", write_copy(index, buffer.bytes())));
+    RETURN_IF_ERROR(overwrite_or_halt(environment_, [&] { return write_copy(index, buffer.bytes()); }));
   }
   return {};
 }

@@ -14,6 +14,10 @@ constexpr uint64_t unsynced_bytes_of_a_load = 2 * MiB;
 constexpr uint64_t greatest_limit_bytes = uint64_t{1} << 50;
 // Log that is only wanted leaves this fraction of the segments to appends, which then never wait for freeing.
 constexpr uint64_t headroom_divisor = 8;
+// H6. The pages cannot use up so many segments before the log has given back more.
+constexpr uint64_t segments_left_to_pages = 4;
+// A flusher that lacks room asks again sooner.
+constexpr io::Duration time_to_give_way = std::chrono::seconds(5);
 // Spare room (M5) is this fraction of the log, but no more than some two thousand placements of pages take.
 constexpr uint64_t spare_room_divisor = 16;
 constexpr uint64_t most_spare_room_bytes = 16 * MiB;
@@ -24,8 +28,8 @@ constexpr io::Duration longest_wait_for_disk = std::chrono::seconds(1);
 
 }  // namespace
 
-Housekeeper::Housekeeper(const KeeperOptions& options, Replica& replica, const Feed& feed)
-    : timing_(options.timing), replica_(replica), feed_(feed) {
+Housekeeper::Housekeeper(io::Disk& disk, const KeeperOptions& options, Replica& replica, const Feed& feed)
+    : disk_(disk), directory_(options.directory), timing_(options.timing), replica_(replica), feed_(feed) {
   set_limit(options.limit_bytes);
 }
 
@@ -48,6 +52,18 @@ void Housekeeper::adjust_limit() {
   if (io::now() < had_room_at_ + timing_.silence / 2) return;
   spdlog::warn("the log exceeds its limit until a checkpoint has passed what was written under a higher one");
   segment_limit_ = needed;
+}
+
+// H6. While nobody asks, it keeps the files that it has, or whoever else fills the disk would get them.
+void Housekeeper::adjust_to_disk() {
+  if (are_pages_growing_.exchange(false) || feed_.progress().is_held_by_archive)
+    gives_way_until_ = io::after(time_to_give_way);
+  const Result<uint64_t> free_bytes = disk_.free_bytes(directory_);
+  if (!free_bytes.ok()) return;
+  const Segments& segments = replica_.segments();
+  const uint64_t possible = segments.file_count() + *free_bytes / segments.segment_bytes();
+  const uint64_t kept = io::now() < gives_way_until_ ? segments_ahead + 2 : segments.file_count();
+  disk_limit_ = std::max(possible - std::min(possible, segments_left_to_pages), kept);
 }
 
 // A keeper whose own pages or archive hold the log back gets no more room, or its log could grow without end.
@@ -105,10 +121,11 @@ Lsn Housekeeper::oldest_that_fits() {
   if (possible_starts_.empty() || segments.index_of(latest) > segments.index_of(possible_starts_.back())) {
     possible_starts_.push_back(latest);
   }
-  const uint64_t headroom = std::max(segment_limit_ / headroom_divisor, segments_ahead + 1);
+  const uint64_t limit = std::min(segment_limit_, disk_limit_);
+  const uint64_t headroom = std::max(limit / headroom_divisor, segments_ahead + 1);
   const auto fits = [&](Lsn start) {
     return start >= replica_.start() && !is_disk_full_ &&
-           segments.index_of(replica_.wanted_end()) + headroom < segments.index_of(start) + segment_limit_;
+           segments.index_of(replica_.wanted_end()) + headroom < segments.index_of(start) + limit;
   };
   while (!possible_starts_.empty() && !fits(possible_starts_.front())) possible_starts_.pop_front();
   if (const Lsn wanted = wanted_from(); fits(wanted)) return wanted;
@@ -117,6 +134,7 @@ Lsn Housekeeper::oldest_that_fits() {
 
 Status Housekeeper::free_old_log() {
   Segments& segments = replica_.segments();
+  adjust_to_disk();
   const Lsn target = oldest_that_fits();  // H2.
   CHECK(target <= replica_.durable());    // R9.
 
@@ -128,7 +146,7 @@ Status Housekeeper::free_old_log() {
     next_save_at_ = io::after(time_between_saves);
     RETURN_IF_ERROR(replica_.save_progress());
   }
-  return segments.retire_before(segments.index_of(replica_.start()), segment_limit_);
+  return segments.retire_before(segments.index_of(replica_.start()), std::min(segment_limit_, disk_limit_));
 }
 
 Status Housekeeper::provide_segments() {
@@ -169,8 +187,9 @@ void Housekeeper::describe_room(Report& report) const {
     report.shortage = Shortage::disk;
   }
   report.refuse_from = back_from(report.room, room_kept_for_markers);
-  if (progress.wants_spare_room && report.shortage != Shortage::disk) {
-    const uint64_t limit_bytes = segment_limit_ * segments.payload_bytes();
+  if (progress.wants_spare_room) {
+    const uint64_t limit = report.shortage == Shortage::disk ? segments_ahead : segment_limit_;
+    const uint64_t limit_bytes = limit * segments.payload_bytes();
     report.refuse_from =
         back_from(report.refuse_from, std::min(limit_bytes / spare_room_divisor, most_spare_room_bytes));
   }

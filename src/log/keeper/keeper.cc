@@ -66,7 +66,7 @@ Keeper::Keeper(io::Environment& environment, const KeeperOptions& options, std::
       worker_(io::worker_index()),
       replica_(std::move(replica)),
       feed_(environment, *replica_),
-      housekeeper_(options, *replica_, feed_),
+      housekeeper_(environment.disk(), options, *replica_, feed_),
       mender_(environment, options, *replica_, housekeeper_),
       epoch_(replica_->acceptor().adopted()),
       synced_(replica_->synced()),

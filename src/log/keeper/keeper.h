@@ -37,6 +37,7 @@ class Keeper {
   void serve(io::ChannelServer& server);
   // For its own worker.
   void set_limit(uint64_t bytes) { housekeeper_.set_limit(bytes); }
+  void on_pages_growing() { housekeeper_.on_pages_growing(); }  // Any thread may call it.
   // As if it had been started with KeeperOptions::trust_disk.
   void trust_disk() { replica_->trust_disk(); }
 

@@ -82,6 +82,22 @@ TEST_F(Space, OnAFullDiskRefusesCommitsUntilThereIsRoom) {
   });
 }
 
+TEST_F(Space, ThatEvenAnOverwriteLacksIsWaitedFor) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(primary.commit("before"));
+    io::SimulatedDisk& disk = keepers.node(0).machine.disk();
+    disk.set_copies_on_write(true);
+    disk.set_capacity(disk.used_bytes());
+    ASSERT_OK(primary.commit("meanwhile"));
+    pass(3s);
+    disk.set_capacity(GiB);
+    pass(1s);
+    keepers.crash(1);
+    EXPECT_OK(primary.commit("after"));
+  });
+}
+
 TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "log/groups.h"
+#include "log/keeper/overwrite.h"
 
 namespace spillway::log {
 namespace {
@@ -151,7 +152,7 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
   }
   const Bytes blocks = write_buffer_.bytes().substr(0, stretch.bytes);
   const uint64_t offset = segments_.file_offset_of(stretch.first_sector);
-  return environment_.halt_unless_synced("the log", file->write_durably(offset, blocks));
+  return overwrite_or_halt(environment_, [&] { return file->write_durably(offset, blocks); });
 }
 
 Status LogFile::sync() {

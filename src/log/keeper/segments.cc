@@ -45,14 +45,29 @@ std::string Segments::path_of(uint64_t index, std::string_view extension) const 
 Status Segments::open() {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk().list(directory_));
   for (const std::string& name : names) {
-    if (const auto index = index_in(name, spare_extension)) spares_.push_back(*index);
     if (const auto index = index_in(name, segment_extension)) {
       // One that is short and cannot grow counts as missing.
       if (Status opened = open_segment(*index); !opened.ok() && !opened.is(Code::disk_full)) return opened;
     }
   }
+  // G3. One whose holes cannot be filled still has its log.
+  for (const auto& [index, file] : files_) file->allocate(0, segment_bytes_).ignore();
+  for (const std::string& name : names) {
+    if (const auto index = index_in(name, spare_extension)) adopt_spare(*index);
+  }
   // A process that was killed may have left writes and names that are visible, but not durable.
   return sync_names();
+}
+
+// G3.
+void Segments::adopt_spare(uint64_t index) {
+  const std::string path = path_of(index, spare_extension);
+  const Result<std::unique_ptr<io::File>> file = environment_.disk().open(path, {.direct = true});
+  if (file.ok() && (*file)->allocate(0, segment_bytes_).is(Code::disk_full)) {
+    environment_.disk().remove(path).ignore();
+  } else {
+    spares_.push_back(index);
+  }
 }
 
 // Without a descriptor for the directory no sync has been tried, so nothing is in doubt.

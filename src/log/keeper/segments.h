@@ -4,6 +4,7 @@
 //   G1. A segment has its full size and a durable name before find() returns it.
 //   G2. A spare's name is durable before it is renamed again. A crash may keep the later of two
 //       renamings alone, and would leave one file as two segments.
+//   G3. A copy of the directory may have holes. They are filled at the start, while there is room.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -32,6 +33,8 @@ class Segments {
   Lsn start_of(uint64_t index) const { return Lsn{index * payload_bytes()}; }
   uint64_t file_offset_of(uint64_t sector) const { return sector * sector_bytes % segment_bytes_; }
 
+  size_t file_count() const { return files_.size() + spares_.size(); }
+
   // Null if it is missing. It can still be read after it has been retired, but holds other sectors then.
   std::shared_ptr<io::File> find(uint64_t index) const;
   // The end of the unbroken run of segments in which `position` lies, or else `position`.
@@ -52,6 +55,7 @@ class Segments {
 
  private:
   std::string path_of(uint64_t index, std::string_view extension) const;
+  void adopt_spare(uint64_t index);
   Status sync_names();
   Status open_segment(uint64_t index);
   Status remove_if_unopened(uint64_t index);

@@ -45,6 +45,8 @@ struct StoreOptions {
 
   // Checks the files that the node has beside those of its store and its log, whenever those are checked.
   std::function<Status()> check_node_files;
+  // Called on any thread when the store wants more of the disk that it shares with a keeper.
+  std::function<void()> ask_log_for_room;
 };
 
 }  // namespace spillway::storage

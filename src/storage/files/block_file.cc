@@ -139,10 +139,12 @@ Status BlockFile::write(uint64_t offset, Bytes bytes) {
   written_bytes_.add(bytes.size());
   Status written = file_->write(offset, bytes);
   if (room_for_writes_) room_for_writes_->release(bytes.size());
+  if (written.is(Code::disk_full)) ask_log_for_room();  // It has met a hole of an earlier life.
   return written;
 }
 
-void BlockFile::share_disk_with_log() {
+void BlockFile::share_disk_with_log(std::function<void()> ask_for_room) {
+  ask_for_room_ = std::move(ask_for_room);
   CHECK(block_bytes_ <= max_bytes_being_written);
   room_for_writes_.emplace(max_bytes_being_written);
 }
@@ -171,6 +173,7 @@ std::optional<BlockFile::Sectors> BlockFile::take(size_t count) {
 }
 
 Status BlockFile::grow() {
+  ask_log_for_room();
   ASSIGN_OR_RETURN(const uint64_t free_bytes, environment_.disk().free_bytes(directory_));
   const uint64_t free_blocks = free_bytes / block_bytes_;
   if (free_blocks <= blocks_left_to_the_log) {

@@ -12,6 +12,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -68,8 +69,11 @@ class BlockFile {
 
   static Result<std::unique_ptr<BlockFile>> open(io::Environment& environment, const std::string& directory,
                                                  size_t block_bytes);
-  // Before the first write.
-  void share_disk_with_log();
+  // Before the first write. The function has the log give back what it can do without, if the disk is short.
+  void share_disk_with_log(std::function<void()> ask_for_room = {});
+  void ask_log_for_room() const {
+    if (ask_for_room_) ask_for_room_();
+  }
 
   size_t block_bytes() const { return block_bytes_; }
 
@@ -119,6 +123,7 @@ class BlockFile {
   const size_t block_bytes_;
   const size_t sectors_per_block_;
 
+  std::function<void()> ask_for_room_;
   std::optional<io::Semaphore> room_for_writes_;  // In bytes.
 
   io::Mutex resizing_;

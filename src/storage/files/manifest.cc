@@ -234,7 +234,8 @@ Status ManifestFiles::load() {
 }
 
 Result<ManifestFiles::Header> ManifestFiles::open_copy(size_t copy) {
-  ASSIGN_OR_RETURN(files_[copy], environment_.disk().open(path_of(directory_, copy), {.create = true}));
+  ASSIGN_OR_RETURN(files_[copy],
+                   environment_.disk().open(path_of(directory_, copy), {.create = true, .in_place = true}));
   // A process that was killed may have left it unsynced, and we are about to rely on it.
   RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
   return read_header(*files_[copy]);
@@ -435,7 +436,7 @@ Status ManifestFiles::reopen(size_t copy) {
   io::Disk& disk = environment_.disk();
   const std::string path = path_of(directory_, copy);
   if (disk.open(path, {}).status().is(Code::io_error)) RETURN_IF_ERROR(disk.remove(path));
-  ASSIGN_OR_RETURN(auto file, disk.open(path, {.create = true}));
+  ASSIGN_OR_RETURN(auto file, disk.open(path, {.create = true, .in_place = true}));
   RETURN_IF_ERROR(disk.sync_directory(directory_));
   files_[copy] = std::move(file);
   return {};
@@ -455,7 +456,9 @@ Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
   const std::string header = encode_header();
   header_place_ = {0, static_cast<uint32_t>(header.size()), crc32c(header)};
   RETURN_IF_ERROR(file.write(0, in_whole_sectors(header)));
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", file.sync()));
+  const Status synced = file.sync();
+  if (synced.is(Code::disk_full)) return synced;  // The next attempt writes all of it again.
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", synced));
   for (Edit& edit : edits_) edit.is_in_copy[copy] = true;
   return written_bytes;
 }

@@ -54,6 +54,7 @@ void Checkpointer::run() {
     under_way_since_.reset();
     const bool was_failing = std::exchange(is_failing_, !status.ok());
     if (status.ok() || io::is_cancelled()) continue;
+    if (status.is(Code::disk_full)) file_.ask_log_for_room();
     if (!was_failing) spdlog::error("cannot take a checkpoint: {}", status);
     io::sleep_for(usual_interval).ignore();
   }

@@ -42,6 +42,7 @@ SettingsReplica::SettingsReplica(io::Disk& disk, const std::string& node_directo
                                  uint64_t default_limit_bytes)
     : disk_(disk),
       paths_{node_directory + "/settings", node_directory + "/settings-copy"},
+      mark_path_(node_directory + "/log/configured"),
       flags_(std::move(flags)),
       default_limit_bytes_(default_limit_bytes) {}
 
@@ -61,15 +62,17 @@ Status SettingsReplica::load() {
     }
   }
   record_ = saved_;
-  has_both_files_ = std::ranges::count(intact, saved_) == std::ssize(paths_);
-  is_lost_ = has_damage && intact.empty();
+  const bool has_mark = !disk_.read_file(mark_path_).status().is(Code::not_found);
+  has_all_files_ = has_mark && std::ranges::count(intact, saved_) == std::ssize(paths_);
+  is_lost_ = (has_damage || has_mark) && intact.empty();
   return {};
 }
 
 Status SettingsReplica::check_files() {
   const std::lock_guard guard(accepting_);
+  if (is_lost_) return error(Code::corrupt, "{} and its copy are damaged or missing", paths_[0]);
   if (saved_ == SettingsRecord()) return {};
-  Status outcome;
+  Status outcome = check_and_repair_file(disk_, mark_path_, "");
   for (const std::string& path : paths_) {
     if (Status checked = check_and_repair_file(disk_, path, file_of(record_)); !checked.ok())
       outcome = std::move(checked);
@@ -79,7 +82,7 @@ Status SettingsReplica::check_files() {
 
 Status SettingsReplica::save(const SettingsRecord& record) {
   for (const std::string& path : paths_) RETURN_IF_ERROR(disk_.replace_file(path, file_of(record)));
-  return {};
+  return has_all_files_ ? Status() : disk_.replace_file(mark_path_, "");
 }
 
 bool SettingsReplica::has_new_archive_flag() const {
@@ -110,7 +113,7 @@ SettingsReport SettingsReplica::report() const {
 std::string SettingsReplica::trouble() const {
   const std::lock_guard lock(latch_);
   if (!last_save_.ok()) return fmt::format("cannot save the cluster's settings: {}", last_save_.message());
-  if (is_lost_) return "holds the log back, since its copy of the cluster's settings is damaged";
+  if (is_lost_) return "holds the log back, since its copy of the cluster's settings is damaged or missing";
   if (!is_told_ || !is_archive_flag_unspent() || !record_.values.archive.empty()) return "";
   return "has an --archive that most keepers lack, so it can have gaps; give it to them too, or run "
          "`spillway configure --archive`";
@@ -133,9 +136,9 @@ void SettingsReplica::accept(const SettingsRecord& record,
                  format_size(settings.limit_bytes), settings.archive.empty() ? "off" : settings.archive);
     apply(settings);
   }
-  if (saved_ == record && has_both_files_) return;
+  if (saved_ == record && has_all_files_) return;
   Status status = save(record);
-  has_both_files_ = status.ok();
+  has_all_files_ = status.ok();
   const std::lock_guard lock(latch_);
   // With one file, it is saved all the same. Nobody would send it again, so check_files() makes the other.
   if (saved_ == record && !is_lost_) return;

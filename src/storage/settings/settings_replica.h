@@ -3,8 +3,9 @@
 //   SR2. A new --archive, or a new and higher --log-limit, counts from the start until a primary has sent the
 //        record. Example: the archive was moved while all were down, so the saved place is the wrong one.
 //   SR3. If the cluster has no archive, a keeper with a new --archive writes one alone, and says so.
-//   SR4. The record is in two files, and either will do. If there are files but none is intact, the record
-//        is lost, which is not the same as having none: the cluster may have an archive.
+//   SR4. The record is in two files, and either will do. An empty one beside the log says that there was a
+//        record. If there are files but no record, it is lost, which is not the same as having none: the
+//        cluster may have an archive.
 // Any task may call it.
 #pragma once
 
@@ -43,6 +44,7 @@ class SettingsReplica {
 
   io::Disk& disk_;
   const std::array<std::string, 2> paths_;
+  const std::string mark_path_;
   const LogSettings flags_;
   const uint64_t default_limit_bytes_;
 
@@ -53,7 +55,7 @@ class SettingsReplica {
   Status last_save_;
   bool is_told_ = false;
   bool is_lost_ = false;
-  bool has_both_files_ = false;  // Under `accepting_`.
+  bool has_all_files_ = false;  // Under `accepting_`.
 };
 
 }  // namespace spillway::storage

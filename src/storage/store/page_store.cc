@@ -59,7 +59,7 @@ Result<std::unique_ptr<PageStore>> PageStore::open_here(io::Environment& environ
     RETURN_IF_ERROR(placement->check_directory(options.self.address, options.id));  // L5.
   source.provenance().resume_from(manifests.found().point);
   ASSIGN_OR_RETURN(auto file, BlockFile::open(environment, options.directory, options.layout.block_bytes));
-  if (options.self.role == StoreRole::beside_keeper) file->share_disk_with_log();
+  if (options.self.role == StoreRole::beside_keeper) file->share_disk_with_log(options.ask_log_for_room);
   BufferRecord buffer_record = BufferRecord::open(environment.disk(), options);
   RETURN_IF_ERROR(environment.disk().sync_directory(options.directory));
   auto table =
