@@ -36,7 +36,8 @@ second way for a page to change behind the primary's cache and its snapshots.
 A store applies redo only when it builds the page, so a bad record in a page that nobody reads can lie unnoticed for up to
 a day. Applying each record on arrival would cost a page read for each. A record whose framing cannot be read at all
 still stops the store, since it cannot tell which page to quarantine, and since that is also how redo from a newer release
-would look.
+would look. But no such record becomes durable: every keeper takes a group apart before it accepts it (`checked_groups_size`), as
+`BadInput.IsRefusedWithAReasonAndChangesNothing` shows.
 
 Hot pages used to be changed in place, and a failed record leaves such a page blank, which dropped all its unflushed
 changes. They now gather a few KiB of redo, which is applied to a copy.

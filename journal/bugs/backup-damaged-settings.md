@@ -27,5 +27,4 @@ If most keepers lose both files, the log fills until the operator runs `configur
 
 ## What remains
 
-Removing both files from all keepers looks like an upgrade from 0.2.0 ("removed settings"). A draft had each keeper write an empty file `configured` after its first
-record, and take that file without a record for lost settings. It was not tested in time, and is left out.
+[Removed files](backup-settings-removed.md) and [the file `head`](verify-head.md) were dealt with later.

@@ -20,6 +20,8 @@ Giving files back whenever the disk is short was rejected: another program that 
 
 `test_the_log_that_is_kept_for_a_dead_keeper_stops_no_commit`.
 
+`test/log/test_restart_on_full_disks.py` filled disks that held a burst's spares, and wrote until it was refused, which then never happened. Its pages have disks of their own, and it fills both kinds.
+
 ## Cost
 
 One `statvfs` in each round of the housekeeper, on another thread. On a tight disk, a keeper that returns has to copy pages sooner.

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <mutex>
 
-#include "backup/server/local_repository.h"
+#include "backup/archiving/archive_repair.h"
+#include "backup/repository/backup_directories.h"
+#include "backup/server/archive_process.h"
 #include "log/groups.h"
 #include "storage/common/location.h"
 
@@ -28,6 +30,10 @@ constexpr io::Duration longest_wait_for_local_disk = 10s;
 constexpr io::Duration longest_wait_at_start = 3s;
 // A node has 15 s to stop.
 constexpr io::Duration longest_stop = 10s;
+// Listing a large archive takes time, of which it gets only a small share.
+constexpr io::Duration least_time_between_repairs = 1min;
+constexpr io::Duration most_time_between_repairs = 1h;
+constexpr int rest_factor_of_repairs = 1000;
 // A stretch goes by the layout because that is the same on all nodes, for life.
 constexpr uint64_t stretch_bytes_for(const storage::Layout& layout) {
   return std::min(uint64_t{2} * layout.extent_pages * page::page_bytes, archive_file_bytes);
@@ -42,13 +48,22 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
                                                  const storage::StoreOptions& options,
                                                  const std::string& archive, log::RedoFeed& feed) {
   ASSIGN_OR_RETURN(Destination destination, open_destination(environment, archive, io::Duration::zero()));
-  std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
+  LocalRepository* local = nullptr;
   if (!storage::Location::names_servers(archive)) {
+    std::unique_ptr<LocalRepository> repository = make_local_archive(environment);
+    local = repository.get();
+    destination.repositories.front() = std::move(repository);
+  }
+  std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
+  if (local != nullptr) {
     archiver->is_local_ = true;
     archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
-    RETURN_IF_ERROR(archiver->make_directory().with_context("opening the archive"));
+    RETURN_IF_ERROR(archiver->make_directory(*local).with_context("opening the archive"));
+  } else {
+    archiver->repairing_.spawn_on(options.first_worker + 1,
+                                  [&archiver = *archiver] { archiver.run_repairs(); });
   }
-  for (const auto task : {&Archiver::run, &Archiver::run_second_copies})
+  for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::run_backup_directories})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
   return archiver;
@@ -70,12 +85,13 @@ Archiver::Archiver(io::Environment& environment, const storage::StoreOptions& op
       second_writer_(archive_, cluster_, directory_),
       peers_(feed.peers()),
       making_directory_(environment),
+      repairing_(environment),
       tasks_(environment) {}
 
 // A path that is wrong should show at once. A disk that is full or hangs is no reason not to keep the log.
-Status Archiver::make_directory() {
+Status Archiver::make_directory(LocalRepository& disk) {
   const auto made = std::make_shared<Status>();
-  making_directory_.spawn([this, made] { *made = environment_.disk().create_directories(directory_); });
+  making_directory_.spawn([this, made, &disk] { *made = disk.make_directory(directory_); });
   const bool has_answered = making_directory_.join_until(io::after(longest_wait_at_start)).ok();
   return has_answered && !made->is(Code::disk_full) ? *made : Status();
 }
@@ -169,9 +185,9 @@ Lsn Archiver::find_end(const log::Lineage& lineage, bool finds_strays) {
     }
   }
   if (!last) return {};
-  // A process that was killed may have written it and not synced it.
-  const bool is_synced = last->repository->sync_archive(last->path).ok();
-  const Lsn end = is_synced ? intact_end(*last).value_or(last->name.start) : last->name.start;
+  // A process that was killed may have written it and not synced it, or may still be in its last write.
+  Lsn end = intact_end(*last).value_or(last->name.start);
+  if (!last->repository->sync_archive(last->path).ok()) end = last->name.start;
   for (const Stray& stray : strays) strays_.push_back({stray.start, std::min(stray.end, end), stray.server});
   return end;
 }
@@ -254,6 +270,41 @@ void Archiver::watching_disk(absl::FunctionRef<void()> wait) {
       note_outcome(trouble_, "cannot be written", error(Code::timed_out, "its disk hangs"));  // AV2.
   });
   wait();
+}
+
+// AV8.
+void Archiver::run_repairs() {
+  for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest).ok();) {
+    const io::Instant began = io::now();
+    const Result<size_t> made =
+        repair_archive(archive_, {cluster_, self_.to_string(), lineage_, archived(), stretch_bytes_,
+                                  [this](Lsn start) { return servers_for(start).front(); }});
+    if (made.ok() && *made > 0)
+      spdlog::info("made {} files of the archive from other keepers' copies", *made);
+    if (!made.ok() && !io::is_cancelled())
+      spdlog::warn("cannot look after the archive's copies: {}", made.status());
+    rest = std::clamp(made.ok() && *made == 0 ? (io::now() - began) * rest_factor_of_repairs : io::Duration(),
+                      least_time_between_repairs, most_time_between_repairs);
+  }
+}
+
+void Archiver::add_backup_directory(const std::string& location) {
+  const std::lock_guard lock(latch_);
+  unrecorded_directories_.insert(location);
+}
+
+void Archiver::run_backup_directories() {
+  for (io::Instant next_try; io::sleep_for(sync_interval).ok();) {
+    const bool is_last_round = is_stopping_;
+    std::set<std::string> locations;
+    if (const std::lock_guard lock(latch_); io::now() >= next_try) locations.swap(unrecorded_directories_);
+    for (const std::string& location : locations) {
+      if (record_backup_directory(archive_, cluster_, self_, location).ok()) continue;
+      add_backup_directory(location);
+      next_try = io::after(rest_after_failure);
+    }
+    if (is_last_round) return;
+  }
 }
 
 // A task of its own, so that servers which hang do not hold up the first copy.

@@ -13,6 +13,7 @@
 //   AV6. A client learns before the keepers that its commit is durable. So a keeper that has no writer also
 //        archives the log that it holds beyond what it knows to be durable, in a file of its own.
 //   AV7. Before it is destroyed, it archives all that the node has, or says that it could not.
+//   AV8. On backup servers, it makes again the files of its own that have been lost.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -20,9 +21,11 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "backup/archiving/archive_writer.h"
 #include "backup/repository/archive_files.h"
+#include "backup/server/local_repository.h"
 #include "io/environment.h"
 #include "log/redo_feed.h"
 #include "storage/common/backup_hooks.h"
@@ -38,6 +41,7 @@ class Archiver final : public storage::LogArchive {
   ~Archiver() override;
 
   void report(const log::StoreProgress& progress) override;
+  void add_backup_directory(const std::string& location) override;
   std::string trouble() const override;
   Lsn archived() const override;
 
@@ -52,7 +56,7 @@ class Archiver final : public storage::LogArchive {
   Archiver(io::Environment& environment, const storage::StoreOptions& options, Destination archive,
            log::RedoFeed& feed);
 
-  Status make_directory();
+  Status make_directory(LocalRepository& disk);
   void run();
   Status archive_the_rest();
   Status follow_lineage();
@@ -62,6 +66,9 @@ class Archiver final : public storage::LogArchive {
   Status write_tail();
   // Runs something that may wait for the archive, and says so if its disk hangs.
   void watching_disk(absl::FunctionRef<void()> wait);
+
+  void run_repairs();
+  void run_backup_directories();
 
   void run_second_copies();
   Status copy_stray();
@@ -110,10 +117,12 @@ class Archiver final : public storage::LogArchive {
   log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
   Lsn synced_{};          // With all the copies that it needs.
   log::StoreProgress progress_;
+  std::set<std::string> unrecorded_directories_;
   std::string trouble_;
   std::string trouble_with_second_copies_;
 
   io::TaskGroup making_directory_;
+  io::TaskGroup repairing_;
   io::TaskGroup tasks_;
 };
 

@@ -248,6 +248,7 @@ TEST(Archiver, ACheckNamesLogOfWhichAllCopiesAreOnOneServer) {
     for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) story.fleet().stop(node);
     for (const size_t server : {1, 2}) {
       for (const std::string& path : BackupStory::paths_on(story.server(server), "/archive/")) {
+        if (parent_of_path(path) == "/srv/archive") continue;  // It names a directory of backups.
         ArchiveFileName name = ArchiveFileName::parse(last_name_of_path(path)).value_or(ArchiveFileName());
         name.attempt += 10 * server;
         ASSERT_OK(story.server(0).disk().append(path_in(parent_of_path(path), name.to_string()), 0,
@@ -551,7 +552,6 @@ TEST(Archiver, TheLastCommitBeforeAllKeepersDiedKeepsItsTime) {
 TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
   with_archive_on_servers([](BackupStory& story) {
     const auto find_damage = [&] {
-      pass(1min);
       return must(story.tool().run([&] { return check_backup(story.tool(), from_servers, quietly); }))
           .archive_damage;
     };
@@ -562,6 +562,7 @@ TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
     story.write_until_log_is_freed([&] { story.write(20); });
     ASSERT_OK(story.fleet().start(2));
     story.write_until_log_is_freed([&] { story.write(20); });
+    pass(1min);
     EXPECT_THAT(find_damage(), testing::IsEmpty());
 
     // The file just before that gap, and any second copy of it.
@@ -571,6 +572,8 @@ TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
         ASSERT_OK(story.server(server).disk().remove(path));
     }
     EXPECT_THAT(find_damage(), testing::ElementsAre(HasSubstr(node + " lacks the log")));
+    pass(3min);
+    EXPECT_THAT(find_damage(), testing::IsEmpty());
   });
 }
 

@@ -5,10 +5,12 @@
 #include "backup/common/log_end.h"
 #include "backup/common/next_tick.h"
 #include "backup/common/parallel.h"
+#include "backup/repository/backup_directories.h"
 #include "backup/repository/catalog.h"
 #include "backup/retention.h"
 #include "backup/server/local_repository.h"
 #include "storage/common/location.h"
+#include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::backup {
 namespace {
@@ -18,6 +20,7 @@ using namespace std::chrono_literals;
 constexpr io::Duration order_interval = 100ms;
 constexpr io::Duration obstacle_shown_after = 5s;
 constexpr io::Duration patience_with_server = 5s;
+constexpr io::Duration time_to_announce = 2s;
 
 Result<std::optional<BackupPlan>> find_unfinished(const Destination& destination,
                                                   const BackupOptions& options) {
@@ -122,6 +125,7 @@ class BackupCoordinator {
         void_labels_(states_.size()) {}
 
   Result<BackupSummary> run() {
+    announce_directory().ignore();  // It is done again before the end.
     for (io::Instant next_complaint;;) {
       Result<BackupSummary> summary = try_to_finish();
       if (summary.ok() || !may_pass(summary.status())) return summary;
@@ -158,6 +162,22 @@ class BackupCoordinator {
     }
     ASSIGN_OR_RETURN(const Lsn position, choose_end());
     return seal_parts(position);
+  }
+
+  // BK4.
+  Status announce_directory() {
+    const std::string directory =
+        absolute_location(options_.location, storage::parent_of_path(destination_.path));
+    std::vector<Status> answers(options_.keepers.size());
+    RETURN_IF_ERROR(for_each_in_parallel(environment_, answers.size(), answers.size(), [&](size_t index) {
+      storage::KeeperLink keeper(environment_, options_.cluster, options_.keepers[index]);
+      answers[index] =
+          keeper.call(storage::FleetMessage::backup_directory, directory, io::after(time_to_announce))
+              .status();
+      return Status();
+    }));
+    if (std::ranges::any_of(answers, &Status::ok)) return {};
+    return error(Code::unavailable, "no keeper has noted where the backup is: {}", answers.at(0).message());
   }
 
   // Every part gets its order even if another is out of reach, or they would take themselves for abandoned.
@@ -228,6 +248,7 @@ class BackupCoordinator {
   }
 
   Result<BackupSummary> seal_parts(Lsn earliest) {
+    RETURN_IF_ERROR(announce_directory());
     ASSIGN_OR_RETURN(const PartEnd end, date_end(earliest));
     sealed_at_ = end.taken_at;
     RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {

@@ -186,6 +186,21 @@ TEST(Backup, ItEndsThoughAllKeepersThatItWasToldOfHaveBeenReplaced) {
   replace_two_keepers_during_a_backup(2);
 }
 
+TEST(Backup, AnUnfinishedOneWhoseHistoryIsDamagedOrMissingIsFinished) {
+  for (const bool is_missing : {false, true}) {
+    BackupStory::tell([&](BackupStory& story) {
+      story.write(200);
+      must(story.back_up_under_load({.location = "/backup"}));
+      story.undo_end(story.tool(), "/backup");
+      story.tool().disk().flip_bits("/backup/history", 20);
+      if (is_missing) ASSERT_OK(story.tool().disk().remove("/backup/history"));
+      story.write(10);
+      ASSERT_OK(story.back_up_at_rest({.location = "/backup"}));
+      EXPECT_OK(story.rebuild({"/backup"}));
+    });
+  }
+}
+
 TEST(Backup, ResumedAfterItsLogWasFreedItFetchesOnlyWhatChanged) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

@@ -7,6 +7,7 @@
 
 #include "backup/common/parallel.h"
 #include "backup/repository/archive_files.h"
+#include "backup/repository/backup_directories.h"
 #include "backup/server/local_repository.h"
 #include "storage/common/location.h"
 
@@ -75,8 +76,40 @@ std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
   return clusters;
 }
 
+// RT1. A directory that is missing may be on another machine, or on a disk that is not mounted.
+Result<std::vector<CatalogEntry>> list_other_directory(io::Environment& environment,
+                                                       const std::string& location) {
+  ASSIGN_OR_RETURN(const Destination where, open_destination(environment, location, patience_of_expiry));
+  const auto lacks_it = [&](const auto& machine) {
+    return machine->list(where.path).status().is(Code::not_found);
+  };
+  if (std::ranges::all_of(where.repositories, lacks_it)) return error(Code::not_found, "it is missing");
+  ASSIGN_OR_RETURN(std::vector<CatalogEntry> backups, list_backups(where, where.path, FileCheck::none));
+  const auto unreadable = std::ranges::find_if(backups, &CatalogEntry::is_unreadable);
+  if (unreadable != backups.end()) return unreadable->damage;
+  return backups;
+}
+
+// BE7. Each is named by its whole place.
+Result<std::vector<CatalogEntry>> list_other_backups(io::Environment& environment, const Destination& archive,
+                                                     ClusterId cluster, const std::string& own_location) {
+  ASSIGN_OR_RETURN(std::set<std::string> locations, read_backup_directories(archive, cluster));
+  locations.erase(own_location);
+  std::vector<CatalogEntry> others;
+  for (const std::string& location : locations) {
+    Result<std::vector<CatalogEntry>> backups = list_other_directory(environment, location);
+    RETURN_IF_ERROR(backups.status().with_context(fmt::format("backups were also taken to {}", location)));
+    for (CatalogEntry& backup : *backups) {
+      backup.name = path_in(location, backup.name);
+      if (backup.plan.cluster == cluster) others.push_back(std::move(backup));
+    }
+  }
+  return others;
+}
+
 Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, ClusterId cluster,
-                                                    const ExpiryReport& report) {
+                                                    const ExpiryReport& report,
+                                                    const std::vector<CatalogEntry>& others) {
   ArchiveListing listing;
   for (const auto& repository : archive.repositories)
     RETURN_IF_ERROR(listing.add_cluster(*repository, archive_directory_of(archive.path, cluster)));
@@ -89,7 +122,8 @@ Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, 
 
   std::vector<ArchiveFile> expired;
   for (const ArchiveFile& file : files) {
-    const Lsn needed = oldest_needed_log(report.backups, report.fates, cluster, file.name.timeline.history);
+    const Lsn needed =
+        oldest_needed_log(report.backups, report.fates, cluster, file.name.timeline.history, others);
     if (file.name.start >= needed) continue;
     if (file.name.start + archive_file_reach > needed) {
       if (file.name == newest[series_of(file)]) continue;  // It may still be growing.
@@ -105,7 +139,7 @@ Result<std::vector<ArchiveFile>> find_expired_files(const Destination& archive, 
   for (const ArchiveFile& tail : listing.tails | std::views::reverse) {
     const bool is_newest = series.insert(series_of(tail)).second;
     if (tail.name.start <
-            oldest_needed_log(report.backups, report.fates, cluster, tail.name.timeline.history) &&
+            oldest_needed_log(report.backups, report.fates, cluster, tail.name.timeline.history, others) &&
         (tail.name.has_ticks() || !is_newest))
       expired.push_back(tail);
   }
@@ -131,7 +165,24 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
   ASSIGN_OR_RETURN(const Destination archive,
                    open_destination(environment, options.archive, patience_of_expiry));
   for (const ClusterId cluster : clusters_with_kept_backups(report)) {
-    ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, find_expired_files(archive, cluster, report));
+    Result<std::vector<CatalogEntry>> others = std::vector<CatalogEntry>();
+    if (!options.ignores_other_backups)
+      others =
+          list_other_backups(environment, archive, cluster, absolute_location(options.backups, where.path));
+    if (!others.ok()) {
+      return error(
+          others.status().code(),
+          "{}. So no log is removed. If those backups are gone, remove the files *{}* that name them "
+          "from the archive, or give --ignore-other-backups",
+          others.status().message(), backup_directory_infix);
+    }
+    for (const CatalogEntry& other : *others) {
+      if (other.needs_log_from() <
+          oldest_needed_log(report.backups, report.fates, cluster, other.point.history))
+        report.older_backups_elsewhere.push_back(other.name);
+    }
+    ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files,
+                     find_expired_files(archive, cluster, report, *others));
     report.expired_archive_files += files.size();
     if (options.is_dry_run) continue;
     ProgressMeter meter(show, "removing old log", files.size());

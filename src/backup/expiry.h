@@ -12,6 +12,8 @@
 //        for use, takes the place of another.
 //   BE6. Days have passed only if both our wall clock and the cluster's running time, as of the newest kept
 //        backup, say so. So no jump of any clock removes more.
+//   BE7. The backups in every other directory that the archive records keep their log too. If one of those
+//        cannot be read, or is missing, no log is removed.
 #pragma once
 
 #include <string>
@@ -26,19 +28,24 @@ namespace spillway::backup {
 struct ExpiryOptions {
   std::string backups;  // The directory that holds them. See Location.
   // If empty, it is left alone. Otherwise the log before the oldest kept backup goes, which gains its room;
-  // that was not measured. It is off because backups in other directories may need that log. Turn it on if
-  // all of them are in `backups` (journal/backups.md).
+  // that was not measured. It is off because only the operator knows the place. Turn it on for a cluster
+  // that has an archive (journal/backups.md).
   std::string archive;
   ExpiryPolicy policy;
   // Gains a look at what would go, which is nothing to measure. It is off because it removes nothing. Turn it
   // on to try a new policy. Expiry is in journal/backups.md; this has no entry of its own.
   bool is_dry_run = false;
+  // Gains the room of the log that only backups elsewhere need, which was not measured. It is off because
+  // those then restore only to their own ends. Turn it on if that is all that they are kept for
+  // (journal/bugs/backup-log-of-other-directories.md).
+  bool ignores_other_backups = false;
 };
 
 struct ExpiryReport {
   std::vector<CatalogEntry> backups;
   std::vector<BackupFate> fates;
   size_t expired_archive_files = 0;
+  std::vector<std::string> older_backups_elsewhere;  // The places of those for which more log is kept.
 };
 
 Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options,

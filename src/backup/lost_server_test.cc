@@ -47,6 +47,28 @@ TEST(LostServer, TwoCopiesAndTheArchiveOutliveAnyOneThatIsGoneOrEmpty) {
   }
 }
 
+TEST(LostServer, TheArchiveOutlivesTheLossOfEachInTurn) {
+  const RestoreSource source{"/backup", BackupStory::on_servers("/archive")};
+  BackupStory::tell(
+      [&](BackupStory& story) {
+        must(story.back_up_at_rest({.location = source.backup}));
+        for (size_t lost = 0; lost < BackupStory::server_count; ++lost) {
+          story.write_until_log_is_freed([&] { story.write(20); });
+          story.wipe_server(lost);
+          pass(3min);
+        }
+        const std::vector<std::string> repaired = BackupStory::paths_on(story.server(2), "/archive/");
+        pass(3min);
+        EXPECT_EQ(BackupStory::paths_on(story.server(2), "/archive/"), repaired);
+        EXPECT_EQ(must(story.rebuild(source)).position, story.fleet().model().end());
+        EXPECT_THAT(must(story.tool().run([&] {
+                      return check_backup(story.tool(), source, quietly);
+                    })).archive_damage,
+                    ElementsAre());
+      },
+      BackupStory::archiving_to(source.archive));
+}
+
 TEST(LostServer, TheNextIncrementalBackupIsWholeAgain) {
   for (const size_t copies : {1, 2}) {
     BackupStory::tell([&](BackupStory& story) {
@@ -105,6 +127,8 @@ TEST(LostServer, OneOfTwoIsSparedIfTheOtherProvesWhereTheRestoreEnds) {
         story.server(1).crash();
         EXPECT_EQ(must(story.rebuild({"/backup", archive, {time}})).position, story.fleet().model().end());
         EXPECT_CODE(story.rebuild({"/backup", archive, {.accepts_archive_end = true}}), Code::unavailable);
+        EXPECT_THAT(story.rebuild({"/backup", archive, {io::wall_time() + 1h}}).status().to_string(),
+                    HasSubstr("Commits after "));
       },
       BackupStory::archiving_to(archive));
 }

@@ -181,18 +181,24 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
 }
 
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,
-                      ClusterId cluster, log::TimelineId history) {
+                      ClusterId cluster, log::TimelineId history,
+                      const std::vector<CatalogEntry>& elsewhere) {
   constexpr log::TimelineId unknown{};
+  const auto may_need_it = [&](const CatalogEntry& backup) {
+    return backup.plan.cluster == cluster &&
+           (backup.point.history == history || backup.point.history == unknown || history == unknown);
+  };
   Lsn needed = max_lsn;
+  for (const CatalogEntry& backup : elsewhere) {
+    if (may_need_it(backup)) needed = std::min(needed, backup.needs_log_from());
+  }
   bool has_kept_backup = false;
   for (size_t index = 0; index < backups.size(); ++index) {
     const CatalogEntry& backup = backups[index];
-    const bool may_need_it =
-        backup.point.history == history || backup.point.history == unknown || history == unknown;
     if (fates[index] == BackupFate::expired || fates[index] == BackupFate::linked_and_old) continue;
-    if (backup.plan.cluster != cluster || !may_need_it) continue;
+    if (!may_need_it(backup)) continue;
     has_kept_backup |= fates[index] == BackupFate::kept;
-    needed = std::min(needed, backup.is_complete ? backup.position : backup.plan.began_at);
+    needed = std::min(needed, backup.needs_log_from());
   }
   return has_kept_backup ? needed : no_lsn;
 }

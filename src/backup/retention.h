@@ -51,6 +51,7 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
 // The archive of that history may go up to there. It is zero unless the history has a backup that is kept:
 // its log is then not ours to judge.
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,
-                      ClusterId cluster, log::TimelineId history);
+                      ClusterId cluster, log::TimelineId history,
+                      const std::vector<CatalogEntry>& elsewhere = {});
 
 }  // namespace spillway::backup

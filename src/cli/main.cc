@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "backup/server/archive_process.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/mistakes.h"
 #include "cli/config_file.h"
@@ -36,6 +37,7 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   show_only_warnings();
+  backup::enable_archive_processes(argc, argv);
 
   CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",
                "spillway");

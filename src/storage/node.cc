@@ -84,9 +84,10 @@ struct Node::Parts {
     if (keeper) of_store.ask_log_for_room = [this] { keeper->on_pages_growing(); };
     ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
     if (relay)
-      relay->serve(*server, [this, &environment](Bytes request) {
-        return answer_about_settings(environment, request);
-      });
+      relay->serve(
+          *server,
+          [this, &environment](Bytes request) { return answer_about_settings(environment, request); },
+          [this](const std::string& location) { feed->add_backup_directory(location); });
     store->serve(*server);
     server->accept_tunnels();
     return {};

@@ -1,5 +1,7 @@
 """A backup server whose disk hangs is passed over. Nor is a directory on the machine itself waited for without a limit."""
 import contextlib
+import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -7,10 +9,10 @@ import pytest
 
 from chaos.disks import Volume
 from harness import SPILLWAY, Cluster, eventually, run_spillway
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from storage.tools import command_of, start_by_hand
 
-from .tools import let_the_archive_catch_up
+from .tools import is_archived, let_the_archive_catch_up, restore_and_ask
 
 pytestmark = needs_root
 KEEPERS = ["storage-0", "storage-1", "storage-2"]
@@ -73,7 +75,6 @@ def make_idle(cluster, archive):
     eventually(lambda: all(map(has_archived_all, KEEPERS)))
 
 
-@known_bug("stop with log for a hung archive", strict=False)
 def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
     """A node has 15 s to stop."""
     with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
@@ -89,7 +90,6 @@ def test_an_idle_keeper_stops_while_the_disk_of_its_archive_hangs(disk):
                 node.wait(timeout=15)
 
 
-@known_bug("stop with log for a hung archive", case="busy")
 @pytest.mark.parametrize("is_busy", [pytest.param(False, id="idle"), pytest.param(True, id="busy")])
 def test_a_keeper_stops_while_the_disk_of_its_archive_hangs(disk, is_busy):
     """A node has 15 s to stop."""
@@ -122,3 +122,43 @@ def test_an_idle_cluster_goes_down_and_up_meanwhile_and_its_archive_stays_whole(
             cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1)")
         let_the_archive_catch_up(cluster, "database-0", KEEPERS)
         run_spillway("check-backup", "--from", backup, "--from-archive", archive)
+
+
+def test_a_busy_cluster_goes_down_and_up_meanwhile_and_its_archive_has_every_commit(disk, tmp_path):
+    """The writes that the old keepers had begun land beside those of the new ones."""
+    backup, archive = tmp_path / "backup", disk.data / "archive"
+    with Cluster(memory_nodes=0, standbys=0, archive=archive) as cluster:
+        cluster.run("backup", "--to", backup)
+        with disk.hung():
+            cluster.sql("CREATE TABLE entry (id int); INSERT INTO entry VALUES (1)")
+            cluster.run("down")
+            cluster.up()
+            cluster.sql("INSERT INTO entry VALUES (2)")
+        let_the_archive_catch_up(cluster, "database-0", KEEPERS)
+        done, rows = restore_and_ask("SELECT id FROM entry ORDER BY id", "--from", backup, "--from-archive", archive)
+        assert rows == [(1,), (2,)], done.stderr
+
+
+def test_the_archive_is_moved_away_from_a_hung_disk(disk, tmp_path):
+    with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster, disk.hung():
+        cluster.sql("CREATE TABLE entry (memo text); INSERT INTO entry VALUES ('while it hung')")
+        cluster.run("configure", "--archive", tmp_path / "elsewhere")
+        eventually(lambda: is_archived(tmp_path / "elsewhere", "while it hung"))
+        eventually(lambda: cluster.status()["health"] == "healthy")
+
+
+def test_a_keeper_goes_on_archiving_when_its_child_is_killed(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive")
+
+    def children():
+        keeper, found = cluster.node("storage-0")["pid"], []
+        for process in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if b"\nPPid:\t%d\n" % keeper in Path(f"/proc/{process}/status").read_bytes():
+                    found.append(process)
+        return found
+
+    eventually(lambda: len(children()) == 1)
+    os.kill(int(children()[0]), signal.SIGKILL)
+    cluster.sql("CREATE TABLE entry (id int)")
+    let_the_archive_catch_up(cluster, "database-0", ["storage-0"])

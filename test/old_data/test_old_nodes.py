@@ -46,3 +46,19 @@ def test_a_keeper_is_away_at_the_first_start_and_a_power_cut_follows(old, tmp_pa
             eventually(lambda: cluster.status()["health"] == "healthy")
             roster = cluster.directory / nodes[-1] / "roster.json"
             eventually(lambda: len({id for _, id in json.loads(roster.read_text())["keepers"]["ids"]}) == 3)
+
+
+@needs_root
+@pytest.mark.parametrize("old", ["f4e54188-stopped"], indirect=True)
+def test_upgraded_directories_have_versions_that_no_earlier_release_reads(old):
+    def versions():
+        offsets = {"storage-*/log/control": 4, "storage-*/pages/manifest-?": 16}
+        return {file: file.read_bytes()[offset] for pattern, offset in offsets.items() for file in cluster.directory.glob(pattern)}
+
+    with old_cluster(old) as cluster:
+        released = versions()
+        assert len(released) >= 9
+        with cluster:
+            running = {cluster.directory / node["name"] for node in cluster.nodes("storage")}
+            assert len(running) == 6
+            eventually(lambda: all(version > released[file] for file, version in versions().items() if file.parents[1] in running))

@@ -72,7 +72,28 @@ Status PartWriter::prepare_directory() {
   for (const std::string& file : files) {
     if (is_draft(file) || file == label_file_name) RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
   }
-  return disk.sync_directory(directory_);
+  RETURN_IF_ERROR(disk.sync_directory(directory_));
+  return discard_if_history_is_lost(files,
+                                    version_of_backup_file(plan_file) >= first_version_with_unfinished_mark);
+}
+
+// Nothing else tells whether the pieces and the redo are of the log that the cluster has now.
+Status PartWriter::discard_if_history_is_lost(const std::vector<std::string>& files, bool must_have_history) {
+  io::Disk& disk = environment_.disk();
+  const std::string path = path_in(directory_, point_file_name);
+  const Result<std::string> history = disk.read_file(path);
+  const Status read = history.ok() ? decode_point_file(*history).status() : history.status();
+  if (read.is(Code::not_found) && !must_have_history) return {};
+  if (!is_unreadable(read) && !history.ok()) return read;
+  if (read.ok()) return {};
+  if (!read.is(Code::not_found))
+    spdlog::warn("{} is damaged, so this part begins again: {}", path, read.message());
+  for (const std::string& file : files) {
+    if (PieceName::parse(file) || SegmentName::parse(file))
+      RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
+  }
+  RETURN_IF_ERROR(disk.sync_directory(directory_));
+  return remove_if_present(disk, path);
 }
 
 Status PartWriter::mark_as_unfinished() {

@@ -31,6 +31,7 @@ class PartWriter {
         task_(environment) {}
 
   Status prepare_directory();
+  Status discard_if_history_is_lost(const std::vector<std::string>& files, bool must_have_history);
   Status mark_as_unfinished();
   Result<BackupLabel> read_base() const;
   Status check_has_not_expired() const;

@@ -104,7 +104,13 @@ class ArchiveReader {
   // AR2, AR7. No file goes on from where the reading stands.
   Status settle_end(const Result<LogEnd>& live) {
     if (live.ok() && has_reached(*live)) return {};
-    if (log_.archive->repositories.size() < 3) RETURN_IF_ERROR(log_.lost_server);  // AR5.
+    if (log_.archive->repositories.size() < 3 && !log_.lost_server.ok()) {  // AR5.
+      return error(
+          log_.lost_server.code(),
+          "{}. Commits after {} may be on that server alone. Give an earlier time as --until, or start "
+          "that server, with an empty directory if its disk is lost",
+          log_.lost_server.message(), format_time(last_time()));
+    }
     ASSIGN_OR_RETURN(const std::optional<std::string> hidden, find_what_may_hide_more());
     if (goes_on_later_ || hidden) {
       return error(

@@ -75,6 +75,7 @@ struct CatalogEntry {
   uint64_t size_bytes = 0;
   log::Lineage lineage;
 
+  Lsn needs_log_from() const { return is_complete ? position : plan.began_at; }
   bool has_ended() const { return is_complete || lacks_only_a_label; }
   // Whether it is of the same history as `other`, and so can take its place once it is later. A timeline
   // that has been forgotten may have been another history's, so it does not count.

@@ -3,7 +3,8 @@
 // message every second until it has the reply, so that a slow call can be told from a dead server. A call
 // that is overdue, as when the disk hangs, is refused as timed out: an append after 10 s and one more for
 // each 256 KiB, bulk reads, listing whole files, sealing and removing after 10 minutes, the check of a shard
-// after an hour, and all else after 30 s.
+// after an hour, and all else after 30 s. So is any call after 30 s, once one request to the disk has taken
+// that long.
 //
 //   Calls                                                                     Who may
 //   List a directory, or the whole files of a part; say whether a name is a   storage, backup, administrator
@@ -16,6 +17,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "io/real/disk_call.h"
+
 namespace spillway::backup {
 namespace {
 
@@ -26,6 +29,7 @@ constexpr size_t bulk_reads_at_once = 12;
 // With three servers, the stores of a restore may be some seconds apart and still share what has been read.
 constexpr uint64_t archive_cache_bytes = 768 * MiB;
 constexpr io::Duration longest_transfer = 60s;
+constexpr io::Duration longest_wait_for_disk = 30s;
 constexpr size_t slowest_bytes_per_second = 256 * KiB;
 
 std::optional<io::Right> right_for(RepositoryMessage kind) {
@@ -114,13 +118,16 @@ Status BackupServer::serve(io::Channel& channel) {
   bool is_overdue = false;
   io::TaskGroup heartbeat(environment_);
   heartbeat.spawn([&] {
-    for (const io::Deadline deadline = io::after(limit); io::now() < deadline;) {
+    const io::Instant began = io::now();
+    while (io::now() - began < limit &&
+           std::min<io::Duration>(io::now() - began, io::DiskCall::longest_wait()) < longest_wait_for_disk) {
       if (!io::sleep_for(1s).ok()) return;
       channel.try_send({io::type_of(RepositoryMessage::working)});
     }
     is_overdue = true;
     overdue_appends_ += appends;
-    refuse(channel, error(Code::timed_out, "its disk has not answered for {:.0f} s", io::to_seconds(limit)))
+    refuse(channel, error(Code::timed_out, "its disk has not answered for {:.0f} s",
+                          io::to_seconds(std::min(limit, io::now() - began))))
         .ignore();
   });
   const size_t room = is_bulk_read(kind) ? 1 : 0;

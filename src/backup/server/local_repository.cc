@@ -12,6 +12,7 @@
 #include "backup/common/parallel.h"
 #include "backup/rebuild/rebuild.h"
 #include "backup/repository/archive_files.h"
+#include "backup/repository/backup_directories.h"
 #include "backup/repository/remote_repository.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/run_task.h"
@@ -131,7 +132,9 @@ Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, co
 
 Status LocalRepository::append_to_archive(const std::string& path, uint64_t offset,
                                           const std::string& chunks) {
-  RETURN_IF_ERROR(check_is_archive_file(path));
+  const bool is_record =
+      offset == 0 && storage::last_name_of_path(path).find(backup_directory_infix) != std::string::npos;
+  if (!is_record) RETURN_IF_ERROR(check_is_archive_file(path));
   return disk_.append(path, offset, chunks);
 }
 

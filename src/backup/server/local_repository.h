@@ -14,10 +14,12 @@
 
 namespace spillway::backup {
 
-class LocalRepository final : public Repository {
+class LocalRepository : public Repository {
  public:
   explicit LocalRepository(io::Environment& environment, ArchiveCache* archive_cache = nullptr);
   ~LocalRepository() override;
+
+  virtual Status make_directory(const std::string& directory) { return disk_.create_directories(directory); }
 
   std::string describe(const std::string& path) const override { return path; }
   Result<std::vector<std::string>> list(const std::string& directory) override;

@@ -124,6 +124,8 @@ Status expire_backups(const Access& access, const backup::ExpiryOptions& options
       fmt::print("{} ({}): {}\n", report.backups[index].name, describe(report.backups[index]),
                  describe(report.fates[index], options.is_dry_run));
     }
+    for (const std::string& place : report.older_backups_elsewhere)
+      fmt::print("{} is in another directory, and its log is kept too\n", place);
     if (!options.archive.empty()) {
       fmt::print("{} files of the archive: {}\n", report.expired_archive_files,
                  describe(backup::BackupFate::expired, options.is_dry_run));

@@ -102,6 +102,10 @@ void add_expire_backups(Commands& commands) {
   command
       .add_option("--archive", options.archive, "Also remove the log before the oldest backup that is kept")
       ->type_name("PLACE");
+  command
+      .add_flag("--ignore-other-backups", options.ignores_other_backups,
+                "Keep no log for the backups in other directories")
+      ->needs("--archive");
   command.add_flag("--dry-run", options.is_dry_run, "Only list the backups, and what would become of each");
   add_access_flags(command, flags->access);
 }

@@ -5,7 +5,7 @@
 //
 //   Offset  Bytes  Field
 //   0       4      Checksum of the rest of the header and the state
-//   4       4      Format version, 3. control_file_upgrade.cc reads versions 1 and 2
+//   4       4      Format version, 4. Version 3 has the same layout. control_file_upgrade.cc reads 1 and 2
 //   8       8      SPILLLOG
 //   16      8      Cluster id
 //   24      8      Sequence number
@@ -51,7 +51,8 @@ namespace spillway::log {
 namespace {
 
 constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
-constexpr uint32_t format_version = 3;
+constexpr uint32_t format_version = 4;
+constexpr uint32_t first_version_with_ids = 3;
 constexpr size_t copy_count = 2;
 // The blocks of the two copies alternate, so that both can grow. One each is the rule.
 constexpr size_t block_bytes = 32 * KiB;
@@ -118,7 +119,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
                  raw(header.cluster), raw(cluster_));
   }
   const Bytes encoded = Bytes(copy).substr(sizeof header, header.state_bytes);
-  ASSIGN_OR_RETURN(ControlState state, header.version == format_version
+  ASSIGN_OR_RETURN(ControlState state, header.version >= first_version_with_ids
                                            ? decode<ControlState>(encoded, path())
                                            : decode_older_state(encoded, header.version, path()));
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());

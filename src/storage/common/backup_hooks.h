@@ -19,6 +19,9 @@ class LogArchive {
   // Passes the stores' progress on to the keeper's feed, as far as the archive has come.
   virtual void report(const log::StoreProgress& progress) = 0;
 
+  // Has it recorded, soon, that there are backups in that Location. Any thread may call it.
+  virtual void add_backup_directory(const std::string& location) = 0;
+
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
   virtual std::string trouble() const = 0;
   virtual Lsn archived() const = 0;

@@ -52,6 +52,9 @@ Status ArchivingFeed::reopen() {
   lock.lock();
   trouble_ = opened.ok() ? "" : fmt::format("the archive cannot be written: {}", opened.status().message());
   if (opened.ok()) archiver_ = std::move(*opened);
+  for (const std::string& location : backup_directories_) {
+    if (archiver_) archiver_->add_backup_directory(location);
+  }
   pass_on_progress();
   return opened.status();
 }
@@ -67,6 +70,12 @@ void ArchivingFeed::pass_on_progress() {
   feed_.report(is_archive_known_ && archive_.empty()
                    ? progress_
                    : held_back(progress_, feed_.oldest(), !trouble_.empty()));  // AF1, AF2.
+}
+
+void ArchivingFeed::add_backup_directory(const std::string& location) {
+  const std::lock_guard lock(latch_);
+  backup_directories_.insert(location);
+  if (archiver_) archiver_->add_backup_directory(location);
 }
 
 std::string ArchivingFeed::trouble() const {

@@ -6,6 +6,8 @@
 // It is made and destroyed in a task of the keeper's worker.
 #pragma once
 
+#include <set>
+
 #include "base/latch.h"
 #include "io/tasks/signal.h"
 #include "storage/common/backup_hooks.h"
@@ -42,6 +44,7 @@ class ArchivingFeed final : public log::RedoFeed {
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
   // Any thread may call these. See LogArchive.
+  void add_backup_directory(const std::string& location);
   std::string trouble() const;
   std::optional<Lsn> archived() const;  // None without an archive.
 
@@ -60,6 +63,7 @@ class ArchivingFeed final : public log::RedoFeed {
   std::string archive_;
   bool is_archive_known_ = false;
   std::string trouble_;  // While there is no archiver.
+  std::set<std::string> backup_directories_;
   log::StoreProgress progress_;
   std::unique_ptr<LogArchive> archiver_;
 

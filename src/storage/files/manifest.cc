@@ -27,7 +27,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-constexpr uint32_t format_version = 4;
+// Version 4 has the same layout, but its release would misread what the pages hold.
+constexpr uint32_t format_version = 5;
 constexpr uint32_t version_without_point = 3;
 
 // The header has room for the most edits that there can be.
@@ -256,7 +257,7 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
   Decoder in(body);
   if (in.get_raw(magic.size()) != magic) return error(Code::invalid_argument, "it is not a manifest");
   const auto version = in.get<uint32_t>();
-  if (version != format_version && version != version_without_point) {
+  if (version > format_version || version < version_without_point) {
     return error(
         Code::invalid_argument,
         "these pages have format version {}, and this release reads only version {}. Nothing has been "

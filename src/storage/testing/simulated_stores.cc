@@ -37,9 +37,12 @@ Status SimulatedStores::start(size_t index) {
     node.relay = std::make_unique<Relay>(*node.machine, options_, *node.feed);
     ASSIGN_OR_RETURN(node.store, PageStore::open(*node.machine, options_, *node.relay));
     ASSIGN_OR_RETURN(node.server, io::ChannelServer::listen(*node.machine, address(index), cluster));
-    node.relay->serve(*node.server, [](Bytes) -> Result<std::string> {
-      return error(Code::unavailable, "these stores have no settings");
-    });
+    node.relay->serve(
+        *node.server,
+        [](Bytes) -> Result<std::string> {
+          return error(Code::unavailable, "these stores have no settings");
+        },
+        [](const std::string& /*backup_directory*/) {});
     node.store->serve(*node.server);
     return {};
   });

@@ -1,0 +1,30 @@
+# Expiry removed log that backups in other directories needed
+
+## How it showed
+
+A known issue, from a review of unsafe defaults. After `expire-backups --in daily --archive`, a monthly backup in another directory could no longer be restored to any later time.
+
+## Cause
+
+Nothing recorded where a cluster's backups are.
+
+## Fix
+
+`backup` tells the keepers its directory, and each writes a small file with that place into the archive. Expiry lists every recorded directory, and keeps the log of the cluster's
+backups there. If a directory is missing or unreadable, or all copies of a record are damaged, it removes no log and exits with 1. `--ignore-other-backups` does what expiry did before.
+
+Two other designs were rejected. If `backup` wrote the record itself, it would need to reach an archive on the keepers' own disks, and would hang with it. A record for each
+backup would go stale when one is renamed or removed by hand.
+
+## Tests
+
+`test/backup/test_other_directories.py`.
+
+## Cost
+
+A forgotten backup keeps the archive from shrinking, and expiry names it each time. A keeper that is silent delays a backup by 4 s. The keepers have one more request.
+
+## What remains
+
+A directory is unknown until 0.4.0 has taken a backup there, so it misses backups that were moved or copied by hand. No file can tell of those.
+A keeper writes the record a moment after it has answered, so killing all of them just then, or while the archive fails, loses it until the next backup there.
