@@ -79,7 +79,8 @@ class Volume(Directory):
 
     def fill(self):
         free = shutil.disk_usage(self.root).free
-        subprocess.run(["fallocate", "-l", str(free + 2**20), self.root / "filler"], capture_output=True)
+        filler = self.root / "filler"
+        subprocess.run(["fallocate", "-o", str(filler.stat().st_size if filler.exists() else 0), "-l", str(free + 2**20), filler], capture_output=True)
 
     def make_room(self):
         (self.root / "filler").unlink(missing_ok=True)

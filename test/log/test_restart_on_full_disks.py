@@ -4,6 +4,7 @@ are refused with class 53. Then the operator restarts the storage nodes, one at 
 A store keeps hot pages as images, so far more log fits its buffer than the buffer's size. It must fit in a replay too."""
 import contextlib
 import itertools
+import shutil
 import signal
 import time
 

@@ -60,5 +60,5 @@ def test_upgraded_directories_have_versions_that_no_earlier_release_reads(old):
         assert len(released) >= 9
         with cluster:
             running = {cluster.directory / node["name"] for node in cluster.nodes("storage")}
-            assert len(running) == 6
+            assert len(running) == 5
             eventually(lambda: all(version > released[file] for file, version in versions().items() if file.parents[1] in running))

@@ -1,5 +1,7 @@
 #include "backup/copy/part_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "backup/format/fields.h"
