@@ -49,6 +49,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A power cut after a second restore needed the operator](log-power-cut-after-a-second-restore.md) |
 |  | [A running primary never made way for a copy that was vouched for](log-primary-beside-a-trusted-copy.md) |
 |  | [Six finds in the elections after outages](log-six-finds-in-elections.md) |
+|  | [A full disk stopped a keeper whose files had been copied with holes](log-copy-with-holes.md) |
+|  | [0.3.0 served directories that 0.4.0 had used](log-earlier-version-on-upgraded-directories.md) |
+|  | [A full btrfs stopped the keepers](log-full-btrfs.md) |
+|  | [Log that was kept for a dead keeper took the room of the pages](log-kept-for-a-dead-keeper.md) |
+|  | [Two lost holders were not replaced if the log had filled the keepers' disks](log-spare-room-on-full-disks.md) |
 
 ## Damaged and old disks
 
@@ -164,6 +169,13 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Last week's plan made expiry remove the base of the backup that it kept](backup-last-weeks-plan.md) |
 |  | [An old disk outvoted a newer backup, and a restore gave the abandoned history](backup-old-disk-of-another-history.md) |
 |  | [`--until` refused the time that was printed for a backup](backup-until-refused-the-printed-time.md) |
+|  | [An unfinished backup with a damaged `history` could not be finished](backup-damaged-history.md) |
+|  | [A keeper whose local archive hung could not be stopped, nor its archive moved](backup-keeper-held-by-a-hung-archive.md) |
+|  | [Expiry removed log that backups in other directories needed](backup-log-of-other-directories.md) |
+|  | [A backup server's hung disk held up a restore for ten minutes, and a check for an hour](backup-long-calls-on-a-hung-disk.md) |
+|  | [A lost copy of the archive was not made again](backup-lost-copy-of-the-archive.md) |
+|  | [Without one of two servers, a restore said only "Connection refused"](backup-no-time-without-a-server.md) |
+|  | [Removing both files of settings switched the archive off](backup-settings-removed.md) |
 
 ## The pool and the trees
 
@@ -375,6 +387,15 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A generated column in a primary key stopped a PostgreSQL subscriber](feed-generated-key-stopped-a-subscriber.md) |
 |  | [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](feed-hole-within-a-migration.md) |
 |  | [A session kept an advisory lock that it had been refused](gate-refused-advisory-lock.md) |
+|  | [A new publication skipped a former partition's backlog](feed-backlog-of-a-former-partition.md) |
+|  | [An older publication with fewer actions hid a gap](feed-backlog-of-other-actions.md) |
+|  | [An old slot skipped writes that no publication had, in silence](feed-backlog-that-nothing-published.md) |
+|  | [The feed ignored `binary`, and left out values that PostgreSQL always sends](feed-ignored-binary-and-left-out-values.md) |
+|  | [A very long change stopped a consumer that may only read](feed-long-change-held-twice.md) |
+|  | [A restored slot of 0.3.0 outlived a power cut](feed-restored-slot-and-a-power-cut.md) |
+|  | [Making a slot held up writers](feed-slot-held-up-writers.md) |
+|  | [A slot went on after an old copy was put back, or a page was taken without proof](feed-slot-outlived-an-old-copy.md) |
+|  | [Neither a timeout nor a cancel request ended the wait for a turn](waits-timeout-at-the-turnstile.md) |
 
 ## Security
 
@@ -526,3 +547,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`verify` passed although every stored copy of a page was quarantined](verify-quarantined-copies.md) |
 |  | [Each `verify` mended only some of a damaged log](verify-wide-damage.md) |
 |  | [The simulation's operator vouched too readily](simulation-operator-vouched-too-readily.md) |
+|  | [A body that computed left other threads' commits in doubt](library-body-that-computes.md) |
+|  | [`verify` did not check a keeper's file `head`](verify-head.md) |
+|  | [Binary COPY refused another database's array of an enum](wire-binary-arrays-of-an-enum.md) |
+|  | [Without io_uring, sessions ended without `57P01`](wire-last-words-without-io-uring.md) |
+|  | [One bulk write ended listeners that were not behind](wire-notifications-of-a-bulk-write.md) |
+|  | [asyncpg could not send or read a table's row type](wire-row-types-in-asyncpg.md) |
