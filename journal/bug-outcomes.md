@@ -42,15 +42,60 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | feed-11 | Fixed: [After an exported snapshot, half of an acknowledged transaction was lost](bugs/feed-export-rolled-back-a-transaction.md) |
 | log-1 | Fixed: [`--trust-disk` counted a second time](bugs/log-trust-disk-counted-twice.md) |
 | log-2, orders-1 | Fixed: [A replacement retired the keeper that had a shard's last good copy](bugs/store-last-copy-retired.md) |
-| log-3 | Open: "log for a dead keeper" |
+| query-2 | Fixed: [A group of a regular expression took its first alternative](bugs/sql-regex-groups.md) |
+| outside-6 | Fixed: [A pattern with a lazy quantifier took another match](bugs/sql-regex-lazy-match.md) |
+| log-3 | Fixed: [Log that was kept for a dead keeper took the room of the pages](bugs/log-kept-for-a-dead-keeper.md) |
+| log-5 | Fixed: [Without io_uring, sessions ended without `57P01`](bugs/wire-last-words-without-io-uring.md) |
+| log-11 | Fixed: [A full disk stopped a keeper whose files had been copied with holes](bugs/log-copy-with-holes.md) |
+| orders-8 | Fixed: [Two lost holders were not replaced if the log had filled the keepers' disks](bugs/log-spare-room-on-full-disks.md) |
+| outside-2 | Fixed: [A full btrfs stopped the keepers](bugs/log-full-btrfs.md) |
+| outside-11 | Fixed: [A few passwords could be set, but not used](bugs/security-passwords-that-libpq-prepares.md) |
+| binding-3 | Fixed: [A prepared label outlasted its table's change](bugs/sql-label-outlasted-its-table.md) |
+| binding-4, upgrade-1 | Fixed: [The upgrade changed what views of 0.3.0 mean](bugs/sql-old-views-changed-their-meaning.md) |
+| binding-5 | Fixed: [Another owner's overload failed every function that met it](bugs/sql-overload-of-another-owner.md) |
+| binding-6, known-16 | Fixed: [A view's rows kept old fields, and had no type](bugs/sql-rows-in-views.md) |
+| binding-7 | Fixed: [GROUPING meant the wrong one of two equal keys](bugs/sql-equal-grouping-keys.md) |
+| final-1 | Fixed: [A new publication skipped a former partition's backlog](bugs/feed-backlog-of-a-former-partition.md) |
+| final-2 | Fixed: [An older publication with fewer actions hid a gap](bugs/feed-backlog-of-other-actions.md) |
+| slots-4 | Fixed: [A slot that is younger than its publication can stop at a gap that is none](bugs/feed-gap-that-is-none.md) |
+| slots-9 | Fixed: [A very long change stopped a consumer that may only read](bugs/feed-long-change-held-twice.md) |
+| stress-1, known-62 | Fixed: [Pending checks, cascades and triggers did not spill](bugs/sql-pending-work-did-not-spill.md) |
+| wire-4 | Fixed: [One bulk write ended listeners that were not behind](bugs/wire-notifications-of-a-bulk-write.md) |
+| wire-5 | Fixed: [A body that computed left other threads' commits in doubt](bugs/library-body-that-computes.md) |
+| wire-6 | Fixed: [asyncpg could not send or read a table's row type](bugs/wire-row-types-in-asyncpg.md) |
+| wire-7 | Fixed: [Binary COPY refused another database's array of an enum](bugs/wire-binary-arrays-of-an-enum.md) |
+| known-11 | Fixed: [A partition's index that sorted otherwise was not adopted](bugs/sql-partition-index-of-another-order.md); [Default privileges of nothing held](bugs/security-emptied-default-privileges.md); [Another grantor was recorded than in PostgreSQL](bugs/security-choice-of-a-grantor.md) |
+| known-25 | Fixed: [The feed ignored `binary`, and left out values that PostgreSQL always sends](bugs/feed-ignored-binary-and-left-out-values.md) |
+| known-44, known-45, known-84 | Fixed: [A keeper whose local archive hung could not be stopped, nor its archive moved](bugs/backup-keeper-held-by-a-hung-archive.md) |
+| known-46 | Fixed: [A backup server's hung disk held up a restore for ten minutes, and a check for an hour](bugs/backup-long-calls-on-a-hung-disk.md) |
+| known-56 | Fixed: [An unknown regclass passed, and zones under posix/ were refused](bugs/sql-unknown-regclass-and-posix-zones.md) |
+| locks-1 | Fixed: [A write that had waited for a sharer hit the row that had taken the key](bugs/txn-key-taken-behind-a-sharer.md) |
+| locks-2 | Fixed: [A new child went to the row that had taken its parent's key](bugs/txn-child-of-the-row-that-took-the-key.md) |
+| locks-3 | Fixed: [FOR SHARE SKIP LOCKED left out rows that others only shared](bugs/txn-sharers-turned-each-other-away.md) |
+| locks-4 | Fixed: [A write from a cursor under a BEFORE trigger spoiled indexes](bugs/sql-write-from-a-cursor.md) |
+| locks-5 | Fixed: [A cursor in a STABLE function lacked its statement's snapshot](bugs/sql-cursor-in-a-stable-function.md) |
+| locks-6 | Fixed: [A STABLE trigger function took a snapshot for each query](bugs/sql-stable-trigger-snapshots.md) |
+| locks-10 | Fixed: [Cascades differed from 64 rows on](bugs/sql-cascades-of-many-rows.md) |
+| locks-11 | Fixed: [A write by key reached rows that were newer than its statement](bugs/sql-write-by-key-after-its-function.md) |
+| locks-12 | Fixed: [A session kept an advisory lock that it had been refused](bugs/gate-refused-advisory-lock.md) |
+| upgrade-2 | Fixed: [0.3.0 served directories that 0.4.0 had used](bugs/log-earlier-version-on-upgraded-directories.md) |
+| upgrade-3 | Fixed: [A restored slot of 0.3.0 outlived a power cut](bugs/feed-restored-slot-and-a-power-cut.md) |
+| upgrade-4 | Fixed: [CREATE INDEX changed what a function returns](bugs/sql-index-changed-a-function.md) |
+| upgrade-5 | Fixed: [A dump lacked the indexes that waited for their check](bugs/sql-dump-without-unchecked-indexes.md) |
+| migrations-1 | Fixed: [A write beside RENAME VALUE stored a label that no longer existed](bugs/sql-old-label-was-stored.md) |
+| migrations-2 | Fixed: [`ROW(t.*) = ROW(u.*)` took NULLs for equal](bugs/sql-stars-in-compared-rows.md) |
+| migrations-3 | Fixed: [Overloads on domains were mixed up](bugs/sql-overloads-on-domains.md) |
+| migrations-4 | Fixed: [REFRESH needed rights that PostgreSQL does not ask for](bugs/security-refresh-needed-grants.md) |
+| migrations-5 | Fixed: [Some statements spared a right](bugs/security-detours-around-rights.md) |
+| migrations-6 | Fixed: [The fields of rows and polymorphic results lost their domains](bugs/sql-domains-of-fields.md) |
+| migrations-7 | Fixed: [A function that waited for a migration filled the old row type](bugs/sql-row-variable-beside-a-migration.md) |
+| known-12 | Fixed: [Other sessions could drop what a temporary table uses](bugs/sql-what-a-temporary-table-uses.md). Open: "a cascade to a temporary table" |
 | log-4 | Open: "standby without page stores" |
-| log-5 | Open: "last words without io_uring" |
 | log-6 | Open: "starved log writer" |
 | log-7 | Fixed: [Without a majority, whoever queued behind an idle transaction got no error](bugs/txn-lock-wait-outlasted-an-outage.md) |
 | log-8 | Open: "standby that cannot win" |
 | log-9 | Open: "first store beside a dead keeper" |
 | log-10 | Open: "copies for a stalled store" |
-| log-11 | Open: "copy with holes" |
 | ops-1 | Fixed: [A damaged page of the feed could not be released, and a new slot then stopped writes](bugs/feed-page-could-not-be-released.md) |
 | ops-2, known-8 | Fixed: [A repair left orphans under a foreign key that counted as valid](bugs/repair-left-orphans-under-a-valid-key.md) |
 | ops-3 | Fixed: [Upgraded sequences looked unused, and could spoil a dump](bugs/sql-upgraded-sequences.md) |
@@ -60,7 +105,6 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | orders-5, orders-13 | Fixed: [A newcomer was said to have left while it got its vote, and came back under a new primary](bugs/orders-dismissal-was-no-order.md) |
 | orders-6 | Fixed: [`verify` did not read the newest log from disk](bugs/verify-cached-log.md) |
 | orders-7 | Fixed: [`verify` passed although every stored copy of a page was quarantined](bugs/verify-quarantined-copies.md) |
-| orders-8 | Open: "lost holders beside full disks" |
 | orders-9 | Fixed: [`status` stayed Healthy when a keeper's log was gone](bugs/verify-log-gone-and-healthy.md). That `verify` skips the file `head` is open, with no test |
 | orders-10 | Fixed: [Each `verify` mended only some of a damaged log](bugs/verify-wide-damage.md) |
 | orders-11 | Fixed: [An abort that could never end was accepted](bugs/orders-abort-without-end.md) |
@@ -68,21 +112,17 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | orders-14 | Fixed: [Rows in doubt were named in hexadecimal for many types of primary key](bugs/repair-keys-in-hexadecimal.md) |
 | orders-15 | Open: "stores that the primary cannot reach" |
 | outside-1 | Fixed: [A killed keeper's late write overwrote what its successor had confirmed](bugs/io-write-outlived-its-process.md) |
-| outside-2 | Open: "full btrfs" |
 | outside-3 | Fixed: [One statement ended a primary that was refused a thread](bugs/sql-refused-thread-ended-the-primary.md) |
 | outside-4 | Fixed: [SIMILAR TO misread brackets that hold a class](bugs/sql-similar-to-brackets.md) |
 | outside-5 | Fixed: [An alternative with both cases of a letter lost its capital](bugs/sql-alternative-loses-its-capital.md) |
-| outside-6 | [Fixed](bugs/sql-regex-lazy-match.md) |
 | outside-7 | Fixed: [`~*` paired other letters than PostgreSQL does](bugs/sql-regex-case-pairs.md) |
 | outside-8 | Fixed: [`--trust-disk` did not count while etcd's first member was down](bugs/log-first-member-of-etcd-down.md) |
 | outside-9 | Fixed: [`--keep 010` kept eight backups](bugs/cli-octal-numbers.md) |
 | outside-10 | Fixed: [A consumer that asked for a reply got none](bugs/feed-no-reply-when-asked.md) |
-| outside-11 | Open: "passwords that libpq prepares otherwise" |
 | outside-12 | Fixed: [json and base64 took other inputs than in PostgreSQL](bugs/sql-json-and-base64-input.md) |
 | pool-1 | Fixed: [A cursor on a standby read its old snapshot through a newer schema](bugs/standby-cursor-through-a-newer-schema.md) |
 | pool-2 | Fixed: [A VOLATILE function on a standby missed acknowledged commits](bugs/standby-volatile-function-saw-one-state.md) |
 | query-1 | Fixed: [`to_timestamp` dropped a digit after quoted text](bugs/sql-template-eats-a-digit.md) |
-| query-2 | [Fixed](bugs/sql-regex-groups.md) |
 | query-3 | Fixed: [`VALUES (t.*)` in a query gave one record](bugs/sql-star-in-values.md) |
 | query-4 | Fixed: [Two outputs of one column became one key of grouping sets](bugs/sql-outputs-as-grouping-keys.md) |
 | query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md). Its kin are open: "overloads of aggregates" |
@@ -116,22 +156,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | owners-7 | Fixed: [A view that quoted a name in a closed schema could not be read](bugs/rights-view-named-a-closed-schema.md) |
 | binding-1 | Fixed: [A caller's function ran with a definer's rights](bugs/rights-replacement-in-a-lone-expression.md) |
 | binding-2 | Fixed: [A polymorphic namesake beat the built-in function](bugs/sql-polymorphic-namesake.md) |
-| binding-3 | Open: "a label that outlasts its table's change". It came with the fix of schema-5, which stays, since that bug needed only the rename |
-| binding-4 | Open, no test: a view of 0.3.0 with `VALUES (t.*, ...)` is bound anew, and then means what it does in PostgreSQL. It came with the fix of query-3 |
-| binding-5 | Open: "an overload of another owner". It came with the fix of query-5 |
-| binding-6 | Open: "an overload for a row in a view" |
-| binding-7 | Open: "keys that are written alike" |
-| final-1 | Open: "a backlog of a former partition". `FeedReader::table_described_by` looks only for the partition, and not for its table |
-| final-2 | Open: "a backlog of other actions". That check runs only if no action at all is published |
 | slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
 | slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
 | slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md). Open in part: "a backlog that nothing published" |
-| slots-4 | Open: "a gap that is none" |
 | slots-5 | Fixed: [`--accept-loss` deleted the sound long rows of a leaf](bugs/repair-deleted-sound-long-rows.md). Open in part, no test: a long row of an earlier release can mix two versions |
 | slots-6 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
 | slots-7 | Fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](bugs/feed-generated-key-stopped-a-subscriber.md) |
 | slots-8 | Open: "machine of a dismissed newcomer" |
-| slots-9 | Open, no test: two of the longest rows in one transaction stop a consumer that may only read |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
 | rights-2 | Fixed: [A basic user's materialized view ran as the administrator](bugs/rights-view-of-a-basic-user.md) |
 | rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |
@@ -144,14 +175,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | schema-3 | Fixed: [ALTER TABLE ONLY disabled a trigger in the partitions too](bugs/sql-only-disables-partition-triggers.md) |
 | schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md). Its kin are open: "overloads of aggregates" |
 | schema-5 | Fixed: [A prepared statement's enum label changed its meaning after RENAME VALUE](bugs/sql-prepared-enum-label.md) |
-| stress-1 | Open: "pending work of foreign keys" |
 | wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |
 | wire-2 | Fixed: [JDBC's CallableStatement could not read a result or an OUT parameter](bugs/sql-void-parameters-of-jdbc.md) |
 | wire-3 | Fixed: [Under load a cancelled write committed](bugs/waits-cancel-at-the-turnstile.md) |
-| wire-4 | Open: "notifications of a bulk write" |
-| wire-5 | Open: "a body that computes" |
-| wire-6 | Open: "row types in asyncpg" |
-| wire-7 | Open: "binary arrays of an enum" |
 | wire-8 | Fixed: [A long error was cut in the middle of a character](bugs/sql-error-cut-in-a-character.md) |
 | [The isolation specs](isolation-specs.md) | Open: "a partition that is being detached" |
 | known-1 | Fixed: [An old record in etcd confirmed former keepers](bugs/log-old-record-confirmed-former-keepers.md). Open if nothing remembers: "whole copy of former keepers" |
@@ -161,12 +187,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-6 | Fixed: [After an upgrade, a spoiled index answered until the check reached it](bugs/repair-index-before-its-check.md) |
 | known-7 | Fixed: [A primary that was resumed from a snapshot could draw a random key again](bugs/sql-random-key-drawn-again.md) |
 | known-9, known-10 | Open, no test: a `setval` after an ALTER, and damage from earlier versions |
-| known-11 | Open: "an index of another order", "emptied default privileges". The choice of a grantor has no test |
-| known-12 | Open: "what a temporary table uses" |
 | known-13 | Fixed: [A slot went on after a restore or a repair as if nothing were missing](bugs/feed-slot-outlived-restore-or-repair.md). Open for a copy that is put back: "looks like a power cut" |
 | known-14 | Open, no test. The manual's own example of a guarded division, and three variants of it, gave PostgreSQL's answer |
 | known-15, known-17 to known-25 | Open, no test: the manual's other differences from PostgreSQL |
-| known-16 | Open: "old fields in a view" |
 | known-26 | Open, no test: the TLS records have had no review |
 | known-27 | Open: "no security barrier" |
 | known-28 | Fixed: [A BEFORE trigger of a cascade ran as the session's role](bugs/rights-cascade-before-trigger.md) |
@@ -177,13 +200,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-41 | Open, no test: the lease lapses for moments on a narrow link |
 | known-42 | Open: "slow rounds" |
 | known-43 | Open, no test: a bulk writer walks history |
-| known-44 | Open: "stop with log for a hung archive" |
-| known-45 to known-47 | Open, no test: hung disks under an archive or a backup server, and redo with unreadable framing |
 | known-48 | Open: "old tables of idle sessions" |
 | known-49 to known-51 | Open, no test: waits behind a lagging build, a throttled log and a dead store |
 | known-52 to known-54 | Open: "many victims", "a cycle of queue order", "a key that waits" |
 | known-55 | Open: "hash of the other side" |
-| known-56 | Open: "zones under posix" |
 | known-57 | Open: "release without a proof" |
 | known-58 | Open: "standby that has crawled" |
 | known-59 to known-70 | Open, no test: Django's suites, coarse locks, blocked writers, bounds on memory, blind spots of `status`, needless errors, a warm successor's reads, and a login that timed out |
@@ -192,3 +212,6 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-83 | Fixed: [The simulation's operator vouched too readily](bugs/simulation-operator-vouched-too-readily.md) |
 | known-84 to known-98 | No bug of the product: tests that were changed or loosened, and what the suites excuse. They have not been tightened |
 | known-99 to known-108 | No bug: [figures of speed](figures-of-0.3.0.md#where-it-is-slower-than-we-aim-at) that break no promise |
+| known-47 | No bug: keepers refuse such redo, as `BadInput.IsRefusedWithAReasonAndChangesNothing` shows |
+| locks-8 | No bug: a row that has moved to another partition has left the key that the UPDATE names. PostgreSQL's retry after its `40001` changes no row either |
+| locks-9 | No bug: which changed rows a FOR UPDATE loop meets again depends, in PostgreSQL, on how far it has fetched ahead |
