@@ -14,7 +14,7 @@ The message points into the change, and leaves in pieces of 1 MiB. Room for the 
 
 ## Tests
 
-`test_a_consumer_with_a_readers_memory_gets_the_longest_rows` in `test/operations/test_change_feed.py`, and the last test in `test/operations/test_feed_values.py`.
+`test_a_consumer_with_a_readers_memory_gets_the_longest_rows` in `test/operations/test_change_feed.py`, and `test_a_consumer_that_may_only_read_gets_several_of_the_longest_rows` in `test/operations/test_feed_values.py`.
 
 ## Cost
 

@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from chaos.connection import Refused
+from chaos.connection import Lost, Refused
 from chaos.feed import Consumer, rows_in
+from harness import eventually
 from operations.test_changing_publications import MAKE_SLOT
 
 VALUES = """(-3)::int2, 4::int4, -5::int8, 1.50::numeric(8, 2), 0.1::float4, 1e-300::float8 / 3, true, 'é'::text, 'a'::char(3),
@@ -56,3 +57,15 @@ def test_a_consumer_that_may_only_read_gets_several_of_the_longest_rows(publishe
     published.sql(f"INSERT INTO t SELECT generate_series(1, 2){columns * ', %(scan)b'}", {"scan": scan})
     rows = first_transaction(f"{published.dsn} user=scribe password='a long enough secret'")
     assert [row["N"][0] for row in rows if row["N"][1:] == columns * ["\\x" + scan.hex()]] == ["1", "2"]
+
+
+def test_a_stream_is_cancelled_within_a_long_value_that_nobody_reads(published):
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql("CREATE TABLE t AS SELECT convert_to(repeat('x', 15000000), 'UTF8')")
+    with contextlib.closing(Consumer(published.dsn)) as deaf:
+        deaf.start("s", "p")
+        eventually(lambda: published.sql("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"))
+        eventually(lambda: published.sql("SELECT active FROM pg_replication_slots") == [(False,)], timeout_s=20)
+        with pytest.raises((Lost, Refused)):
+            next(deaf.transactions(60))
+    assert len(first_transaction(published.dsn)[0]["N"][0]) == 30_000_002

@@ -1,6 +1,7 @@
 #include "pgwire/wire/link.h"
 
 #include "io/tasks/interruptible.h"
+#include "io/tasks/preemption.h"
 
 namespace spillway::pgwire {
 
@@ -26,8 +27,8 @@ Status Link::await_write(Listener listen) {
   if (!write_) return {};
   const auto join = [this](io::Deadline deadline) { return write_->task.join_until(deadline); };
   while (listen) {
-    const Status waited = io::wait_interruptibly(io::after(std::chrono::milliseconds(100)), join);
-    if (!waited.is(Code::timed_out)) break;
+    if (!join(io::after(std::chrono::milliseconds(100))).is(Code::timed_out)) break;
+    RETURN_IF_ERROR(io::check_for_interrupt());
     (*listen)();
   }
   RETURN_IF_ERROR(io::wait_interruptibly(io::no_deadline, join));  // Unbounded: the write has a deadline.
