@@ -15,6 +15,7 @@ The storage node has workers of its own, and a body goes to the worker with the 
 ## Tests
 
 `test_commits_succeed_beside_a_body_that_computes_for_seconds` in `test/clients/test_library.py`.
+It had also taken the library's log for failures. Without that mistake it still fails on the old code.
 
 ## Cost
 
