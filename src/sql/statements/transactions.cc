@@ -87,6 +87,7 @@ std::vector<ObjectId> foreign_keys_named(const ast::ObjectName& name, bool is_de
                                          const SessionState& session) {
   const Schema& schema = *session.catalog.schema();
   const SearchPath& path = session.search_path();
+  session.require_usage_of(name.schema);
   for (const ObjectId space :
        name.schema.empty() ? path.searched() : std::vector{path.require_namespace(schema, name.schema)}) {
     std::vector<ObjectId> keys;
@@ -156,7 +157,6 @@ std::unique_ptr<Command> plan_set_constraints(const ast::SetConstraintsStmt& sta
     if (keys.empty() && !statement.constraints.empty()) return;
     session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
     session.block.triggers().fire_deferred(/*all=*/false);
-    execution.note_nested_writes();
   });
 }
 

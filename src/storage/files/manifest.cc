@@ -27,7 +27,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-constexpr uint32_t format_version = 4;
+// Version 4 has the same layout, but its release would misread what the pages hold.
+constexpr uint32_t format_version = 5;
 constexpr uint32_t version_without_point = 3;
 
 // The header has room for the most edits that there can be.
@@ -234,7 +235,8 @@ Status ManifestFiles::load() {
 }
 
 Result<ManifestFiles::Header> ManifestFiles::open_copy(size_t copy) {
-  ASSIGN_OR_RETURN(files_[copy], environment_.disk().open(path_of(directory_, copy), {.create = true}));
+  ASSIGN_OR_RETURN(files_[copy],
+                   environment_.disk().open(path_of(directory_, copy), {.create = true, .in_place = true}));
   // A process that was killed may have left it unsynced, and we are about to rely on it.
   RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
   return read_header(*files_[copy]);
@@ -255,7 +257,7 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
   Decoder in(body);
   if (in.get_raw(magic.size()) != magic) return error(Code::invalid_argument, "it is not a manifest");
   const auto version = in.get<uint32_t>();
-  if (version != format_version && version != version_without_point) {
+  if (version > format_version || version < version_without_point) {
     return error(
         Code::invalid_argument,
         "these pages have format version {}, and this release reads only version {}. Nothing has been "
@@ -435,7 +437,7 @@ Status ManifestFiles::reopen(size_t copy) {
   io::Disk& disk = environment_.disk();
   const std::string path = path_of(directory_, copy);
   if (disk.open(path, {}).status().is(Code::io_error)) RETURN_IF_ERROR(disk.remove(path));
-  ASSIGN_OR_RETURN(auto file, disk.open(path, {.create = true}));
+  ASSIGN_OR_RETURN(auto file, disk.open(path, {.create = true, .in_place = true}));
   RETURN_IF_ERROR(disk.sync_directory(directory_));
   files_[copy] = std::move(file);
   return {};
@@ -455,7 +457,9 @@ Result<uint64_t> ManifestFiles::bring_up_to_date(size_t copy) {
   const std::string header = encode_header();
   header_place_ = {0, static_cast<uint32_t>(header.size()), crc32c(header)};
   RETURN_IF_ERROR(file.write(0, in_whole_sectors(header)));
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", file.sync()));
+  const Status synced = file.sync();
+  if (synced.is(Code::disk_full)) return synced;  // The next attempt writes all of it again.
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", synced));
   for (Edit& edit : edits_) edit.is_in_copy[copy] = true;
   return written_bytes;
 }
