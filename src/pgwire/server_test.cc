@@ -126,7 +126,8 @@ TEST(Limits, OnlyBytesThatHaveArrivedDrawOnTheSharedBudget) {
 TEST(Limits, WithoutMemoryLongRowsFailFirstAndNewClientsAndNamesLast) {
   with_server({}, [](TestServer& server) {
     MemoryReservation others;
-    others.resize(raw(MemoryNeed::vital) - 256 * KiB);
+    // What earlier tests have left in this process counts too.
+    others.resize(raw(MemoryNeed::vital) - 256 * KiB - MemoryAccount::bytes_of_process());
     TestClient client = server.log_in();
     EXPECT_THAT(client.query("SELECT repeat('x', 1000000)"), testing::EndsWith("E(ERROR 53200) Z(I)"));
 
