@@ -21,4 +21,5 @@ PostgreSQL's manual does not settle which turn of a repetition a group keeps. Th
 
 **Checked:** 24 seeds of 2,000 generated patterns, each on eight texts, gave PostgreSQL's answers. Before, 1,208 of the 2,001 queries of one seed differed or were refused.
 
-**Cost:** Not measured. A group costs two walks over the match for each part around it, where RE2 took one. `~` and SIMILAR TO run as before.
+**Cost:** A repeated group whose turns can each run on to the end takes quadratic time, as in PostgreSQL: one such match on 90 kB went from 0.02 s to over 10 s, against PostgreSQL's 8.8 s.
+A group costs two walks over the match for each part around it, where RE2 took one. `~` and SIMILAR TO run as before.

@@ -9,3 +9,5 @@
 **Fix:** `AdvisoryHolds` counts what was taken since the last confirmation, and a refusal releases that.
 
 **Test:** `test_a_refused_advisory_lock_is_not_held` in `test/clients/test_refused_replies.py`.
+
+**What an independent test of the fix found:** A refused statement that had released a lock and taken it again lost it. The holds now go back to no less than the count that the client last heard of.

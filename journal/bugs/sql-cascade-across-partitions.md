@@ -10,3 +10,5 @@
 The action runs as the owner of the row's partition. A move to another owner's partition gets `0A000`, since that owner's checks and triggers would run with the first one's rights.
 
 **Test:** `test/differential/scripts/partition_cascades.sql`.
+
+**What an independent test of the fix found:** A row that one key had moved missed the action of its second key, since the actions ran partition by partition. They now run key by key. SET DEFAULT also took the partition's default, and not the table's.

@@ -6,6 +6,6 @@
 
 **Cause:** A batch of checks is tried early, and an action that had no child yet was dropped.
 
-**Fix:** That is left only for deletions in a statement that calls no function.
+**Fix:** No action is dropped early. A first fix still did so for plain deletions, and an independent test showed that one statement can delete parents and insert their children.
 
 **Test:** `test/differential/scripts/nested_statements.sql`.

@@ -12,3 +12,5 @@ A bit for each item stays in memory. A `TupleStore` would not do, since it ends 
 **Test:** `test/operations/test_large_foreign_key_work.py`. Five of its six cases fail without the fix. The sixth rolls back into a part that has spilled.
 
 **Cost:** Beyond 32 MiB of such work, or sooner if memory is short, a statement needs the primary's disk.
+
+**What an independent test of the fix found:** A check counted as done before it ran, and relied on a rollback. A join that reads ahead of its LIMIT drops the error of a function's SET CONSTRAINTS, so an orphan was committed. An item whose run fails now stays due. Also, a PL/pgSQL expression could not read a transition table.

@@ -9,3 +9,5 @@
 **Fix:** A STABLE trigger makes its statement take a view. A deferred one takes its own. That always shows the transaction's last statement. PostgreSQL's does so only after BEGIN, which its manual does not ask for.
 
 **Test:** `test/differential/scripts/nested_statements.sql`.
+
+**What an independent test of the fix found:** Under a cascade, such a trigger no longer saw the parent's change. Each action now has a view of its own.

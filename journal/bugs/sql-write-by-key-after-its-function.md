@@ -9,3 +9,5 @@
 **Fix:** Such a statement takes a view, and finds its row as a scan does. That costs it a second lookup.
 
 **Test:** `test/differential/scripts/nested_statements.sql`.
+
+**What an independent test of the fix found:** A slow subquery in the key has the same effect, and now takes a view too.

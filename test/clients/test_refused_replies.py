@@ -159,7 +159,7 @@ def test_a_refused_advisory_lock_is_not_held(cluster):
     with cluster.connect() as session:
         session.execute("SELECT pg_advisory_lock(1)")
         with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
-            session.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+            session.execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(1), pg_advisory_lock(1), pg_advisory_lock(2)")
         assert cluster.sql("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)") == [(False, True)]
         session.execute("SELECT pg_advisory_unlock(1)")
         assert cluster.sql("SELECT pg_try_advisory_lock(1)") == [(True,)]

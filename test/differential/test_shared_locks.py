@@ -197,3 +197,22 @@ def test_key_share_does_not_skip_a_row_whose_key_stays(story):
     first, second = story.begin(), story.begin()
     first.write(1, 11)
     assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_write_by_key_spares_a_row_that_came_while_its_key_was_computed(story):
+    first, second = story.begin(), story.begin()
+    first.run("INSERT INTO hermitage SELECT 5, 50 FROM pg_advisory_xact_lock(1)")
+    waiting = second.blocks_on(Transaction.run, "UPDATE hermitage SET value = 0 WHERE id = (SELECT 5 FROM pg_advisory_xact_lock(1))")
+    assert first.commit() is None
+    assert waiting() == 0
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_deferred_check_that_failed_beyond_a_limit_still_stops_the_commit(story):
+    with psycopg.connect(story.dsn, autocommit=True) as connection, pytest.raises(psycopg.errors.ForeignKeyViolation):
+        connection.execute("""BEGIN; INSERT INTO hermitage SELECT generate_series(3, 20000); ANALYZE hermitage;
+            CREATE TABLE late (parent int REFERENCES hermitage INITIALLY DEFERRED); INSERT INTO late VALUES (0);
+            CREATE FUNCTION settle(n int) RETURNS int LANGUAGE plpgsql AS
+              $$ BEGIN IF n = 2 THEN SET CONSTRAINTS ALL IMMEDIATE; END IF; RETURN n; END $$;
+            SELECT * FROM generate_series(1, 50) n JOIN hermitage ON id = n WHERE settle(n) > 0 LIMIT 1; COMMIT""")

@@ -15,8 +15,7 @@ bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();  // Or nothing would release it.
   const Holds::iterator hold = holds_.try_emplace(lock).first;
   if (scope == Scope::session) {
-    ++hold->second.by_session;
-    ++unconfirmed_of(hold->second);
+    set_count(hold, hold->second.by_session + 1);
     // The last holder's commit may not be durable yet. Our next transaction must see it all the same.
     transaction_.depend_on(transaction_.visible_position());
   } else if (!std::exchange(hold->second.by_transaction, true)) {
@@ -28,29 +27,29 @@ bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
 bool AdvisoryHolds::unlock(const AdvisoryLock& lock) {
   const auto hold = holds_.find(lock);
   if (hold == holds_.end() || hold->second.by_session == 0) return false;
-  --hold->second.by_session;
-  if (uint64_t& unconfirmed = unconfirmed_of(hold->second); unconfirmed > 0) --unconfirmed;
-  release_if_unused(hold);
+  set_count(hold, hold->second.by_session - 1);
   return true;
 }
 
 void AdvisoryHolds::unlock_all() {
-  for (auto hold = holds_.begin(); hold != holds_.end();) {
-    hold->second.by_session = hold->second.unconfirmed = 0;
-    release_if_unused(hold++);
-  }
+  for (auto hold = holds_.begin(); hold != holds_.end();) set_count(hold++, 0);
 }
 
 void AdvisoryHolds::release_unconfirmed() {
-  for (auto hold = holds_.begin(); hold != holds_.end();) {
-    hold->second.by_session -= std::exchange(unconfirmed_of(hold->second), 0);
-    release_if_unused(hold++);
+  for (const auto& [lock, count] : std::exchange(confirmed_, {})) {
+    const auto hold = holds_.find(lock);
+    if (hold == holds_.end() || hold->second.by_session <= count) continue;
+    hold->second.by_session = count;
+    release_if_unused(hold);
   }
 }
 
-uint64_t& AdvisoryHolds::unconfirmed_of(Hold& hold) const {
-  if (std::exchange(hold.confirmation, confirmations_) != confirmations_) hold.unconfirmed = 0;
-  return hold.unconfirmed;
+void AdvisoryHolds::set_count(Holds::iterator hold, uint64_t by_session) {
+  const auto refusal = MemoryRefusal::forbidden();
+  const auto confirmed = confirmed_.try_emplace(hold->first, hold->second.by_session).first;
+  if (confirmed->second == by_session) confirmed_.erase(confirmed);
+  hold->second.by_session = by_session;
+  release_if_unused(hold);
 }
 
 void AdvisoryHolds::release_latest() {

@@ -24,7 +24,9 @@ class AdvisoryHolds {
   bool unlock(const AdvisoryLock& lock);
   void unlock_all();
   // A client whose reply is refused never hears that it got a lock, and so must not keep it.
-  void confirm() { ++confirmations_; }
+  void confirm() {
+    if (!confirmed_.empty()) confirmed_.clear();
+  }
   void release_unconfirmed();
 
   // These concern only the scope `transaction`.
@@ -35,21 +37,19 @@ class AdvisoryHolds {
 
  private:
   struct Hold {
-    uint64_t by_session = 0;   // Each call needs an unlock of its own.
-    uint64_t unconfirmed = 0;  // So many of those came after that confirmation.
-    uint64_t confirmation = 0;
+    uint64_t by_session = 0;  // Each call needs an unlock of its own.
     bool by_transaction = false;
   };
   using Holds = std::map<AdvisoryLock, Hold>;
 
-  uint64_t& unconfirmed_of(Hold& hold) const;
+  void set_count(Holds::iterator hold, uint64_t by_session);
   void release_latest();
   void release_if_unused(Holds::iterator hold);
 
   Transaction& transaction_;
   std::vector<Holds::iterator> of_transaction_;
   Holds holds_;
-  uint64_t confirmations_ = 0;
+  std::map<AdvisoryLock, uint64_t> confirmed_;  // The counts that the client has heard of, where they differ.
 };
 
 }  // namespace spillway::sql

@@ -2,6 +2,8 @@
 // the doing of one, but not the change that queued it, it is due again.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <memory>
 #include <utility>
@@ -43,8 +45,7 @@ class DeferredWork {
     return false;
   }
 
-  // `run` may add further items, and call this again. An item counts as done from before it runs, so a
-  // failure must be rolled back.
+  // `run` may add further items, and call this again. An item whose run fails stays due.
   void run_due(auto&& is_due, auto&& run) {
     for (size_t index = 0; !is_all_done() && index < state_->items.size(); ++index) {
       check_for_interrupts();
@@ -53,9 +54,10 @@ class DeferredWork {
       std::vector<Stretch>& order = state_->order_of_done;
       if (order.empty() || order.back().end != index) order.push_back({index, index});
       ++order.back().end;
-      ++state_->done;
+      absl::Cleanup after_a_failure = [this, done = state_->done++] { undo_all_but(done); };
       state_->is_done[index] = true;
       run(due);
+      std::move(after_a_failure).Cancel();
     }
   }
 
@@ -65,11 +67,7 @@ class DeferredWork {
 
   void roll_back_to(const DeferredMark& mark) {
     if (mark.added == 0) return state_.reset();
-    for (; state_->done > mark.done; --state_->done) {
-      Stretch& latest = state_->order_of_done.back();
-      state_->is_done[--latest.end] = false;
-      if (latest.begin == latest.end) state_->order_of_done.pop_back();
-    }
+    undo_all_but(mark.done);
     state_->items.truncate(mark.added);
     for (; state_->plans.back().first_item >= mark.added; state_->plans.pop_back())
       state_->known_plans.erase(state_->plans.back().plan.get());
@@ -94,6 +92,14 @@ class DeferredWork {
     std::vector<KeptPlan> plans;
     HashSet<const Plan*> known_plans;
   };
+
+  void undo_all_but(size_t kept) {
+    for (; state_ && state_->done > kept; --state_->done) {
+      Stretch& latest = state_->order_of_done.back();
+      state_->is_done[--latest.end] = false;
+      if (latest.begin == latest.end) state_->order_of_done.pop_back();
+    }
+  }
 
   std::unique_ptr<State> state_;  // Null while nothing is deferred.
 };

@@ -41,6 +41,7 @@ class Execution {
   void share_view(const View* view) { shared_view_ = view; }
   // The same for a cursor, which may outlive that caller.
   void keep_view(const View& view) { share_view(&view_.emplace(view.share())); }
+  void swap_view(std::optional<View>& other) { view_.swap(other); }
   // Before start(), if finish() will come before the client is next waited for.
   void borrow_scratch(const Plan& plan);
   // The plan and the parameters must last until finish().

@@ -1,5 +1,7 @@
 #include "sql/executor/foreign_key_checks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -86,7 +88,7 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
   const bool has_many = tried_ >= most_hopeless_checks;
   const auto is_done = [&](const Item& item) {
     // An action fires triggers even without a child, and may meet one that the statement has yet to change.
-    if (item.is_action() && (plan.calls_functions || item.kind == Item::Kind::updated_parent)) return false;
+    if (item.is_action()) return false;
     // Without an index, a search that finds a child would be a second scan of the table.
     if (item.kind != Item::Kind::child)
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
@@ -140,6 +142,15 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
       execution.session(), item.follows_confined_action ? nullptr : &reference.parent, reference.child);
   const OwnerScope as_owner(execution, reference.child, confined);
   is_in_confined_action_ = confined == OwnerScope::Confined::yes;
+  // An action is a query of its own, whose STABLE functions see what the statement has done.
+  std::optional<View> other_view;
+  if (execution.plan().calls_functions && execution.has_view())
+    other_view = or_fail(transaction_.view(ViewPurpose::locking));
+  const auto swap_views = [&, has_own = other_view.has_value()] {
+    if (has_own) execution.swap_view(other_view);
+  };
+  swap_views();
+  const absl::Cleanup swap_back = swap_views;
   action.begin(execution);
   // A child that was gone when we had its lock may only have got another primary key.
   for (bool has_missed = true; std::exchange(has_missed, false);) {

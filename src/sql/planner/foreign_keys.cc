@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <numeric>
+#include <tuple>
 
 #include "sql/executor/writes/child_change.h"
 #include "sql/expression/tree.h"
@@ -80,7 +81,7 @@ class ForeignKeyPlanner {
       if (writes.inserts || may_move || updates_any(key.columns))
         references.to_parents.push_back(&use(table, key));
     }
-    for (const auto& [child, key] : planner_.schema().foreign_keys_to(table.id)) {
+    for (const auto& [child, key] : keys_to(table)) {
       const bool updates = updates_any(key->parent_columns);
       if (!writes.deletes && !may_move && !updates) continue;
       Reference& reference = use(*child, *key);
@@ -91,6 +92,19 @@ class ForeignKeyPlanner {
         reference.on_update = action_for(reference, key->on_update, /*is_update=*/true);
     }
     return references;
+  }
+
+  // The copies of one key lie together. Its action may move a child to any partition, where the next key's
+  // must find it.
+  std::vector<std::pair<const Table*, const ForeignKey*>> keys_to(const Table& table) const {
+    auto keys = planner_.schema().foreign_keys_to(table.id);
+    std::ranges::sort(keys, {}, [](const auto& each) {
+      const auto& [child, key] = each;
+      return key->inherited_from == ObjectId{}
+                 ? std::tuple(child->id, key->id, ObjectId{})
+                 : std::tuple(child->partition_of.table, key->inherited_from, child->id);
+    });
+    return keys;
   }
 
   Reference& use(const Table& child, const ForeignKey& key) {
@@ -113,7 +127,7 @@ class ForeignKeyPlanner {
     const std::vector<uint16_t>& named = reference.key.set_on_delete;
     for (uint32_t place = 0; !deletes && place < reference.child_columns.size(); ++place)
       change->values.push_back(is_update || named.empty() || std::ranges::count(named, place) > 0
-                                   ? new_value(reference, rule, place)
+                                   ? new_value(reference, change->writer->table(), rule, place)
                                    : nullptr);
     planner_.plan().calls_functions |= !child.rules.empty();  // Like a trigger, a rule may leave an orphan.
     return planner_.plan().referential_actions.emplace_back(std::move(change)).get();
@@ -133,8 +147,9 @@ class ForeignKeyPlanner {
     return writer;
   }
 
-  const Expression* new_value(const Reference& reference, ReferentialRule rule, uint32_t place) {
-    const Column& column = reference.child.columns[reference.child_columns[place]];
+  const Expression* new_value(const Reference& reference, const Table& written, ReferentialRule rule,
+                              uint32_t place) {
+    const Column& column = written.columns[reference.child_columns[place]];
     if (rule == ReferentialRule::set_default) return plan_default(column, planner_);
     if (rule == ReferentialRule::set_null) return make_constant(column.type, Value::null(), planner_.arena());
     const Type given = reference.parent.columns[reference.parent_columns[place]].type;

@@ -121,8 +121,16 @@ class ModificationPlanner {
     } else {
       find_rows_by_join(parts);
     }
-    // A function may write, or wait, before the row is looked up.
-    planner_.plan().needs_view |= parts.primary_key.empty() || planner_.plan().calls_functions;
+    // A function or a subquery may write, or wait, before the row is looked up.
+    const auto may_wait = [](const KeyPart& part) {
+      bool has_subquery = false;
+      sql::visit(*part.value, [&](const Expression& node) {
+        return !(has_subquery |= node.kind == ExpressionKind::subquery);
+      });
+      return has_subquery;
+    };
+    planner_.plan().needs_view |= parts.primary_key.empty() || planner_.plan().calls_functions ||
+                                  std::ranges::any_of(parts.primary_key, may_wait);
     planner_.plan().changed_rows.push_back(parts.lock.slots().first);
     planner_.plan().writes_as = parts.change ? "UPDATE" : "DELETE";
     return std::make_unique<Modification>(std::move(parts));

@@ -135,6 +135,7 @@ class FragmentPlanner final : public Variables {
     plan->enum_literals = parameters.enum_literals;
     Planner planner(*plan, parameters);
     planner.set_variables(this);
+    planner.set_firing(session_.firing());
     const Names none;
     const Expression* value = Clause(planner, none, "an expression").bind(*sole_expression(statement));
     // A literal is read once, as the type that it is meant for.

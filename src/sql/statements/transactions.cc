@@ -155,6 +155,7 @@ std::unique_ptr<Command> plan_set_constraints(const ast::SetConstraintsStmt& sta
     for (const ast::ObjectName& name : statement.constraints)
       std::ranges::copy(foreign_keys_named(name, statement.is_deferred, session), std::back_inserter(keys));
     if (keys.empty() && !statement.constraints.empty()) return;
+    ++session.writing_statements;  // Like a write, it must be rolled back if its caller fails.
     session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
     session.block.triggers().fire_deferred(/*all=*/false);
   });

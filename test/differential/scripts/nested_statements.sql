@@ -39,3 +39,18 @@ CREATE TABLE chain (id int PRIMARY KEY, up int REFERENCES chain ON UPDATE CASCAD
 INSERT INTO chain SELECT i, nullif(i - 1, 0) FROM generate_series(1, 200) i
 UPDATE chain SET id = id - 1, up = up - 1
 SELECT sum(up) FROM chain
+DROP TRIGGER see ON child; INSERT INTO parent SELECT generate_series(1, 200)
+WITH gone AS (DELETE FROM parent RETURNING id) INSERT INTO child TABLE gone
+TABLE child
+-- A STABLE trigger under a cascade sees the changed parent
+CREATE TABLE person (id int PRIMARY KEY, name text); INSERT INTO person VALUES (1, 'bob')
+CREATE TABLE card (person int REFERENCES person ON UPDATE CASCADE, name text); INSERT INTO card VALUES (1)
+CREATE FUNCTION fill() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN NEW.name = (SELECT name FROM person WHERE id = NEW.person); RETURN NEW; END $$
+CREATE TRIGGER fill BEFORE UPDATE ON card FOR EACH ROW EXECUTE FUNCTION fill()
+UPDATE person SET id = 2 WHERE id = 1
+TABLE card
+-- An expression reads a transition table
+CREATE FUNCTION count_added() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT (SELECT count(*) FROM added) = 1; RETURN NULL; END $$
+CREATE TRIGGER counted AFTER INSERT ON card REFERENCING NEW TABLE AS added EXECUTE FUNCTION count_added()
+INSERT INTO card VALUES (2)
+INSERT INTO card VALUES (2), (2)

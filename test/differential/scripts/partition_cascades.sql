@@ -22,3 +22,12 @@ UPDATE region SET id = 5 WHERE id = 15
 SELECT what FROM fired ORDER BY place
 SELECT tableoid::regclass, * FROM shop ORDER BY note
 SELECT * FROM shop WHERE note = 'b'
+-- A row that one key moves gets the action of the next, and the table's default
+CREATE TABLE wallet (id int PRIMARY KEY); INSERT INTO wallet VALUES (11), (21), (40)
+CREATE TABLE entry (owner int REFERENCES wallet ON UPDATE CASCADE, payee int DEFAULT 30 REFERENCES wallet ON UPDATE CASCADE ON DELETE SET DEFAULT) PARTITION BY RANGE (owner)
+CREATE TABLE low (owner int, payee int); ALTER TABLE entry ATTACH PARTITION low FOR VALUES FROM (0) TO (10)
+CREATE TABLE high PARTITION OF entry DEFAULT; INSERT INTO entry VALUES (11, 11), (11, 21)
+UPDATE wallet SET id = id - 10
+TABLE entry
+DELETE FROM wallet WHERE id = 11
+TABLE entry
