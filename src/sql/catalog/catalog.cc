@@ -83,7 +83,18 @@ std::shared_ptr<Counter> Catalog::new_counter(const Object& holder, int64_t firs
                                    first);
 }
 
+bool Catalog::have_rights_changed_since(SchemaVersion outdated) const {
+  const std::lock_guard held(mutex_);
+  return seal_version_ != seal_.version() || outdated < first_under_seal_;
+}
+
 void Catalog::make_current(const ObjectChanges& changes, LogPosition commit) {
+  if (commit < history_.latest().position) {
+    seal_version_.reset();  // Its schema will never have been the latest.
+  } else if (const uint64_t now = seal_.version(); seal_version_ != now) {
+    seal_version_ = now;
+    first_under_seal_ = history_.latest().schema->version();
+  }
   history_.add(commit, [&](const Schema& previous) {
     return std::make_shared<Schema>(SchemaVersion{++schemas_made_}, previous, changes);
   });

@@ -43,6 +43,9 @@ class Catalog {
   std::shared_ptr<const Schema> current() const { return latest().schema; }
   CommittedSchema latest() const;
   CommittedSchema as_of(LogPosition position);
+  // For a committed schema that is not the latest: whether any right may have changed since it was. A commit
+  // publishes its definitions before its rights, so ask after reading those.
+  bool have_rights_changed_since(SchemaVersion outdated) const;
 
   std::shared_ptr<const Schema> overlay(std::shared_ptr<const Schema> committed, const ObjectChanges& changes,
                                         std::vector<ObjectId> hidden_indexes = {});
@@ -92,6 +95,8 @@ class Catalog {
   std::map<ObjectId, size_t> bytes_of_loaded_;  // G4: the objects that have not changed since.
   MemoryReservation loaded_;
   SchemaHistory history_;
+  std::optional<uint64_t> seal_version_;  // As the last schema was published.
+  SchemaVersion first_under_seal_{};      // It, and each later one, was the latest under that version.
   alignas(cache_line_bytes) std::atomic<SchemaVersion> version_;
   std::atomic<uint64_t> ddl_clock_ = 0;
 };

@@ -59,10 +59,12 @@ class CatalogView final : public EnumCatalog {
   bool is_private() const { return version_ != committed_version_; }
 
   LogPosition position() const { return position_; }  // V8.
+  const Schema& committed() const { return *committed_; }
+  bool is_behind() const { return catalog_.version() != committed_version_; }
 
   // Takes in the DDL that others have committed.
   void refresh() {
-    if (catalog_.version() != committed_version_) [[unlikely]] {
+    if (is_behind()) [[unlikely]] {
       follow_transaction();
     }
   }

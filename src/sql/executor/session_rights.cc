@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/stored_function.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/text_scanner.h"
@@ -16,6 +17,35 @@ namespace {
 constexpr size_t most_remembered_objects = 32;
 // Each change of a list writes all of it again.
 constexpr size_t max_acl_bytes = 256 * KiB;
+
+bool does_the_same(const StoredFunction& old, const StoredFunction& now) {
+  const auto is_same = [](const FunctionSetting& one, const FunctionSetting& other) {
+    return one.name == other.name && one.value == other.value;
+  };
+  return old.body == now.body && old.language == now.language &&
+         old.is_security_definer == now.is_security_definer &&
+         std::ranges::equal(old.settings, now.settings, is_same);
+}
+
+// Whether a right on the object gives no more in the earlier schema than in the later one.
+bool gives_no_more(const Object& old, const Schema& earlier, const Schema& later) {
+  const Object* now = later.holder_of(old.id);
+  if (now == nullptr || now->parent != old.parent) return false;
+  if (const auto* function = old.as<StoredFunction>())
+    return does_the_same(*function, *now->as<StoredFunction>());
+  if (const auto* view = old.as<StoredView>()) return view->query == now->as<StoredView>()->query;
+  const auto* table = old.as<Table>();
+  if (table == nullptr) return true;
+  const auto is_partition = [&](const Table* other) {
+    return other != nullptr && other->partition_of.table == old.id;
+  };
+  return table->tree == now->as<Table>()->tree &&
+         table->dropped_numbers == now->as<Table>()->dropped_numbers &&
+         std::ranges::none_of(earlier.dependents_of(old.id), [&](const Object* dependent) {
+           return is_partition(dependent->as<Table>()) && (!is_partition(later.find<Table>(dependent->id)) ||
+                                                           !gives_no_more(*dependent, earlier, later));
+         });
+}
 
 }  // namespace
 
@@ -140,8 +170,21 @@ void SessionRights::check_and_approve(const std::vector<Requirement>& requiremen
   for (const Requirement& requirement : requirements) {
     if (!meets(requirement, rights)) fail_permission_denied(*requirement.object);
   }
+  // SR5. On the primary, a statement has locked its tables and views.
+  if (catalog_.catalog().follower() != nullptr && !authority().is_superuser) {
+    for (const Requirement& requirement : requirements) {
+      if (is_older_than_rights(*requirement.object)) fail_older_than_rights(*requirement.object);
+    }
+  }
   // Others would not know that their replies must wait for a GRANT which may yet be lost (R5).
   if (id_ != AuthorityId::none && seal_.is_durable(rights.position())) approvals.add(id_);
+}
+
+bool SessionRights::was_replaced_before_rights(ObjectId id) const {
+  const Schema& known = catalog_.committed();
+  const Object* old = known.holder_of(id);
+  return old != nullptr && catalog_.catalog().have_rights_changed_since(known.version()) &&
+         !gives_no_more(*old, known, *catalog_.catalog().current());
 }
 
 bool SessionRights::holds(const Object& object, Privileges privileges) {
@@ -271,6 +314,11 @@ void SessionRights::on_dropped(const Object& object) {
 
 void fail_permission_denied(const Object& object) {
   fail(sqlstate::insufficient_privilege, "permission denied for {} {}", name_of(object.kind()), object.name);
+}
+
+void fail_older_than_rights(const Object& object) {
+  fail(error(Code::conflict, "{} {} and some rights were changed after the snapshot was taken",
+             name_of(object.kind()), object.name));
 }
 
 void fail_not_owner(const Object& object) {

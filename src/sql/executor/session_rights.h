@@ -6,6 +6,8 @@
 //        rights change. If it may not, the session may do nothing until it takes another role.
 //   SR4. When a superuser reaches a function of a role that an upgrade has marked (catalog/role_upgrade.h),
 //        that runs as its owner, confined. No change of memberships ends this.
+//   SR5. A right never counts for a definition that was replaced before it came. Say a view is masked, and
+//        then granted: a standby's old snapshot still has the unmasked one.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -77,6 +79,11 @@ class SessionRights final : private ObjectObserver {
   // Whether an error may show values of these columns, which are given by position.
   bool may_read(const Table& table, std::span<const uint16_t> columns);
 
+  // SR5. Ask after reading the rights.
+  bool is_older_than_rights(const Object& object) const {
+    return catalog_.is_behind() && was_replaced_before_rights(object.id);
+  }
+
   // Whether it may alter or drop the object.
   bool acts_as_owner(const Object& object);
   void require_owner(const Object& object);
@@ -133,6 +140,7 @@ class SessionRights final : private ObjectObserver {
   void adopt();
   std::shared_ptr<const SharedAuthority> shared_authority_of(std::string_view role);
   bool may_use_role_of_settings();
+  bool was_replaced_before_rights(ObjectId id) const;
   Acl acl_of(const Object& object, Rights& rights) const;
   bool meets(const Requirement& requirement, Rights& rights);
   bool meets(const Requirement& requirement, Rights& rights, const Authority& actor) const;
@@ -157,5 +165,6 @@ class SessionRights final : private ObjectObserver {
 
 [[noreturn]] void fail_permission_denied(const Object& object);
 [[noreturn]] void fail_not_owner(const Object& object);
+[[noreturn]] void fail_older_than_rights(const Object& object);  // With 40001.
 
 }  // namespace spillway::sql

@@ -9,6 +9,7 @@
 #include "sql/executor/owner_scope.h"
 #include "sql/parser/parser.h"
 #include "sql/procedural/interpreter.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql::procedural {
 namespace {
@@ -61,7 +62,8 @@ Value Runner::call(const Invocation& invocation, Arena& arena) {
 
 Value Runner::run(const Invocation& invocation, Arena& arena) {
   check_stack_depth();
-  const StoredFunction& function = current_version_of(invocation.function);
+  Callee callee = admit(invocation);
+  const StoredFunction& function = callee.function;
   if (function.returns_trigger != (invocation.firing != nullptr))
     fail(sqlstate::feature_not_supported, "trigger functions can only be called as triggers");
   const absl::Cleanup leave = [this, outer = trigger_depth_] { trigger_depth_ = outer; };
@@ -73,16 +75,14 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   if (function.id != ObjectId{}) session_.refreshed_view = {};
   Execution* const caller = invocation.caller;
   const TransactionBlock::Nesting nesting(session_.block, caller == nullptr ? nullptr : &caller->plan());
-  if (function.id != ObjectId{} && !function.returns_trigger)
-    session_.rights.require(function, Privileges::execute);
   using enum SessionRights::RunsAs;
-  const SessionRights::RunsAs role = session_.rights.role_for(function, invocation);
+  const SessionRights::RunsAs role = callee.role;
   std::optional<Settings::ActingAs> definer;
-  if (role == owner) definer.emplace(session_.settings, session_.rights.owner_of(function));
+  if (role == owner) definer.emplace(session_.settings, callee.owner);
   std::unique_ptr<OwnerScope> confined;  // Not on the stack, which bounds how deep calls nest.
   if (role == confined_owner)
-    confined = std::make_unique<OwnerScope>(session_, nullptr, session_.rights.owner_of(function),
-                                            OwnerScope::Confined::yes);
+    confined =
+        std::make_unique<OwnerScope>(session_, nullptr, std::move(callee.owner), OwnerScope::Confined::yes);
   SettingScope settings(function, session_);
   Frame frame(plans_of(function, invocation), invocation, session_);
   const bool may_end_transaction = innermost_.may_end_transaction &&
@@ -95,6 +95,25 @@ Value Runner::run(const Invocation& invocation, Arena& arena) {
   const Value result = Interpreter(frame, invocation, arena, may_end_transaction).run();
   settings.end();
   return result;
+}
+
+// SR5 in session_rights.h. A call locks nothing, so its function may be replaced and get another owner at any
+// time.
+Runner::Callee Runner::admit(const Invocation& invocation) const {
+  SessionRights& rights = session_.rights;
+  while (true) {
+    const StoredFunction& function = current_version_of(invocation.function);
+    if (function.id != ObjectId{} && !function.returns_trigger) rights.require(function, Privileges::execute);
+    const SessionRights::RunsAs role = rights.role_for(function, invocation);
+    const bool is_invoker = role == SessionRights::RunsAs::invoker;
+    std::string owner = is_invoker ? std::string() : rights.owner_of(function);
+    if ((is_invoker && rights.authority().is_superuser) || !rights.is_older_than_rights(function))
+      return {function, role, std::move(owner)};
+    if (session_.standby) fail_older_than_rights(function);
+    check_for_interrupts();
+    session_.transaction.depend_on(session_.catalog.catalog().latest().position);
+    session_.catalog.refresh();
+  }
 }
 
 // An earlier call in the same statement may have taken in a change of the schema.

@@ -22,6 +22,13 @@ class Runner final : public FunctionRunner {
   void validate(const StoredFunction& function) override;
 
  private:
+  struct Callee {
+    const StoredFunction& function;
+    SessionRights::RunsAs role;
+    std::string owner;  // Empty if it runs as its invoker.
+  };
+
+  Callee admit(const Invocation& invocation) const;
   struct ConstantResult {
     uint64_t version;  // Of the session's settings and rights.
     Value value;
