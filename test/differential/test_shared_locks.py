@@ -191,9 +191,37 @@ def test_sharers_do_not_turn_each_other_away(story, policy):
         assert set().union(*threads.map(counts, range(6))) == {1000}
 
 
-@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_key_share_does_not_skip_a_row_whose_key_stays(story):
+    first, second = story.begin(), story.begin()
+    first.write(1, 11)
+    assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+    assert second.read("id = 1 FOR KEY SHARE") == {1: 10}
+    waiting = first.blocks_on(Transaction.run, "DELETE FROM hermitage WHERE id = 1")
+    assert second.commit() is None
+    assert waiting() == 1
+
+
+@pytest.mark.parametrize("removal", ["DELETE FROM hermitage WHERE id = 1", "UPDATE hermitage SET id = 3 WHERE id = 1",
+                                     "UPDATE hermitage SET value = 11 WHERE id = 1"])
+def test_key_share_waits_for_whoever_removes_a_key(story, removal):
+    setup = story.begin()
+    setup.run("ALTER TABLE hermitage ADD UNIQUE (value)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(removal)
+    assert second.read("true FOR KEY SHARE SKIP LOCKED") == {2: 20}
+    waiting = second.blocks_on(Transaction.read, "id = 1 AND value = 10 FOR KEY SHARE")
+    assert first.commit() is None
+    assert waiting() in story.by_level([{}, CONFLICT], [CONFLICT])
+
+
+@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
+    setup = story.begin()
+    setup.run("ALTER TABLE child DROP kept, DROP follows")
+    setup.commit()
     first, second = story.begin(), story.begin()
     first.write(1, 11)
     assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}

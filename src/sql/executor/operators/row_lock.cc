@@ -96,11 +96,12 @@ RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, 
 
 // It does not keep the row while it waits for a sharer. A payment that has inserted its child row goes on to
 // update the parent's balance, and would otherwise be in a deadlock with a DELETE of that parent.
-RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key,
+RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std::string& buffer,
                                            absl::FunctionRef<Found()> lock_row) const {
   Transaction& transaction = execution.transaction();
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
+  if (holds_only_key_) return hold_key(execution, key, buffer);
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };
@@ -115,6 +116,29 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key,
     if (!holder) return found;
     if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
   }
+}
+
+// LR7.
+RowLock::Found RowLock::hold_key(Execution& execution, Bytes key, std::string& buffer) const {
+  TransactionBlock& block = execution.session().block;
+  RowShares& shares = block.row_shares();
+  const size_t earlier_holds = shares.size();
+  while (RowShares::Holder holder = shares.try_acquire(*slots_.table, key, mode_)) {
+    if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
+  }
+  const TreeId tree = slots_.table->tree;
+  const PartSet unwanted = parts_left_out(execution, unwanted_parts_);
+  const View latest = or_fail(execution.transaction().view(ViewPurpose::constraint));
+  const bool exists = or_fail(latest.get(tree, key, buffer, unwanted));
+  if (block.options().isolation != Isolation::read_committed) {
+    const View snapshot = or_fail(execution.transaction().view());
+    std::string seen;
+    if (or_fail(snapshot.get(tree, key, seen, unwanted)) != exists ||
+        (exists && (seen != buffer || or_fail(snapshot.was_erased_since(tree, key)))))
+      fail(Status(Code::conflict, "the row was changed after the snapshot was taken"));
+  }
+  if (!exists) shares.roll_back_to(earlier_holds);
+  return exists ? Found::yes : Found::no;
 }
 
 RowLock::Found RowLock::await(Execution& execution, RowShares::Holder holder) const {
@@ -135,7 +159,7 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
   };
-  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, lock_row)
+  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, buffer, lock_row)
                                         : lock_before_any_sharer(execution, key, lock_row);
   if (outcome == Found::yes) reader_.read(key, buffer, execution.frame() + slots_.first);
   return outcome;
@@ -153,7 +177,7 @@ bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer)
   if (meets_sharers()) [[unlikely]] {
     before_sharers = or_fail(execution.transaction().view(ViewPurpose::constraint));
   }
-  const Found found = before_sharers ? lock_after_sharers(execution, key, lock_row)
+  const Found found = before_sharers ? lock_after_sharers(execution, key, buffer, lock_row)
                                      : lock_before_any_sharer(execution, key, lock_row);
   if (found != Found::yes) return false;
   if (before_sharers && or_fail(before_sharers->was_erased_since(slots_.table->tree, key)))

@@ -16,6 +16,9 @@
 //   LR6. A batch reads its next hundred rows before it locks the first. After a wait in the queue of a hot
 //   row, each
 //        read would have to undo the changes of all who were ahead, under that very lock.
+//   LR7. In a table that a foreign key refers to, whoever may remove a key leaves a hold (RS2 in
+//        row_shares.h). So FOR KEY SHARE needs no lock of the engine there, and passes a change of other
+//        columns.
 #pragma once
 
 #include <string>
@@ -35,7 +38,7 @@ class RowLock {
  public:
   enum class Outcome : uint8_t { unchanged, changed, gone };
 
-  // `is_referenced` says whether any foreign key refers to the table. It matters only in mode `update`.
+  // `is_referenced` says whether any foreign key refers to the table.
   explicit RowLock(TableSlots slots, WhenLocked policy = WhenLocked::wait,
                    RowLockMode mode = RowLockMode::no_key_update, bool is_referenced = false)
       : slots_(slots),
@@ -43,6 +46,7 @@ class RowLock {
         mode_(mode),
         always_meets_sharers_(mode < RowLockMode::no_key_update ||
                               (mode == RowLockMode::update && is_referenced)),
+        holds_only_key_(mode == RowLockMode::key_share && is_referenced),
         reader_(*slots.table) {}
 
   const TableSlots& slots() const { return slots_; }
@@ -72,7 +76,9 @@ class RowLock {
   // `lock_row` takes the engine's lock, and gives what it has found.
   template <typename LockRow>
   Found lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const;
-  Found lock_after_sharers(Execution& execution, Bytes key, absl::FunctionRef<Found()> lock_row) const;
+  Found lock_after_sharers(Execution& execution, Bytes key, std::string& buffer,
+                           absl::FunctionRef<Found()> lock_row) const;
+  Found hold_key(Execution& execution, Bytes key, std::string& buffer) const;
   Found await(Execution& execution, RowShares::Holder holder) const;
   bool was_erased_by_another(Execution& execution, Bytes key) const;
 
@@ -80,6 +86,7 @@ class RowLock {
   WhenLocked policy_;
   RowLockMode mode_;
   bool always_meets_sharers_;
+  bool holds_only_key_;  // LR7.
   RowReader reader_;
   PartSet unwanted_parts_ = 0;
   const PartitionMap* partition_map_ = nullptr;
