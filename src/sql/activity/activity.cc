@@ -126,7 +126,7 @@ void Activity::end_statement(const Fingerprint& fingerprint, uint64_t rows, bool
   const io::Duration time = elapsed(state_began_, pipeline_instant_);
   auto counts = StatementCounts::of_one_call(time, rows, PageReads::current().since(reads_before_statement_));
   counts.calls = is_first_part ? 1 : 0;
-  registry_.statements().record(user_id_, user_.name, fingerprint, counts);
+  registry_.statements().record(user_id_, user_.name, database_oid_, fingerprint, counts);
   if (time >= slow_statement_time_) [[unlikely]] {
     log_as_slow(time, fmt::format("{} rows", rows), fingerprint.text);
   }

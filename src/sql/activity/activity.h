@@ -20,6 +20,7 @@
 #include "base/page_reads.h"
 #include "io/network.h"
 #include "spillway/transaction.h"
+#include "sql/activity/statement_statistics.h"
 #include "sql/parser/fingerprint.h"
 #include "sql/settings/settings.h"
 #include "sql/types/error.h"
@@ -76,6 +77,7 @@ class Activity {
 
   ActivityRegistry& registry() const { return registry_; }
   const std::string& database() const { return database_; }
+  void set_database_oid(DatabaseOid oid) { database_oid_ = oid; }  // By the session, as it logs in.
   void show_query(std::string_view text);
   // The same without reading the text, which for a prepared statement is seldom in the processor's cache.
   // Its owner must take it back before it goes.
@@ -169,6 +171,7 @@ class Activity {
   std::string application_name_;
   const User user_;
   const std::string database_;
+  DatabaseOid database_oid_{};
   const io::WallTime session_start_;
 };
 

@@ -32,9 +32,9 @@ double StatementCounts::standard_deviation_ms() const {
   return std::sqrt(std::max(0.0, total_squared_ms / static_cast<double>(calls) - mean_ms() * mean_ms()));
 }
 
-void StatementStatistics::record(UserId user, const std::string& user_name, const Fingerprint& fingerprint,
-                                 const StatementCounts& counts) {
-  const Key key(user, fingerprint.id);
+void StatementStatistics::record(UserId user, const std::string& user_name, DatabaseOid database,
+                                 const Fingerprint& fingerprint, const StatementCounts& counts) {
+  const Key key(user, database, fingerprint.id);
   Shard& shard = shards_[io::worker_index() % shards_.size()];
   bool is_full = false;
   {
@@ -51,7 +51,7 @@ void StatementStatistics::record(UserId user, const std::string& user_name, cons
   if (is_full) gather(shard);
   if (!table_.contains(key)) {
     if (table_.size() >= max_entries) evict();
-    table_[key].entry = {user, user_name, fingerprint.id,
+    table_[key].entry = {user, user_name, database, fingerprint.id,
                          std::make_shared<const std::string>(fingerprint.text)};
   }
   const std::lock_guard guard(shard.latch);
@@ -72,12 +72,14 @@ StatementStatistics::History StatementStatistics::history() {
   return history_;
 }
 
-void StatementStatistics::reset(UserId user, QueryId query) {
+void StatementStatistics::reset(UserId user, DatabaseOid database, QueryId query) {
   const std::lock_guard held(mutex_);
   gather_all();
   absl::erase_if(table_, [&](const auto& item) {
-    return (user == UserId{} || item.first.first == user) &&
-           (query == QueryId{} || item.first.second == query);
+    const Entry& entry = item.second.entry;
+    return (user == UserId{} || entry.user == user) &&
+           (database == DatabaseOid{} || entry.database == database) &&
+           (query == QueryId{} || entry.query == query);
   });
   if (table_.empty()) history_ = {.reset_at = io::wall_time()};
 }

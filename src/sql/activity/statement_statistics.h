@@ -1,4 +1,4 @@
-// StatementStatistics sums up the statements that have run, for each user and fingerprint: what
+// StatementStatistics sums up the statements that have run, for each user, database and fingerprint: what
 // pg_stat_statements shows. Any thread may call it.
 //   SS1. A statement that a worker has run lately is recorded without touching a shared cache line. Its
 //   counts
@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,8 @@
 #include "sql/types/hash_table.h"
 
 namespace spillway::sql {
+
+enum class DatabaseOid : uint32_t {};
 
 struct StatementCounts {
   static StatementCounts of_one_call(io::Duration time, uint64_t rows, const PageReads& reads);
@@ -44,6 +47,7 @@ class StatementStatistics {
   struct Entry {
     UserId user{};
     std::string user_name;
+    DatabaseOid database{};
     QueryId query{};
     std::shared_ptr<const std::string> text;
     StatementCounts counts;
@@ -55,16 +59,16 @@ class StatementStatistics {
 
   explicit StatementStatistics(size_t workers) : shards_(workers), history_{.reset_at = io::wall_time()} {}
 
-  void record(UserId user, const std::string& user_name, const Fingerprint& fingerprint,
+  void record(UserId user, const std::string& user_name, DatabaseOid database, const Fingerprint& fingerprint,
               const StatementCounts& counts);
 
   std::vector<Entry> entries();
   History history();
-  // Forgets the entries of this user and this statement. Zero stands for all.
-  void reset(UserId user, QueryId query);
+  // Forgets the entries of this user, database and statement. Zero stands for all.
+  void reset(UserId user, DatabaseOid database, QueryId query);
 
  private:
-  using Key = std::pair<UserId, QueryId>;
+  using Key = std::tuple<UserId, DatabaseOid, QueryId>;
   struct Kept {
     Entry entry;
     uint64_t usage = 0;  // Its calls, halved at each eviction.

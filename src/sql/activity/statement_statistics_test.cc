@@ -19,9 +19,9 @@ StatementCounts call(io::Duration time = 1ms) { return StatementCounts::of_one_c
 
 TEST(StatementStatistics, SumsUpTheCallsOfOneStatement) {
   StatementStatistics statistics(1);
-  statistics.record(user, "till", statement(1), call(6ms));
+  statistics.record(user, "till", DatabaseOid{1}, statement(1), call(6ms));
   EXPECT_EQ(statistics.entries().size(), 1);
-  statistics.record(user, "till", statement(1), call(2ms));
+  statistics.record(user, "till", DatabaseOid{1}, statement(1), call(2ms));
   const StatementCounts counts = statistics.entries().at(0).counts;
   EXPECT_EQ(counts.calls, 2);
   EXPECT_EQ(counts.min_ms, 2);
@@ -40,8 +40,8 @@ TEST(StatementStatistics, AFloodOfStatementsThatComeOnceLosesNoCallOfAFrequentOn
     for (int64_t worker = 0; worker < workers; ++worker) {
       sessions.spawn_on(worker, [&, worker] {
         for (int64_t round = 0; round < rounds; ++round) {
-          statistics.record(user, "till", statement(1), call());
-          statistics.record(user, "till", statement(2 + worker * rounds + round), call());
+          statistics.record(user, "till", DatabaseOid{1}, statement(1), call());
+          statistics.record(user, "till", DatabaseOid{1}, statement(2 + worker * rounds + round), call());
           if (round % 1000 == 0) EXPECT_LE(statistics.entries().size(), StatementStatistics::max_entries);
         }
       });

@@ -89,7 +89,7 @@ size_t Table::bytes() const {
   const auto bytes_of_list = []<typename Item>(const std::vector<Item>& items) {
     return items.size() * sizeof(Item);
   };
-  size_t bytes = sizeof(Table) + sizeof(Counter) + Object::bytes() + bytes_of_list(columns) +
+  size_t bytes = sizeof(Table) + sizeof(Counter) + lock_bytes + Object::bytes() + bytes_of_list(columns) +
                  bytes_of_list(dropped_numbers) + bytes_of_list(fields) + bytes_of_list(indexes) +
                  bytes_of_list(checks);
   if (definition) bytes += definition->bytes();

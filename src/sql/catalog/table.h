@@ -227,6 +227,9 @@ struct Table final : ObjectOfKind<Table, ObjectKind::table, Object> {
   std::shared_ptr<std::atomic<bool>> has_moved_rows = std::make_shared<std::atomic<bool>>(false);
   // Whether this process has ever run FOR SHARE or FOR KEY SHARE on it (executor/row_shares.h).
   std::shared_ptr<std::atomic<bool>> has_shared_rows = std::make_shared<std::atomic<bool>>(false);
+  // Whoever gives one of its rows a child holds this in mode `write`, so that LOCK IN EXCLUSIVE MODE can
+  // wait.
+  ExternalLock new_children;
 };
 
 // Calls `visit` for the SQL of each of its expressions, and of its predicate.

@@ -91,10 +91,17 @@ void detach_table(const Table& table, const ast::PartitionClause& clause, Execut
   SessionState& session = execution.session();
   // Every DETACH lets others pass while it waits. The word only brings PostgreSQL's restriction with it.
   if (clause.concurrently) session.block.forbid_block("ALTER TABLE ... DETACH CONCURRENTLY");
-  const std::shared_ptr<const Table> partition = lock_table(session, clause.relation, LockMode::exclusive);
-  if (partition->partition_of.table != table.id)
-    fail(sqlstate::undefined_table, R"(relation "{}" is not a partition of relation "{}")", partition->name,
-         table.name);
+  const std::shared_ptr<const Table> named =
+      lock_table(session, clause.relation, LockMode::shared);  // It needs no right.
+  const auto find = [&] {
+    const auto* found = session.catalog.schema()->find<Table>(named->id);
+    if (found == nullptr || found->partition_of.table != table.id)
+      fail(sqlstate::undefined_table, R"(relation "{}" is not a partition of relation "{}")", named->name,
+           table.name);
+    return found;
+  };
+  const auto partition =
+      std::static_pointer_cast<const Table>(session.catalog.lock(find, LockMode::exclusive));
   require_no_open_query(session, *partition);
   or_fail(
       execution.transaction().lock_tree(partition->tree, LockMode::exclusive));  // Its lock from now on (T2).

@@ -45,12 +45,13 @@ void ForeignKeyChecks::Item::pack(Encoder& out) const {
       .put(kind)
       .put(follows_confined_action)
       .put_sized(parent_key)
-      .put_sized(row);
+      .put_sized(row)
+      .put(earlier_triggers);
 }
 
 ForeignKeyChecks::Item ForeignKeyChecks::Item::unpack(Decoder& in) {
-  return {unpack_pointer<Reference>(in), in.get<Kind>(), in.get<bool>(), std::string(in.get_sized()),
-          std::string(in.get_sized())};
+  return {unpack_pointer<Reference>(in), in.get<Kind>(),  in.get<bool>(), std::string(in.get_sized()),
+          std::string(in.get_sized()),   in.get<size_t>()};
 }
 
 void ForeignKeyChecks::add(Item item) {
@@ -59,7 +60,10 @@ void ForeignKeyChecks::add(Item item) {
 }
 
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
-  Item item{.reference = &reference, .kind = Item::Kind::child, .row = std::string(key)};
+  Item item{.reference = &reference,
+            .kind = Item::Kind::child,
+            .row = std::string(key),
+            .earlier_triggers = queued_triggers_};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
   // Those of the first row are about to be read, or were known to the plan.
   if (waiting_.size() >= batch_size || (!waiting_.empty() && waiting_.at(0).row != key))
@@ -78,6 +82,7 @@ void ForeignKeyChecks::note_removed_parent(const Reference& reference, const Val
       values.push_back(row[reference.parent_columns[i]]);
   }
   Arena arena;
+  item.earlier_triggers = queued_triggers_;
   item.row = Array::pack(values, arena).bytes();
   add(std::move(item));
 }
@@ -116,6 +121,10 @@ void ForeignKeyChecks::work_off(Execution& execution) {
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
     } else if (!is_deferred(item)) {
+      if (execution.plan().calls_functions) {  // FK6.
+        if (passes(item)) continue;
+        execution.session().block.triggers().fire_before_check(execution, item.earlier_triggers);
+      }
       require(item);
     } else if (!passes(item)) {
       deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
@@ -227,6 +236,10 @@ bool ForeignKeyChecks::has_parent(const Item& item) {
 // FK1. The hold is on the row's own key, which is what a writer of the row knows.
 bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key,
                                    std::optional<View>& before_wait) {
+  if (!transaction_.lock(reference.parent.new_children, LockMode::write, LockWait::skip).ok()) [[unlikely]] {
+    before_wait = latest();
+    or_fail(transaction_.lock(reference.parent.new_children, LockMode::write));
+  }
   const auto await_removers = [&](Bytes key) {
     while (RowShares::Holder holder = shares_.try_acquire(reference.parent, key, RowLockMode::key_share)) {
       if (!before_wait) before_wait = latest();

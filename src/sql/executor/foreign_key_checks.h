@@ -7,6 +7,9 @@
 //   checks of their own.
 //        So every check is tried early, and only those that fail are kept until they are due.
 //   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
+//   FK6. Before a check fails its statement, the AFTER triggers fire that come before it in PostgreSQL. One
+//   of
+//        them may supply the parent, or delete the children.
 #pragma once
 
 #include <map>
@@ -49,6 +52,7 @@ class ForeignKeyChecks {
       : transaction_(transaction), shares_(shares), options_(options), place_(place), rights_(rights) {}
 
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
+  void begin_row(size_t queued_triggers) { queued_triggers_ = queued_triggers; }
   void note_child(const Reference& reference, Bytes key, const Value* row);
   void note_removed_parent(const Reference& reference, const Value* old_row, const Value* new_row);
   bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.is_all_done(); }
@@ -92,6 +96,7 @@ class ForeignKeyChecks {
     bool follows_confined_action = false;  // OS2 in owner_scope.h.
     std::string parent_key = {};
     std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
+    size_t earlier_triggers = 0;  // So many had been queued before its row (FK6).
   };
 
   void add(Item item);
@@ -118,6 +123,7 @@ class ForeignKeyChecks {
   SessionRights& rights_;
   SpillingList<Item> waiting_;  // Of the running statement.
   size_t tried_ = 0;            // So many of those have failed once.
+  size_t queued_triggers_ = 0;
   bool is_finishing_ = false;
   bool is_in_confined_action_ = false;
   size_t set_aside_ = 0;  // The items of the statements that have called the running one.

@@ -96,10 +96,12 @@ Value current_value(SessionState& session, const Sequence& sequence) {
 }
 
 Value last_value(SessionState& session) {
-  if (const auto* sequence =
-          session.catalog.schema()->find<Sequence>(session.last_sequence.value_or(ObjectId{})))
+  if (const auto* sequence = session.last_sequence
+                                 ? session.catalog.schema()->find<Sequence>(*session.last_sequence)
+                                 : nullptr) {
     session.rights.require(*sequence, Privileges::usage | Privileges::select);
-  if (session.last_sequence) return Value::of_integer(session.sequence_values.at(*session.last_sequence));
+    return current_value(session, *sequence);
+  }
   fail(sqlstate::object_not_in_prerequisite_state, "lastval is not yet defined in this session");
 }
 

@@ -66,6 +66,7 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
   follow_server_defaults();
   if (const auto* entry = catalog.schema()->find<DatabaseEntry>(cluster_id, settings.database())) {
     database_entry_ = entry->id;
+    activity.set_database_oid(static_cast<DatabaseOid>(entry->id));
     settings.set_fact("lc_ctype", locale_name(case_rules_of(*catalog.schema(), entry->id)));
     search_path_ = SearchPath(*catalog.schema(), entry->database(), {});
   }

@@ -11,6 +11,9 @@
 namespace spillway::sql {
 namespace {
 
+// PostgreSQL checks a foreign key by a trigger whose name begins so.
+constexpr std::string_view name_of_checks = "RI_ConstraintTrigger";
+
 void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execution* caller,
                 const TransitionRows& transition = {}) {
   const auto row = [](const std::string& bytes) {
@@ -55,13 +58,34 @@ void TriggerQueue::confine(Event& event, std::string_view owner) {
   if (event.owner == nullptr && !owner.empty()) event.owner = &*owners_.emplace(owner).first;
 }
 
+void TriggerQueue::fire_before_check(Execution& execution, size_t count) {
+  const Trigger* previous = nullptr;  // Of the check's own row.
+  for (size_t index = std::min(count, statement_.has_fired_early.size()); index < queued(); ++index) {
+    check_for_interrupts();
+    const Event event = statement_.events.at(index);
+    const Trigger& trigger = event.bound->trigger;
+    if (index >= count) {
+      if (trigger.name >= name_of_checks || (previous != nullptr && trigger.name <= previous->name)) return;
+      previous = &trigger;
+    }
+    if (index < statement_.has_fired_early.size()) continue;
+    const bool fires = trigger.is_for_rows() && !is_deferred(event);
+    statement_.has_fired_early.push_back(fires);
+    if (fires) {
+      fire_event(event, execution.session(), &execution,
+                 statement_.transitions[{event.source->table().id, event.event}]);
+    }
+  }
+}
+
 void TriggerQueue::fire_statement(Execution& execution) {
-  auto [events, fired, transitions] = std::exchange(statement_, {});
+  auto [events, fired, transitions, has_fired_early] = std::exchange(statement_, {});
   session_ = &execution.session();
   std::vector<bool> fires_for_row(events.size());
   std::vector<Event> for_statement;
   for (size_t index = 0; index < events.size(); ++index) {
     check_for_interrupts();
+    if (index < has_fired_early.size() && has_fired_early[index]) continue;
     if (is_deferred(events.at(index))) {
       Event event = events.take(index);
       confine(event, session_->rights.confined_owner());

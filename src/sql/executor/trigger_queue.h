@@ -1,6 +1,6 @@
 // TriggerQueue is the AFTER triggers that one session's transaction has yet to fire.
 //   TQ1. Those of a statement fire when it has done its work for foreign keys: first those for rows, in the
-//        order of the rows, and then those for the statement.
+//        order of the rows, and then those for the statement. But see FK6 in foreign_key_checks.h.
 //   TQ2. A deferred one fires before the commit.
 #pragma once
 
@@ -37,6 +37,7 @@ class TriggerQueue {
     SpillingList<Event> events;
     std::vector<std::pair<ObjectId, TriggerEvent>> fired;
     std::map<std::pair<ObjectId, TriggerEvent>, TransitionRows> transitions;  // By table.
+    std::vector<bool> has_fired_early;                                        // For each of the first events.
   };
 
   using Mark = DeferredMark;
@@ -50,6 +51,9 @@ class TriggerQueue {
   }
   const SpillPlace& place() const { return place_; }
   void add(Event event, const Execution& execution);
+  size_t queued() const { return statement_.events.size(); }
+  // Fires the first `count` events, and those of the next row whose names sort before a foreign key's own.
+  void fire_before_check(Execution& execution, size_t count);
   void finish_statement(Execution& execution) {
     if (!statement_.events.empty() || !statement_.fired.empty() || !statement_.transitions.empty())
       fire_statement(execution);

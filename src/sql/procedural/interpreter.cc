@@ -140,7 +140,8 @@ void Interpreter::repeat(const Loop& loop, const Source& source, Flow& flow) {
 }
 
 void Interpreter::repeat(const Loop& loop, const Loop::OverCursor& control, Flow& flow) {
-  if (may_end_transaction_) return repeat(loop, control.query, flow);  // A cursor would not outlast a COMMIT.
+  // A cursor would not outlast a COMMIT.
+  if (may_end_transaction_ && loop.may_end_transaction) return repeat(loop, control.query, flow);
   const Frame::Prepared prepared = prepare(control.query);
   const FragmentPlan& planned = prepared.planned;
   if (planned.query == nullptr) return repeat(loop, control.query, flow);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/executor/operator.h"
 #include "sql/parser/identifiers.h"
@@ -184,7 +185,10 @@ Loop Parser::loop(const std::string& label, std::string_view& title) {
         add({.text = select_text({"loop"}), .use = Use::elements, .targets = std::move(assigned)})};
   }
   tokens_.expect("loop");
+  const bool may_end_earlier = std::exchange(program_.may_end_transaction, false);
   made.steps = conditional_steps({"end"});
+  made.may_end_transaction = program_.may_end_transaction;
+  program_.may_end_transaction |= may_end_earlier;
   tokens_.expect("end");
   tokens_.expect("loop");
   leave(outer_names);

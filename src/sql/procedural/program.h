@@ -135,6 +135,7 @@ struct Loop {
   std::variant<While, Range, Source, Elements, OverCursor> control = {};
   std::vector<FragmentId> arguments = {};  // For a loop over a cursor. They assign to its parameters.
   Steps steps;
+  bool may_end_transaction = false;  // As for a Program.
 };
 
 // EXIT and CONTINUE.

@@ -31,7 +31,8 @@ class RelationLocker {
       : session_(session),
         mode_(engine_mode_for(statement.mode)),
         needed_(privileges_for(statement.mode)),
-        may_wait_(!statement.no_wait) {}
+        may_wait_(!statement.no_wait),
+        keeps_children_out_(statement.mode == ast::LockStmt::Mode::exclusive) {}
 
   void lock(const ast::ObjectName& name) {
     const auto find = [&]() -> const Object* {
@@ -65,6 +66,10 @@ class RelationLocker {
       return found;
     };
     const std::shared_ptr<const Object> locked = session_.catalog.lock(find_and_try, mode_);
+    if (const auto* table = locked && keeps_children_out_ ? locked->as<Table>() : nullptr) {
+      or_fail(session_.transaction.lock(table->new_children, LockMode::sole_writer,
+                                        may_wait_ ? LockWait::wait : LockWait::no_wait));
+    }
     if (const auto* view = locked ? locked->as<StoredView>() : nullptr) {
       for (const RelationBinding& binding : view->bindings) pending_.emplace(view->id, binding.relation);
     }
@@ -85,6 +90,7 @@ class RelationLocker {
   const LockMode mode_;
   const Privileges needed_;  // Any one of them.
   const bool may_wait_;
+  const bool keeps_children_out_;  // They only read their parent, which `mode_` may allow.
   std::set<Reading> pending_;
   std::set<Reading> seen_;
 };

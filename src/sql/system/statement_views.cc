@@ -21,8 +21,8 @@ std::string_view reset_statements(Call call, int64_t user, int64_t database, int
   if (!execution.session().rights.authority().is_superuser) {
     fail(sqlstate::insufficient_privilege, "permission denied for function pg_stat_statements_reset");
   }
-  if (database == 0 || static_cast<ObjectId>(database) == execution.session().database_entry())
-    statistics_of(execution).reset(static_cast<UserId>(user), QueryId{query});
+  statistics_of(execution).reset(static_cast<UserId>(user), static_cast<DatabaseOid>(database),
+                                 QueryId{query});
   return "";
 }
 std::string_view reset_of_database(Call call, int64_t user, int64_t database) {
@@ -39,7 +39,7 @@ void fill_statement_statistics(RowWriter& writer) {
     check_for_interrupts();
     const StatementCounts& counts = entry.counts;
     writer.add({{"userid", entry.user},
-                {"dbid", writer.execution().session().database_entry()},
+                {"dbid", static_cast<ObjectId>(entry.database)},
                 {"toplevel", true},
                 {"query", hidden_statement},
                 {"calls", counts.calls},

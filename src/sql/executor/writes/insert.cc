@@ -103,9 +103,16 @@ class Upserter {
       fail(sqlstate::cardinality_violation, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (!evaluation_.holds(update_.condition)) return false;
-    if (!update_.change.apply(entries_, evaluation_, site_.writer, buffers_.locked_key)) return false;
+    update_.change.make_new_row(execution_, evaluation_, table_);
+    const Value* const old_row = execution_.frame() + update_.change.old_row;
+    Value* const new_row = execution_.frame() + update_.change.new_row;
+    if (!site_.writer.admits(execution_, TriggerEvent::update, old_row, new_row, evaluation_.arena()))
+      return false;
+    reject(site_.writer.is_out_of_bounds(new_row),
+           "an ON CONFLICT DO UPDATE that moves a row to another partition");
+    site_.writer.update(entries_, buffers_.locked_key, old_row, new_row);
     entries_.flush();
-    std::copy_n(execution_.frame() + update_.change.new_row, table_.columns.size(), proposed_);
+    std::copy_n(new_row, table_.columns.size(), proposed_);
     if (xmax_) execution_.frame()[*xmax_] = Value::of_integer(1);
     return true;
   }

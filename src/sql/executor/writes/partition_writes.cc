@@ -58,10 +58,14 @@ const TableWriter& TableWriter::partition_holding(EntryQueue& entries, const Val
   return partitions_[*place];
 }
 
-void TableWriter::check_bounds(Execution& execution, const Value* row) const {
+bool TableWriter::is_out_of_bounds(const Value* row) const {
+  if (partition_map_ == nullptr || is_partitioned_) return false;
   const std::optional<PartitionMap::Place> place = partition_map_->find(row);
-  if (!place || partition_map_->partitions()[*place] != &table_)
-    fail_partition_bounds(execution, table_, row);
+  return !place || partition_map_->partitions()[*place] != &table_;
+}
+
+void TableWriter::check_bounds(Execution& execution, const Value* row) const {
+  if (is_out_of_bounds(row)) fail_partition_bounds(execution, table_, row);
 }
 
 TreeId TableWriter::tree_of(const Value* row) const {

@@ -106,6 +106,7 @@ class TableWriter {
 
   // While the statement is planned. The writers are those of a partitioned table's partitions, by place.
   void set_partitions(const PartitionMap& map, std::vector<TableWriter> writers);
+  bool is_out_of_bounds(const Value* row) const;  // Only a partition has any.
   bool is_partitioned() const { return is_partitioned_; }
   const PartitionMap& partition_map() const { return *partition_map_; }
   std::span<TableWriter> partitions() { return partitions_; }
