@@ -136,6 +136,8 @@ void record_uses(StoredView& view, const Analysis& analysis) {
     needed.insert({binding.type});
     record_row_type(view, binding.type, *analysis.plan.schema, needed);
   }
+  for (const ObjectId type : analysis.uses.row_types)
+    record_row_type(view, type, *analysis.plan.schema, needed);
   for (const ObjectId key : analysis.uses.keys) needed.insert({key});
   for (const ast::Literal* literal : analysis.uses.relation_literals) {
     view.id_offsets.push_back(literal->offset);
@@ -164,7 +166,7 @@ void add_columns(StoredView& view, std::span<const ResultColumn> outputs, ast::I
       fail(sqlstate::invalid_table_definition, R"(column "{}" has pseudo-type {})", name,
            to_string(outputs[i].type));
     }
-    view.columns.push_back({std::string(name), outputs[i].type});
+    view.columns.push_back({std::string(name), outputs[i].type, ObjectId{outputs[i].domain}});
   }
 }
 
@@ -224,6 +226,7 @@ StoredView define_view(const ast::CreateViewStmt& statement, Execution& executio
   view.is_mergeable = is_mergeable(select_in(tree), session);
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
   add_columns(view, analysis->columns, statement.columns, execution.schema());
+  for (const ViewColumn& column : view.columns) require_right_to_use({column.type, column.domain}, session);
 
   place(view, analysis->plan);
   record_uses(view, *analysis);

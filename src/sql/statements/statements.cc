@@ -294,7 +294,15 @@ struct PlanSource {
       if (!plan.writes_as.empty() && !writes_only_rows(*statement))
         plan.command = std::make_unique<AuditedCommand>(std::move(plan.command));
     }
+    if (const Object* view = planner.schema().holder_of(session.refreshed_view)) {
+      std::erase_if(plan.requirements,
+                    [&](const Requirement& needed) {  // REFRESH has asked for its ownership.
+                      return needed.object->id == view->id || needed.object->id == view->parent;
+                    });
+    }
     plan_domain_parameters(planner);
+    if (statement != nullptr && is_fully_bound(*statement))
+      plan.name_lookups = planner.binder().name_lookups();
     plan.operations = OperationList::of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();
