@@ -112,12 +112,31 @@ def test_for_key_share_keeps_a_unique_key_that_nothing_refers_to(story):
     assert waiting() == 1
 
 
+@pytest.mark.parametrize("update", ["SET id = 3 WHERE id = 1", "SET id = id + 10 WHERE value < 20",
+                                    "SET id = n + 2 FROM generate_series(1, 1) n WHERE id = n"])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_waiting_change_of_a_key_does_not_keep_the_child_from_updating_the_balance(story, update):
+    change_key_beside_a_child(story, update)
+
+
 @known_bug("a key that waits", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
-def test_a_waiting_change_of_a_key_does_not_keep_the_child_from_updating_the_balance(story):
+def test_nor_does_it_if_the_new_key_is_volatile(story):
+    change_key_beside_a_child(story, "SET id = 3 + random() WHERE id = 1")
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_an_assignment_that_keeps_the_key_waits_for_no_child(story):
     first, second = story.begin(), story.begin()
     first.run("INSERT INTO child VALUES (1, 1)")
-    waiting = second.blocks_on(Transaction.run, "UPDATE hermitage SET id = 3 WHERE id = 1")
+    assert second.run("UPDATE hermitage SET id = 1, value = 0 WHERE id = 1") == 1
+    assert second.run("UPDATE hermitage SET id = 6 / value WHERE id = 1 AND value > 0") == 0
+
+
+def change_key_beside_a_child(story, update):
+    first, second = story.begin(), story.begin()
+    first.run("INSERT INTO child VALUES (1, 1)")
+    waiting = second.blocks_on(Transaction.run, f"UPDATE hermitage {update}")
     assert first.write(1, 11) == 1
     assert first.commit() is None
     assert waiting() == BROKEN

@@ -43,6 +43,18 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
          std::ranges::none_of(writer.checks(), is_volatile) && !is_any_volatile(change.assignments);
 }
 
+void expect_new_keys(RowLock& lock, const RowChange& change, const TableWriter& writer) {
+  for (const auto& [slot, value] : change.assignments) {
+    const auto column = static_cast<uint16_t>(slot - change.new_row);
+    const auto refers_to_it = [&](const Reference* reference) {
+      return std::ranges::count(reference->parent_columns, column) > 0;
+    };
+    if (!value->depends_on.statement && !value->depends_on.is_volatile &&
+        std::ranges::any_of(writer.references().from_children, refers_to_it))
+      lock.expect({column, value});
+  }
+}
+
 // For SET (a, b) = (SELECT ...). The first of its columns adds the subquery to the list.
 const Expression* bind_subquery_output(const ast::SetItem& item, Clause& clause,
                                        std::vector<Assignment>& subqueries, Planner& planner) {
@@ -116,6 +128,8 @@ class ModificationPlanner {
     if (parts.change)
       plan_random_keys(parts.writer, TriggerEvent::update, {&parts.change->assignments, 1},
                        parts.change->new_row);
+    if (parts.change && parts.change->subqueries.empty() && !planner_.plan().calls_functions)
+      expect_new_keys(parts.lock, *parts.change, parts.writer);
     if (others_.relations().empty() && where_.joins.empty()) {
       find_rows_alone(parts);
     } else {

@@ -107,15 +107,29 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std:
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };
     const Savepoint before = or_fail(transaction.savepoint());
     const Found found = lock_row();
-    RowShares::Holder holder =
-        found == Found::yes ? execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_)
-                            : nullptr;
+    RowShares::Holder holder = found == Found::yes ? execution.session().block.row_shares().try_acquire(
+                                                         *slots_.table, key, mode_for(execution, key, buffer))
+                                                   : nullptr;
     if (holder || shares) or_fail(transaction.rollback_to(before));
     or_fail(transaction.release(before));
     std::move(has_decided).Invoke();
     if (!holder) return found;
     if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
   }
+}
+
+RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string& row) const try {
+  if (new_keys_.empty()) return mode_;
+  Value* const old = execution.frame() + slots_.first;
+  reader_.read(key, row, old);
+  Evaluation evaluate(execution);
+  const auto differs = [&](const NewKey& each) {
+    return !identical(slots_.table->columns[each.column].type, old[each.column], evaluate(*each.value));
+  };
+  return std::ranges::any_of(new_keys_, differs) ? RowLockMode::update : mode_;
+} catch (const SqlError& error) {
+  if (!error.state.code.starts_with("22") && !error.state.code.starts_with("23")) throw;
+  return mode_;  // The statement's condition may yet leave the row out.
 }
 
 // LR7.

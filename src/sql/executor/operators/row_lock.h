@@ -54,6 +54,18 @@ class RowLock {
   void leave_out(PartSet parts) { unwanted_parts_ = parts; }  // Their columns may then read as empty.
   const RowReader& reader() const { return reader_; }
 
+  // An UPDATE's new value for a column that a foreign key refers to. Computing it twice does no harm.
+  struct NewKey {
+    uint16_t column;
+    const Expression* value;
+  };
+  // A row in which that changes the column is then locked in mode `update`, and so not kept during a wait for
+  // its children.
+  void expect(NewKey key) {
+    new_keys_.push_back(key);
+    always_meets_sharers_ = true;
+  }
+
   // For a partitioned table, while it is planned. Only acquire_scanned() finds a row's partition by itself.
   void extend_to(const PartitionMap& map, const Schema& schema);
   const RowLock& of_partition(size_t place) const { return partitions_[place]; }
@@ -78,6 +90,7 @@ class RowLock {
   Found lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const;
   Found lock_after_sharers(Execution& execution, Bytes key, std::string& buffer,
                            absl::FunctionRef<Found()> lock_row) const;
+  RowLockMode mode_for(Execution& execution, Bytes key, const std::string& row) const;
   Found hold_key(Execution& execution, Bytes key, std::string& buffer) const;
   Found await(Execution& execution, RowShares::Holder holder) const;
   bool was_erased_by_another(Execution& execution, Bytes key) const;
@@ -89,6 +102,7 @@ class RowLock {
   bool holds_only_key_;  // LR7.
   RowReader reader_;
   PartSet unwanted_parts_ = 0;
+  std::vector<NewKey> new_keys_;
   const PartitionMap* partition_map_ = nullptr;
   std::vector<RowLock> partitions_;
 };
