@@ -652,8 +652,7 @@ TEST_F(LocksWithACrowd, CyclesThatOneRequestClosesHaveOneVictim) {
     ASSERT_OK(io::sleep_for(1ms));  // Their searches come before hers.
     truncate(alice_, other_tree_);
   });
-  EXPECT_GE(victims, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victims, 1) << "known bug: many victims", "known bug");
+  EXPECT_EQ(victims, 1);
 }
 
 TEST_F(LocksWithACrowd, TheOrderOfAQueueAloneMakesNoDeadlock) {

@@ -147,11 +147,14 @@ Status LockWaits::search_from(Wait& wait) {
     CHECK(locker.long_wait == nullptr);
     locker.long_wait = &wait.list_blockers;
     locker.waiting_since = wait.start;
+    locker.member_number = ++members_joined_;
   }
   if (!may_search(wait)) return {};
 
   Blockers search{.most_steps = wait.awaits_turn ? Blockers::no_limit : most_steps_of_a_small_search};
-  const Lockers blockers = locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search);
+  const uint64_t last_member = wait.seeks_cycle ? locker.member_number : members_joined_;  // W4.
+  const Lockers blockers =
+      locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search, last_member);
   if (wait.awaits_turn) {
     next_large_search_ = io::after(pause_for_each_step * static_cast<int64_t>(search.steps));
     pass_turn_on(wait);
@@ -181,14 +184,16 @@ Status LockWaits::search_from(Wait& wait) {
 
 // Those that a request waits for, and those that they wait for in turn, as far as the frontier's limit
 // allows.
-LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier) {
+LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier,
+                                             uint64_t last_member) {
   Lockers found;
   list_blockers(frontier);
   found.reserve(frontier.lockers.size());
   while (!frontier.lockers.empty()) {
     Locker* blocker = frontier.lockers.back();
     frontier.lockers.pop_back();
-    if (found.insert(blocker).second && blocker->long_wait != nullptr && frontier.take_steps(1)) {
+    if (found.insert(blocker).second && blocker->long_wait != nullptr &&
+        blocker->member_number <= last_member && frontier.take_steps(1)) {
       (*blocker->long_wait)(frontier);
     }
   }

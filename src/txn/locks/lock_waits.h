@@ -7,7 +7,8 @@
 //       not. Otherwise a batch that holds a merchant's row would take turns with thirty reports, and the
 //       merchant's payments would wait for all of them.
 //   W4. A search that turns out to be large is given up, and made again in its turn, with a pause after each.
-//       So thousands of them hold up neither the workers nor the small searches.
+//       So thousands of them hold up neither the workers nor the small searches. By then a later request may
+//       have closed hundreds of cycles. It alone should fail, so a search for one passes over later members.
 //   W5. A short transaction is refused rather than left to queue behind a throttled log (B1). The log slows
 //   each
 //       group by a second or two at most. But a payment may wait for a row whose holder has fifty groups to
@@ -90,7 +91,8 @@ class LockWaits {
   void leave_graph(Wait& wait);
 
   // These need the graph's latch.
-  Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier);
+  Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier,
+                         uint64_t last_member = UINT64_MAX);
   bool may_search(Wait& wait);
   void pass_turn_on(Wait& wait);
 
@@ -104,6 +106,7 @@ class LockWaits {
   absl::flat_hash_map<const Locker*, Lockers> in_the_way_of_;
   io::Deadline in_the_way_until_ = io::Instant::min();
   uint64_t search_steps_ = 0;
+  uint64_t members_joined_ = 0;
   Latch abandoned_latch_;
   std::vector<AbandonedWait> abandoned_;
   Histogram wait_time_;

@@ -116,6 +116,7 @@ struct alignas(cache_line_bytes) Locker {
   // These belong to LockWaits.
   const ListBlockers* long_wait = nullptr;
   io::Instant waiting_since;
+  uint64_t member_number = 0;  // Whoever joined the graph later has a higher one.
   struct Waited {
     io::Duration in_all{};
     io::Duration throttled{};
