@@ -12,4 +12,4 @@
 
 ## What remains
 
-FOR KEY SHARE takes that lock too. So it waits for, or skips, a row whose other columns are being updated.
+FOR KEY SHARE takes that lock too. So it waits for, or skips, a row whose other columns are being updated. That is [mended for parents](txn-key-share-behind-an-update.md).

@@ -244,3 +244,19 @@ def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
     first, second = story.begin(), story.begin()
     first.write(1, 11)
     assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+
+
+@pytest.mark.parametrize("many, other", [
+    ("SELECT count(*), 0 FROM (SELECT FROM hermitage WHERE id > 500 FOR SHARE) s", "UPDATE hermitage SET value = 0 WHERE id {}"),
+    ("INSERT INTO child SELECT id, id FROM hermitage WHERE id > 500", "DELETE FROM hermitage WHERE id {}"),
+    ("DELETE FROM hermitage WHERE id > 500", "INSERT INTO child SELECT id, id FROM hermitage WHERE id {}")])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_who_holds_very_many_rows_holds_no_others(story, many, other):
+    setup = story.begin()
+    setup.run("INSERT INTO hermitage SELECT generate_series(3, 40000)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(many)
+    second.run("SET lock_timeout = 200")
+    assert second.run(other.format("<= 500")) == 500
+    assert second.run(other.format("= 40000")) == LOCKED

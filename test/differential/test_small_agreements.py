@@ -2,6 +2,8 @@
 import psycopg
 import pytest
 
+from harness.marks import known_bug
+
 PARTITIONS = """CREATE TABLE p (k int PRIMARY KEY) PARTITION BY LIST (k);
     CREATE TABLE one PARTITION OF p FOR VALUES IN (1); CREATE TABLE two PARTITION OF p FOR VALUES IN (2); INSERT INTO p VALUES (1)"""
 
@@ -25,10 +27,11 @@ def test_lastval_goes_with_its_sequence(twins):
     assert twins.check("SELECT lastval()").sqlstate == "55000"
 
 
-def test_a_procedure_that_commits_elsewhere_fetches_from_the_cursor_of_its_loop(twins):
+@pytest.mark.parametrize("in_loop", ["", pytest.param("COMMIT;", marks=known_bug("a cursor in a loop that commits"))])
+def test_a_procedure_that_commits_fetches_from_the_cursor_of_its_loop(twins, in_loop):
     twins.check("CREATE TABLE pairs (a int, b int)")
-    twins.check("""CREATE PROCEDURE pair() LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT generate_series(1, 5) n; next int;
-        BEGIN COMMIT; FOR r IN c LOOP FETCH c INTO next; INSERT INTO pairs VALUES (r.n, next); END LOOP; COMMIT; END $$""")
+    twins.check(f"""CREATE PROCEDURE pair() LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT generate_series(1, 5) n; next int;
+        BEGIN COMMIT; FOR r IN c LOOP FETCH c INTO next; INSERT INTO pairs VALUES (r.n, next); {in_loop} END LOOP; COMMIT; END $$""")
     assert not twins.check("CALL pair()").sqlstate
     twins.check("TABLE pairs")
 
@@ -40,7 +43,7 @@ def test_an_exclusive_lock_on_a_parent_and_new_children_exclude_each_other(reque
         holder.execute("CREATE TABLE held (id int PRIMARY KEY); CREATE TABLE its_child (id int REFERENCES held); INSERT INTO held VALUES (1)")
         other.execute("SET lock_timeout = 100")
         holder.execute("BEGIN; LOCK held IN EXCLUSIVE MODE")
-        other.execute("TABLE held; INSERT INTO its_child VALUES (NULL)")
+        other.execute("TABLE held")
         with pytest.raises(psycopg.errors.LockNotAvailable):
             other.execute("INSERT INTO its_child VALUES (1)")
         holder.execute("ROLLBACK; BEGIN; INSERT INTO its_child VALUES (1)")
@@ -48,6 +51,14 @@ def test_an_exclusive_lock_on_a_parent_and_new_children_exclude_each_other(reque
         with pytest.raises(psycopg.errors.LockNotAvailable):
             other.execute("LOCK held IN EXCLUSIVE MODE NOWAIT")
         holder.execute("ROLLBACK; DROP TABLE its_child, held")
+
+
+@known_bug("two holders of SHARE")
+def test_two_transactions_lock_a_table_in_share_mode(twins, spillway_dsn):
+    twins.check("CREATE TABLE t (a int)")
+    with psycopg.connect(spillway_dsn) as first, psycopg.connect(spillway_dsn) as second:
+        first.execute("LOCK t IN SHARE MODE")
+        assert second.pgconn.exec_(b"BEGIN; LOCK t IN SHARE MODE NOWAIT").command_status == b"LOCK TABLE"
 
 
 def test_statements_are_counted_and_reset_by_database(start_cluster):

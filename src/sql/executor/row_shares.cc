@@ -8,6 +8,7 @@
 
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/workspace.h"
 
 namespace spillway::sql {
 namespace {
@@ -15,9 +16,24 @@ namespace {
 // So many are searched one by one, and only further ones are in the hash set.
 constexpr size_t unhashed_holds = 4;
 
+// RS4. A hash set takes five bytes for a slot, and is between half full and nearly full.
+constexpr size_t listed_row_bytes = 8;
+constexpr size_t max_listed_bytes = 48 * MiB;
+
+uint32_t listed_form(uint64_t row) { return static_cast<uint32_t>(row >> 32); }
+
 bool is_remover(RowLockMode mode) { return mode == RowLockMode::update; }
 
 }  // namespace
+
+bool RowShareTable::Hold::covers(uint64_t other) const {
+  return is_for_many ? !rows || rows->contains(listed_form(other)) : row == other;
+}
+
+RowShares::RowShares(Workspace& workspace, Transaction& transaction)
+    : workspace_(workspace), table_(workspace.row_shares()), transaction_(transaction) {}
+
+RowShares::~RowShares() { keep_first(0); }
 
 RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockMode mode) {
   Hold wanted{.row = XXH3_64bits_withSeed(key.data(), key.size(), static_cast<uint64_t>(table.id)),
@@ -25,13 +41,18 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
               .mode = mode,
               .owner = this};
   const bool leaves_hold = mode != RowLockMode::no_key_update;  // RS2.
+  bool has_room = false;
   if (leaves_hold) {
     const uint64_t identity = identity_of(wanted);
     const auto is_same = [&](const Hold& hold) { return identity_of(hold) == identity; };
     if (std::ranges::any_of(holds_ | std::views::take(unhashed_holds), is_same)) return nullptr;
     if (holds_.size() > unhashed_holds && held_.contains(identity)) return nullptr;
-    wanted.covers_shard = holds_.size() >= max_named_rows;
-    if (wanted.covers_shard && held_.contains(identity_of(wanted))) return nullptr;
+    wanted.is_for_many = holds_.size() >= max_single_holds;
+    if (wanted.is_for_many) {
+      // Such a hold may cover a row for whose other holders it has never waited, so we look for them anyway.
+      const auto own = held_.find(identity_of(wanted));
+      has_room = (own != held_.end() && own->second->covers(wanted.row)) || make_room_for_row();
+    }
     if (!presence_) presence_ = std::make_shared<const ExternalLock>();
     if (!is_present_) or_fail(transaction_.lock(*presence_, LockMode::shared));
     is_present_ = true;
@@ -43,20 +64,39 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
   const bool writes = mode >= RowLockMode::no_key_update;
   if (Holder holder = find_conflict(writes ? shard.sharers : shard.removers, wanted)) return holder;
   if (!leaves_hold) return nullptr;
-  if (holds_.size() >= unhashed_holds) held_.insert(identity_of(wanted));
-  (is_remover(mode) ? shard.removers : shard.sharers).push_back(holds_.emplace_back(wanted));
+  add(is_remover(mode) ? shard.removers : shard.sharers, std::move(wanted), has_room);
   return nullptr;
+}
+
+bool RowShares::make_room_for_row() {
+  if (!memory_) memory_ = std::make_unique<MemoryGrant>(workspace_);
+  return memory_->try_use(listed_row_bytes, max_listed_bytes);
+}
+
+// The caller has the shard's latch.
+void RowShares::add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room) {
+  const uint64_t row = wanted.row;
+  const uint64_t identity = identity_of(wanted);
+  Hold* hold = wanted.is_for_many && held_.contains(identity) ? held_.at(identity) : nullptr;
+  if (hold == nullptr) {
+    hold = &holds_.emplace_back(std::move(wanted));
+    holds.push_back(*hold);
+    if (holds_.size() > unhashed_holds) held_.emplace(identity, hold);
+    if (hold->is_for_many) hold->rows = std::make_unique<HashSet<uint32_t>>();
+  }
+  if (!has_room) hold->rows.reset();
+  if (hold->rows) hold->rows->insert(listed_form(row));
 }
 
 uint64_t RowShares::identity_of(const Hold& hold) const {
   const uint64_t of_shard = static_cast<uint64_t>(hold.table) << 32 | hold.row % table_.shards_.size();
-  return (hold.covers_shard ? of_shard : hold.row) ^ static_cast<uint64_t>(hold.mode) << 16;
+  return (hold.is_for_many ? of_shard : hold.row) ^ static_cast<uint64_t>(hold.mode) << 16;
 }
 
 RowShares::Holder RowShares::find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const {
   for (const Hold* hold = holds.first(); hold != nullptr; hold = hold->next) {
     if (hold->table != wanted.table || hold->owner == this) continue;
-    if (hold->row != wanted.row && !hold->covers_shard && !wanted.covers_shard) continue;
+    if (!hold->covers(wanted.row)) continue;
     if (hold->mode == RowLockMode::key_share && wanted.mode == RowLockMode::no_key_update) continue;  // RS1.
     if (Holder holder = hold->owner->presence(); std::ranges::count(ended_, holder) == 0) return holder;
   }
@@ -103,6 +143,7 @@ void RowShares::keep_first(size_t count) {
     (is_remover(hold.mode) ? shard.removers : shard.sharers).erase(hold);
   }
   if (count == 0 && !held_.empty()) held_.clear();
+  if (count <= max_single_holds) memory_.reset();
 }
 
 void RowShares::end() {

@@ -8,8 +8,8 @@
 //   RS3. A waiter waits for a lock in the engine that the holder has until it ends. So the engine sees
 //        deadlocks and timeouts, and reports the wait. A holder that rolls back to a savepoint changes to a
 //        new lock, so that its waiters look again.
-//   RS4. A transaction names at most max_named_rows. Each further hold covers all the rows of its table in
-//   one shard.
+//   RS4. Beyond max_single_holds, one hold stands for all further rows of its table in one shard, and lists
+//        them in a few bytes each. Only at millions of rows, or without memory, does it cover others too.
 #pragma once
 
 #include <array>
@@ -28,7 +28,9 @@ namespace spillway::sql {
 // As FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE.
 enum class RowLockMode : uint8_t { key_share, share, no_key_update, update };
 
+class MemoryGrant;
 class RowShares;
+class Workspace;
 
 // The holds of all transactions. Any thread may use it.
 class RowShareTable {
@@ -36,11 +38,14 @@ class RowShareTable {
   friend class RowShares;
 
   struct Hold : io::ListLinks<Hold> {
+    bool covers(uint64_t other) const;
+
     uint64_t row = 0;  // A hash of its key. Rows with the same one only wait for each other needlessly.
     ObjectId table{};
     RowLockMode mode = RowLockMode::key_share;
-    bool covers_shard = false;  // RS4.
+    bool is_for_many = false;  // RS4.
     const RowShares* owner = nullptr;
+    std::unique_ptr<HashSet<uint32_t>> rows = {};  // Of one for many. Null stands for all.
   };
 
   // A child looks only at those who may remove a key, however many others share its parent.
@@ -60,12 +65,12 @@ class RowShares {
  public:
   using Holder = std::shared_ptr<const ExternalLock>;
 
-  static constexpr size_t max_named_rows = 32'768;
+  static constexpr size_t max_single_holds = 32'768;
 
-  RowShares(RowShareTable& table, Transaction& transaction) : table_(table), transaction_(transaction) {}
+  RowShares(Workspace& workspace, Transaction& transaction);
   RowShares(const RowShares&) = delete;
   RowShares& operator=(const RowShares&) = delete;
-  ~RowShares() { keep_first(0); }
+  ~RowShares();
 
   // Null if it has the lock now. Otherwise a transaction that is in the way.
   Holder try_acquire(const Table& table, Bytes key, RowLockMode mode);
@@ -83,15 +88,19 @@ class RowShares {
  private:
   using Hold = RowShareTable::Hold;
 
+  void add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room);
+  bool make_room_for_row();
   void keep_first(size_t count);
   Holder presence() const;
   uint64_t identity_of(const Hold& hold) const;
   Holder find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const;
 
+  Workspace& workspace_;
   RowShareTable& table_;
   Transaction& transaction_;
   std::deque<Hold> holds_;
-  HashSet<uint64_t> held_;
+  HashMap<uint64_t, Hold*> held_;
+  std::unique_ptr<MemoryGrant> memory_;  // For the lists of RS4.
   Holder presence_;               // RS3. Others copy it only while they have the latch of one of our holds.
   mutable Latch presence_latch_;  // For changing it while there are holds.
   bool is_present_ = false;

@@ -214,7 +214,7 @@ class TransactionBlock {
   // A session that uses no foreign key, trigger, FOR SHARE, channel or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
-        : shares(block.workspace_.row_shares(), block.transaction_),
+        : shares(block.workspace_, block.transaction_),
           checks(block.transaction_, shares, block.options_, {block.workspace_, block.settings_},
                  block.rights_),
           triggers(checks.modes(), {block.workspace_, block.settings_}) {}
