@@ -8,6 +8,7 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/partition_map.h"
 #include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
@@ -123,10 +124,11 @@ RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string
   Value* const old = execution.frame() + slots_.first;
   reader_.read(key, row, old);
   Evaluation evaluate(execution);
-  const auto differs = [&](const NewKey& each) {
-    return !identical(slots_.table->columns[each.column].type, old[each.column], evaluate(*each.value));
-  };
-  return std::ranges::any_of(new_keys_, differs) ? RowLockMode::update : mode_;
+  for (const auto& [column, value] : new_keys_) {
+    if (!identical(slots_.table->columns[column].type, old[column], evaluate(*value)))
+      return RowLockMode::update;
+  }
+  return mode_;
 } catch (const SqlError& error) {
   if (!error.state.code.starts_with("22") && !error.state.code.starts_with("23")) throw;
   return mode_;  // The statement's condition may yet leave the row out.
