@@ -40,7 +40,8 @@ def test_a_procedure_that_commits_fetches_from_the_cursor_of_its_loop(twins, in_
 def test_an_exclusive_lock_on_a_parent_and_new_children_exclude_each_other(request, server):
     dsn = request.getfixturevalue(server)
     with psycopg.connect(dsn, autocommit=True) as holder, psycopg.connect(dsn, autocommit=True) as other:
-        holder.execute("CREATE TABLE held (id int PRIMARY KEY); CREATE TABLE its_child (id int REFERENCES held); INSERT INTO held VALUES (1)")
+        holder.execute("CREATE TABLE held (id int PRIMARY KEY); CREATE TABLE its_child (id int REFERENCES held)")
+        holder.execute("INSERT INTO held VALUES (1)")
         other.execute("SET lock_timeout = 100")
         holder.execute("BEGIN; LOCK held IN EXCLUSIVE MODE")
         other.execute("TABLE held")
