@@ -112,12 +112,31 @@ def test_for_key_share_keeps_a_unique_key_that_nothing_refers_to(story):
     assert waiting() == 1
 
 
+@pytest.mark.parametrize("update", ["SET id = 3 WHERE id = 1", "SET id = id + 10 WHERE value < 20",
+                                    "SET id = n + 2 FROM generate_series(1, 1) n WHERE id = n"])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_waiting_change_of_a_key_does_not_keep_the_child_from_updating_the_balance(story, update):
+    change_key_beside_a_child(story, update)
+
+
 @known_bug("a key that waits", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
-def test_a_waiting_change_of_a_key_does_not_keep_the_child_from_updating_the_balance(story):
+def test_nor_does_it_if_the_new_key_is_volatile(story):
+    change_key_beside_a_child(story, "SET id = 3 + random() WHERE id = 1")
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_an_assignment_that_keeps_the_key_waits_for_no_child(story):
     first, second = story.begin(), story.begin()
     first.run("INSERT INTO child VALUES (1, 1)")
-    waiting = second.blocks_on(Transaction.run, "UPDATE hermitage SET id = 3 WHERE id = 1")
+    assert second.run("UPDATE hermitage SET id = 1, value = 0 WHERE id = 1") == 1
+    assert second.run("UPDATE hermitage SET id = 6 / value WHERE id = 1 AND value > 0") == 0
+
+
+def change_key_beside_a_child(story, update):
+    first, second = story.begin(), story.begin()
+    first.run("INSERT INTO child VALUES (1, 1)")
+    waiting = second.blocks_on(Transaction.run, f"UPDATE hermitage {update}")
     assert first.write(1, 11) == 1
     assert first.commit() is None
     assert waiting() == BROKEN
@@ -191,12 +210,56 @@ def test_sharers_do_not_turn_each_other_away(story, policy):
         assert set().union(*threads.map(counts, range(6))) == {1000}
 
 
-@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_key_share_does_not_skip_a_row_whose_key_stays(story):
     first, second = story.begin(), story.begin()
     first.write(1, 11)
     assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+    assert second.read("id = 1 FOR KEY SHARE") == {1: 10}
+    waiting = first.blocks_on(Transaction.run, "DELETE FROM hermitage WHERE id = 1")
+    assert second.commit() is None
+    assert waiting() == 1
+
+
+@pytest.mark.parametrize("removal", ["DELETE FROM hermitage WHERE id = 1", "UPDATE hermitage SET id = 3 WHERE id = 1",
+                                     "UPDATE hermitage SET value = 11 WHERE id = 1"])
+def test_key_share_waits_for_whoever_removes_a_key(story, removal):
+    setup = story.begin()
+    setup.run("ALTER TABLE hermitage ADD UNIQUE (value)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(removal)
+    assert second.read("true FOR KEY SHARE SKIP LOCKED") == {2: 20}
+    waiting = second.blocks_on(Transaction.read, "id = 1 AND value = 10 FOR KEY SHARE")
+    assert first.commit() is None
+    assert waiting() in story.by_level([{}, CONFLICT], [CONFLICT])
+
+
+@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
+    setup = story.begin()
+    setup.run("ALTER TABLE child DROP kept, DROP follows")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.write(1, 11)
+    assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+
+
+@pytest.mark.parametrize("many, other", [
+    ("SELECT count(*), 0 FROM (SELECT FROM hermitage WHERE id > 500 FOR SHARE) s", "UPDATE hermitage SET value = 0 WHERE id {}"),
+    ("INSERT INTO child SELECT id, id FROM hermitage WHERE id > 500", "DELETE FROM hermitage WHERE id {}"),
+    ("DELETE FROM hermitage WHERE id > 500", "INSERT INTO child SELECT id, id FROM hermitage WHERE id {}")])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_who_holds_very_many_rows_holds_no_others(story, many, other):
+    setup = story.begin()
+    setup.run("INSERT INTO hermitage SELECT generate_series(3, 40000)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(many)
+    second.run("SET lock_timeout = 200")
+    assert second.run(other.format("<= 500")) == 500
+    assert second.run(other.format("= 40000")) == LOCKED
 
 
 @pytest.mark.parametrize("level", [READ_COMMITTED])
