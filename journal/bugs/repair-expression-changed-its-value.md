@@ -31,5 +31,5 @@ The fixtures of 0.3.0 have that index, and `check_objects` in `test/old_data/obj
 
 ## Cost
 
-Until its check has ended such an index is not searched, and a unique one refuses new keys. Stored generated columns and CHECK constraints are not
-computed again, as in PostgreSQL when a function is replaced.
+Until its check has ended such an index is not searched, and a unique one refuses new keys. Generated columns and CHECK constraints
+[came later](repair-old-rows-break-a-check.md).

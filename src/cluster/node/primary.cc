@@ -63,7 +63,7 @@ Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, con
                    HeadExchange::start(environment, *database, engine->seal(), std::move(witnesses)));
   ASSIGN_OR_RETURN(std::unique_ptr<OrderBook> orders, OrderBook::open(environment, options.cluster, *database,
                                                                       engine->seal(), options.memory_nodes));
-  RETURN_IF_ERROR(engine->repairs().upgrade().withdraw_indexes());
+  RETURN_IF_ERROR(engine->repairs().upgrade().open());
   auto primary = std::make_unique<Primary>(environment, options.cluster, std::move(database),
                                            std::move(engine), std::move(heads), std::move(orders));
   primary->engine().repairs().upgrade().await_first_pass(io::after(patience_with_upgrade));

@@ -5,6 +5,7 @@
 
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/index_withdrawal.h"
 #include "sql/catalog/records.h"
 #include "sql/catalog/stored_catalog.h"
 #include "txn/api/read_replica.h"
@@ -62,7 +63,7 @@ void CatalogFollower::load_at(Lsn position, std::optional<HeadCounter> new_least
   const bool have_objects_changed = std::ranges::any_of(
       std::array{RecordKind::object, RecordKind::old_table, RecordKind::version}, has_changed);
   if (have_objects_changed) {
-    if (const ObjectChanges changes = read_changed_objects(transaction); !changes.empty())
+    if (const ObjectChanges changes = read_changed_objects(transaction, position); !changes.empty())
       catalog_.publish_loaded(changes, LogPosition{raw(position)});
   }
   if (have_objects_changed || has_changed(RecordKind::counter)) follow_counters(transaction);
@@ -74,7 +75,7 @@ void CatalogFollower::load_at(Lsn position, std::optional<HeadCounter> new_least
   }
 }
 
-ObjectChanges CatalogFollower::read_changed_objects(Transaction& transaction) {
+ObjectChanges CatalogFollower::read_changed_objects(Transaction& transaction, Lsn position) {
   const auto counter_of = [this](ObjectId id, int64_t first) {
     std::shared_ptr<Counter> counter = counters_[id].lock();
     if (!counter) counters_[id] = counter = std::make_shared<Counter>(replica_.database(), id, first);
@@ -92,6 +93,12 @@ ObjectChanges CatalogFollower::read_changed_objects(Transaction& transaction) {
   } else {
     changes = implied_objects(transaction, counter_of);
     for (const auto& [id, object] : changes) digests[id] = {};
+  }
+  const std::string stage = or_fail(read_upgrade_stage(replica_.database(), position));
+  for (auto& [id, object] : changes) {
+    const std::shared_ptr<const Object> stored = std::exchange(object, with_indexes_withdrawn(object, stage));
+    if (object != stored)
+      digests[id] = {};  // Once its indexes are back in use, its record is the same again.
   }
   for (const auto& [id, digest] : digests_) {
     if (!digests.contains(id)) changes[id] = nullptr;

@@ -36,7 +36,7 @@ class CatalogFollower {
 
  private:
   void load_at(Lsn position, std::optional<HeadCounter> new_least_head);
-  ObjectChanges read_changed_objects(Transaction& transaction);
+  ObjectChanges read_changed_objects(Transaction& transaction, Lsn position);
   void follow_counters(Transaction& transaction);
 
   Catalog& catalog_;

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "sql/catalog/catalog_upgrade.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/index_withdrawal.h"
 #include "sql/catalog/temporaries.h"
 
 namespace spillway::sql {
@@ -106,6 +107,8 @@ LoadedCatalog load_catalog(Database& database) {
   } else {
     loaded.objects = implied_objects(transaction, claim);
   }
+  const std::string stage = or_fail(read_upgrade_stage(database));
+  for (auto& [id, object] : loaded.objects) object = with_indexes_withdrawn(object, stage);
   std::vector<const Object*> all;
   all.reserve(loaded.objects.size());
   for (const auto& [id, object] : loaded.objects) all.push_back(object.get());

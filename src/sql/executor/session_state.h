@@ -104,7 +104,7 @@ class SessionState final : public FunctionHost {
   // Null unless the running function is that of a trigger.
   const TriggerFiring* firing() const { return functions_ ? functions_->firing() : nullptr; }
 
-  // Only a client's session has one.
+  // A session that repairs a table has none.
   void set_functions(std::unique_ptr<FunctionRunner> runner) { functions_ = std::move(runner); }
   FunctionRunner& functions() const {
     reject(functions_ == nullptr, "calling a user's function in a repair");

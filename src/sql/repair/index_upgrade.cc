@@ -1,13 +1,14 @@
 #include "sql/repair/index_upgrade.h"
 
-#include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
-#include <functional>
 #include <mutex>
 
 #include "io/tasks/priority.h"
+#include "sql/catalog/index_withdrawal.h"
+#include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
+#include "sql/repair/rule_upgrade.h"
 #include "txn/repair/release.h"
 
 namespace spillway::sql {
@@ -18,11 +19,6 @@ using namespace std::chrono_literals;
 constexpr io::Duration patience_with_notes = 5s;
 constexpr io::Duration least_pause = 1s;
 constexpr int pause_for_each_attempt = 10;  // In multiples of the time that it took.
-
-// The stages before txn::indexes_current. Any other note means that the check is yet to begin.
-constexpr Bytes stage_withdrawn = "held";
-constexpr Bytes stage_harm_found = "harm";
-constexpr Bytes stage_expressions_withdrawn = "expr";
 
 // An attempt may read a whole table, and may fail until an operator acts.
 void repeat_until_done(absl::FunctionRef<Status()> attempt) {
@@ -35,33 +31,21 @@ void repeat_until_done(absl::FunctionRef<Status()> attempt) {
   }
 }
 
-std::set<ObjectId> secondary_indexes_of(const Table& table, bool are_sound) {
+std::set<ObjectId> withdrawn_indexes_of(const Table& table) {
   std::set<ObjectId> found;
   for (const Index& index : table.indexes) {
-    if (!table.is_partitioned() && !index.is_primary() && index.is_sound == are_sound) found.insert(index.id);
+    if (!table.is_partitioned() && !index.is_primary() && !index.is_sound) found.insert(index.id);
   }
   return found;
 }
 
-// 0.3.0 read some patterns and templates otherwise, rounded some numbers otherwise, and did not round an
-// argument to the scale of its domain. A stored function may do any of these. Stored text names one by its
-// id.
-bool may_have_other_values(const Index& index) {
-  static const LazyRE2 changed = {
-      R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt|to_char|to_number|decode|epoch)\b|"\d+"\s*\()"};
-  const auto has_changed = [](const std::string& text) { return RE2::PartialMatch(text, *changed); };
-  return index.is_built() && (has_changed(index.predicate) ||
-                              std::ranges::any_of(index.columns, has_changed, &IndexColumn::expression));
-}
-
-Status mark_chosen_indexes(const RebuildTools& tools, bool are_sound,
-                           absl::FunctionRef<bool(const Index&)> is_chosen) {
+Status trust_plain_indexes(const RebuildTools& tools) {
   for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
-    std::set<ObjectId> chosen = secondary_indexes_of(*table, !are_sound);
+    std::set<ObjectId> chosen = withdrawn_indexes_of(*table);
     for (const Index& index : table->indexes) {
-      if (!is_chosen(index)) chosen.erase(index.id);
+      if (may_have_other_keys(index)) chosen.erase(index.id);
     }
-    const Status marked = mark_indexes(tools, table->id, chosen, are_sound);
+    const Status marked = mark_indexes(tools, table->id, chosen, /*are_sound=*/true);
     if (tools.catalog.current()->table(table->id)) RETURN_IF_ERROR(marked);
   }
   return {};
@@ -71,7 +55,7 @@ Status mark_chosen_indexes(const RebuildTools& tools, bool are_sound,
 Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
   Status outcome;
   for (const Index& index : table.indexes) {
-    if (index.is_sound || !may_have_other_values(index)) continue;
+    if (index.is_sound || !may_have_other_keys(index)) continue;
     const Status built = rebuild_indexes(tools, table.id, {index.id}).status();
     if (built.ok()) continue;
     outcome = error(built.code(), R"(cannot build index "{}" of table "{}" anew; drop it if this lasts: {})",
@@ -82,28 +66,50 @@ Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
 
 }  // namespace
 
-Status IndexUpgrade::withdraw_indexes() {
+Status IndexUpgrade::open() {
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
   if (stage == txn::indexes_current) {
     has_made_a_pass_ = true;
-    return {};
-  }
-  if (stage == txn::upgrade_done || stage == stage_expressions_withdrawn) {
+  } else if (stage == txn::upgrade_done || stage == stage_expressions_withdrawn) {
     trouble_ = "checks the indexes on expressions that an earlier version has computed, and uses none before";
-    if (stage == txn::upgrade_done)
-      RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/false, may_have_other_values));
-    return write_stage(stage_expressions_withdrawn);
+  } else {
+    trouble_ =
+        "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
   }
-  trouble_ =
-      "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
-  if (stage == stage_withdrawn || stage == stage_harm_found) return {};
-  RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/false, [](const Index&) { return true; }));
-  return write_stage(stage_withdrawn);
+  return {};
+}
+
+// It comes before any index is put back, which the next primary would otherwise withdraw again (IW1).
+Status IndexUpgrade::store_withdrawal() {
+  const std::lock_guard guard(judging_);
+  ASSIGN_OR_RETURN(const std::string stage, read_stage());
+  if (is_withdrawal_stored(stage)) return {};
+  for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
+    if (withdrawn_indexes_of(*table).empty()) continue;
+    const Status stored = run_guarded([&] {
+      RepairSession session(tools_, table->id);
+      session.store(session.table());
+      session.commit();
+    });
+    if (!stored.ok() && tools_.catalog.current()->table(table->id))
+      return error(stored.code(), "has yet to check the indexes of an earlier version: {}", stored.message());
+  }
+  return write_stage(stage == txn::upgrade_done ? stage_expressions_withdrawn : stage_withdrawn);
 }
 
 void IndexUpgrade::run() {
   const io::UnitOfWork gives_way;
+  for (Status stored = store_withdrawal(); !stored.ok(); stored = store_withdrawal()) {
+    trouble_ = stored.message();
+    note_pass();
+    if (!io::sleep_for(least_pause).ok()) return;
+  }
   repeat_until_done([this] { return attempt(); });
+}
+
+void IndexUpgrade::note_pass() {
+  has_made_a_pass_ = true;
+  passed_.notify();
 }
 
 void IndexUpgrade::await_first_pass(io::Deadline deadline) {
@@ -111,6 +117,7 @@ void IndexUpgrade::await_first_pass(io::Deadline deadline) {
 }
 
 Result<std::string> IndexUpgrade::trust_indexes() {
+  RETURN_IF_ERROR(store_withdrawal());
   const std::lock_guard guard(judging_);
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
   if (stage == stage_expressions_withdrawn) {
@@ -124,14 +131,13 @@ Result<std::string> IndexUpgrade::trust_indexes() {
         Code::invalid_argument,
         "an index has been found to disagree with its table, so all must be checked. Nothing was changed");
   }
-  RETURN_IF_ERROR(mark_chosen_indexes(tools_, /*are_sound=*/true, std::not_fn(may_have_other_values)));
+  RETURN_IF_ERROR(trust_plain_indexes(tools_));
   return std::string("All indexes are in use. `spillway verify-rows` can still check them.");
 }
 
 Status IndexUpgrade::attempt() {
   Status checked = check_tables();
-  has_made_a_pass_ = true;
-  passed_.notify();
+  note_pass();
   ASSIGN_OR_RETURN(const std::string strays, tools_.engine().catalog().read_note(
                                                  txn::Note::strays_freed, io::after(patience_with_notes)));
   if (strays != txn::upgrade_done) RETURN_IF_ERROR(txn::free_all_strays(tools_.engine()));
@@ -141,13 +147,8 @@ Status IndexUpgrade::attempt() {
 Status IndexUpgrade::check_tables() {
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
   if (stage == txn::indexes_current) return {};
-  Status outcome;
-  for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
-    Status mended = check_and_mend(table->id);
-    if (mended.ok()) continue;
-    if (io::is_cancelled()) return mended;
-    outcome = std::move(mended);  // The other tables need not wait for an operator.
-  }
+  Status outcome = for_each_table(&IndexUpgrade::check_and_mend);
+  if (outcome.ok()) outcome = for_each_table(&IndexUpgrade::check_rules);
   if (!outcome.ok()) {
     trouble_ = outcome.message();
     return outcome;
@@ -159,10 +160,27 @@ Status IndexUpgrade::check_tables() {
   return {};
 }
 
+Status IndexUpgrade::for_each_table(Status (IndexUpgrade::*step)(ObjectId)) {
+  Status outcome;
+  for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
+    Status done = (this->*step)(table->id);
+    if (done.ok()) continue;
+    if (io::is_cancelled()) return done;
+    outcome = std::move(done);  // The other tables need not wait for an operator.
+  }
+  return outcome;
+}
+
+Status IndexUpgrade::check_rules(ObjectId id) {
+  if (!obey_their_rules_.contains(id)) RETURN_IF_ERROR(check_rules_again(tools_, id));
+  obey_their_rules_.insert(id);
+  return {};
+}
+
 Status IndexUpgrade::check_and_mend(ObjectId id) {
   const std::shared_ptr<const Table> table = tools_.catalog.current()->table(id);
   if (!table) return {};
-  std::set<ObjectId> agreeing = secondary_indexes_of(*table, /*are_sound=*/false);
+  std::set<ObjectId> agreeing = withdrawn_indexes_of(*table);
   if (agreeing.empty()) return {};
   const std::string name = full_name(tools_.catalog, *table);
   Findings findings;
@@ -195,9 +213,7 @@ Status IndexUpgrade::check_and_mend(ObjectId id) {
   return {};
 }
 
-Result<std::string> IndexUpgrade::read_stage() const {
-  return tools_.engine().catalog().read_note(txn::Note::rows_compared, io::after(patience_with_notes));
-}
+Result<std::string> IndexUpgrade::read_stage() const { return read_upgrade_stage(tools_.catalog.database()); }
 
 Status IndexUpgrade::write_stage(Bytes stage) const {
   return tools_.engine().catalog().write_note(txn::Note::rows_compared, stage,

@@ -91,13 +91,18 @@ void read_to_end(ChangeFeed::Scan scan) {
 // RB3. Example: the leaf misses the UPDATE that fills a column, and SET NOT NULL then reads the cache.
 void check_doubtful_rows(RepairSession& session, ChangeFeed& rows, const Salvage& salvage) {
   for (const auto& [begin, end] : salvage.doubtful_ranges) {
-    const std::optional<Violation> found = find_violation(session, rows.scan({begin, end}));
-    if (!found) continue;
+    const std::vector<Violation> found =
+        find_violations(session, RuleChoice::constraints_of(session.table()), rows.scan({begin, end}));
+    if (found.empty()) continue;
+    if (!found.front().obstacle.empty()) {
+      fail(sqlstate::object_not_in_prerequisite_state, "cannot check {}: {}. Nothing was changed",
+           found.front().constraint, found.front().obstacle);
+    }
     fail(sqlstate::object_not_in_prerequisite_state,
          "what was saved of the row with {} breaks {}. Nothing was changed. Drop that constraint first, or "
          "use "
          "--discard-rows",
-         describe_fence(session.table(), found->key), found->constraint);
+         describe_fence(session.table(), found.front().key), found.front().constraint);
   }
 }
 

@@ -9,6 +9,8 @@
 //        the table (orphans.h), and no slot that may have sent them (RP5).
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -20,12 +22,16 @@
 
 namespace spillway::sql {
 
+class FunctionRunner;
+class SessionState;
+
 struct RebuildTools {
   txn::Engine& engine() const;
 
   Catalog& catalog;
   Workspace& workspace;
   ActivityRegistry& sessions;
+  std::function<std::unique_ptr<FunctionRunner>(SessionState&)> new_function_runner;
   mutable int32_t next_backend_id = INT32_MAX;  // Those of clients count upward.
 };
 

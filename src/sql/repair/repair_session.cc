@@ -6,9 +6,19 @@
 #include "sql/system/system.h"
 
 namespace spillway::sql {
+namespace {
+
+// The functions that the table's rules call find their names there.
+std::string database_of_table(const Schema& schema, ObjectId id) {
+  const std::shared_ptr<const Table> table = schema.table(id);
+  const Namespace* const name_space = table ? schema.find<Namespace>(table->parent) : nullptr;
+  return name_space == nullptr ? "" : schema.find<DatabaseEntry>(name_space->parent)->name;
+}
+
+}  // namespace
 
 RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
-    : settings_({"repair", Access::administrator}, ""),
+    : settings_({"repair", Access::administrator}, database_of_table(*tools.catalog.current(), id)),
       state_(tools.catalog.database(), tools.catalog, system::catalog(), tools.workspace, tools.sessions,
              client_, settings_, tools.next_backend_id--, nullptr),
       execution_(state_) {
@@ -23,6 +33,11 @@ RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
   plan_.schema = state_.catalog.schema();
   plan_.search_path = search_path_of(*plan_.schema, *old_);
   execution_.start(plan_, {}, std::nullopt);
+}
+
+void RepairSession::allow_functions(const RebuildTools& tools) {
+  state_.set_setting("transaction_read_only", "on", /*local=*/true);
+  state_.set_functions(tools.new_function_runner(state_));
 }
 
 void RepairSession::build(Table table, ChangeFeed* salvaged_rows) {

@@ -23,6 +23,8 @@ class RepairSession {
   Plan& plan() { return plan_; }
   Execution& execution() { return execution_; }
 
+  // From now on it can call users' functions, and can write nothing.
+  void allow_functions(const RebuildTools& tools);
   void build(Table table, ChangeFeed* salvaged_rows);
   void store(Table table) { state_.catalog.store(std::move(table)); }
   void exclude_others() { state_.catalog.lock(old_->id, LockMode::exclusive); }

@@ -203,12 +203,12 @@ TEST(Repairs, RowsInDoubtAreNamedAlsoIfTheirKeyCannotBeDecoded) {
   }
 }
 
-void reopen_as_after_an_upgrade(TestEngine& engine) {
+void reopen_as_after_an_upgrade(TestEngine& engine, Bytes stage = "") {
   txn::Catalog& notes = txn::DatabaseParts::engine_of(*engine.database()).catalog();
-  ASSERT_OK(notes.write_note(txn::Note::rows_compared, "", io::no_deadline));
-  ASSERT_OK((*engine).repairs().upgrade().withdraw_indexes());
+  ASSERT_OK(notes.write_note(txn::Note::rows_compared, stage, io::no_deadline));
+  TestSession(engine).must("CREATE SEQUENCE that_makes_the_note_durable");
   engine.restart();
-  ASSERT_OK((*engine).repairs().upgrade().withdraw_indexes());
+  ASSERT_OK((*engine).repairs().upgrade().open());
 }
 
 // As `release-page` of 0.2.0 could.
@@ -242,7 +242,7 @@ TEST(IndexUpgrade, TheOperatorsWordPutsTheIndexesBackInUse) {
     reopen_as_after_an_upgrade(engine);
     EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
     engine.restart();
-    EXPECT_OK((*engine).repairs().upgrade().withdraw_indexes());
+    EXPECT_OK((*engine).repairs().upgrade().open());
     EXPECT_EQ(TestSession(engine)(insert_new_code), "INSERT 0 1");
   });
 }

@@ -1,5 +1,9 @@
 #include "sql/repair/violations.h"
 
+#include <functional>
+#include <optional>
+
+#include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/owner_scope.h"
 #include "sql/planner/table_rules.h"
@@ -9,67 +13,117 @@ namespace spillway::sql {
 namespace {
 
 struct RowRule {
-  const Expression* condition;
+  std::function<bool(Evaluation&)> holds;
   std::string description;
+  ObjectId check{};
 };
 
-std::vector<RowRule> plan_row_rules(const Table& table, Planner& planner) {
+auto is_not_false(const Expression* condition) {
+  return [condition](Evaluation& evaluate) {
+    const Value verdict = evaluate(*condition);
+    return verdict.is_true() || verdict.is_null();
+  };
+}
+
+std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice, Planner& planner) {
   std::vector<RowRule> rules;
-  for (const Check& check : table.checks) {
-    if (check.is_valid)
-      rules.push_back(
-          {plan_check(check, table, planner), fmt::format(R"(check constraint "{}")", check.name)});
+  const auto of_column = [&](std::string_view rule, size_t column) {
+    return fmt::format(R"({} of column "{}")", rule, table.columns[column].name);
+  };
+  rules.reserve(choice.required.size() + choice.checks.size());
+  for (const size_t column : choice.required) {
+    rules.push_back({[column](Evaluation& evaluate) { return !evaluate.context().row[column].is_null(); },
+                     of_column("NOT NULL", column)});
   }
-  for (size_t column = 0; column < table.columns.size(); ++column) {
+  for (const Check* check : choice.checks) {
+    rules.push_back({is_not_false(plan_check(*check, table, planner)),
+                     fmt::format(R"(check constraint "{}")", check->name), check->id});
+  }
+  for (const size_t column : choice.domains) {
     if (const Expression* condition = plan_domain_rules(table, column, planner))
-      rules.push_back({condition, fmt::format(R"(the domain of column "{}")", table.columns[column].name)});
+      rules.push_back({is_not_false(condition), of_column("the domain", column)});
+  }
+  for (const size_t column : choice.generations) {
+    const Expression* const generation = plan_generation(table, column, planner);
+    const RowField field{.type = table.columns[column].type, .is_nullable = true};
+    const auto is_current = [=](Evaluation& evaluate) {
+      return stored_form(field, evaluate(*generation)) == stored_form(field, evaluate.context().row[column]);
+    };
+    rules.push_back({is_current, of_column("the generation expression", column)});
   }
   return rules;
 }
 
-// Empty if there is none.
-std::string broken_constraint(RepairSession& session, std::span<const RowRule> rules, const Value* row) {
-  for (size_t position = 0; const Column& column : session.table().columns) {
-    if (row[position++].is_null() && column.not_null)
-      return fmt::format(R"(NOT NULL of column "{}")", column.name);
-  }
-  Evaluation evaluate(session.execution());
-  evaluate.context().row = row;
-  for (const auto& [condition, description] : rules) {
-    try {
-      const Value verdict = evaluate(*condition);
-      if (!verdict.is_true() && !verdict.is_null()) return description;
-    } catch (const SqlError& failure) {
-      // Bad data and violations, as domains raise them.
-      if (!failure.state.code.starts_with("22") && !failure.state.code.starts_with("23")) throw;
-      return description;
+// Nothing if the row obeys the rule.
+std::optional<Violation> judge_row(const RowRule& rule, const Cursor::Row& stored, Evaluation& evaluate) {
+  std::string obstacle;
+  try {
+    if (rule.holds(evaluate)) return std::nullopt;
+  } catch (const SqlError& failure) {
+    const auto is_of = [&](std::initializer_list<std::string_view> classes) {
+      return std::ranges::count(classes, failure.state.code.substr(0, 2)) > 0;
+    };
+    if (is_of({"0A", "21", "25", "2F", "3F", "42", "55"})) {
+      obstacle = failure.message;
+    } else if (!is_of({"22", "23", "P0"})) {  // Bad data, a domain's violation, and a function's RAISE.
+      throw;
     }
   }
-  return {};
+  return Violation{std::string(stored.key), std::string(stored.value), rule.description, rule.check,
+                   obstacle};
 }
 
 }  // namespace
 
-std::optional<Violation> find_violation(RepairSession& session, ChangeFeed::Scan rows) {
+RuleChoice RuleChoice::constraints_of(const Table& table) {
+  RuleChoice choice;
+  for (const Check& check : table.checks) {
+    if (check.is_valid) choice.checks.push_back(&check);
+  }
+  for (size_t column = 0; column < table.columns.size(); ++column) {
+    if (table.columns[column].not_null) choice.required.push_back(column);
+    if (table.columns[column].domain != ObjectId{}) choice.domains.push_back(column);
+  }
+  return choice;
+}
+
+std::vector<Violation> find_violations(RepairSession& session, const RuleChoice& choice,
+                                       ChangeFeed::Scan rows) {
   const Table& table = session.table();
+  const auto check_interrupt = [&] { return session.transaction().check_interrupt(); };
+  const io::InterruptScope interruptible(check_interrupt);
+  // A rule may call a user's function, even while it is planned.
+  const OwnerScope as_owner(session.execution(), table, OwnerScope::Confined::yes);
   ParameterTypes no_parameters{.may_grow = false};
   Planner planner(session.plan(), no_parameters);
   planner.binder().set_case_rules(case_rules_of(session.execution().schema(), table.parent));
-  const std::vector<RowRule> rules = plan_row_rules(table, planner);
-  std::optional<OwnerScope> as_owner;  // A check may call setval.
-  if (std::ranges::any_of(rules, [](const RowRule& rule) { return rule.condition->depends_on.is_volatile; }))
-    as_owner.emplace(session.execution(), table, OwnerScope::Confined::yes);
+  std::vector<RowRule> unbroken = plan_row_rules(table, choice, planner);
 
+  std::vector<Violation> violations;
   const RowReader reader(table);
   std::vector<Value> row(table.columns.size());
-  for (auto batch = or_fail(rows.next_batch()); !batch.empty(); batch = or_fail(rows.next_batch())) {
-    for (const auto& [key, value] : batch) {
-      reader.read(key, value, row.data());
-      std::string constraint = broken_constraint(session, rules, row.data());
-      if (!constraint.empty()) return Violation{std::string(key), std::move(constraint)};
+  for (auto batch = or_fail(rows.next_batch()); !batch.empty() && !unbroken.empty();
+       batch = or_fail(rows.next_batch())) {
+    try {
+      session.execution().finish();  // So that the snapshot of the rules' functions does not grow old.
+      session.execution().start(session.plan(), {}, std::nullopt);
+    } catch (const SqlError& refusal) {
+      if (refusal.state != sqlstate::insufficient_privilege) throw;
+      violations.push_back({.constraint = "its constraints", .obstacle = refusal.message});
+      break;
+    }
+    for (const Cursor::Row& stored : batch) {
+      reader.read(stored.key, stored.value, row.data());
+      std::erase_if(unbroken, [&](const RowRule& rule) {
+        Evaluation evaluate(session.execution());
+        evaluate.context().row = row.data();
+        std::optional<Violation> found = judge_row(rule, stored, evaluate);
+        if (found) violations.push_back(*found);
+        return found.has_value();
+      });
     }
   }
-  return std::nullopt;
+  return violations;
 }
 
 }  // namespace spillway::sql

@@ -1,19 +1,37 @@
-// A row of a quarantined leaf may lack any change, so it need not obey the constraints that its table has.
+// A row need not obey the constraints that its table has: one of a quarantined leaf may lack any change, and
+// an earlier version may have read a constraint otherwise.
 #pragma once
 
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "sql/repair/repair_session.h"
 
 namespace spillway::sql {
 
-struct Violation {
-  std::string key;
-  std::string constraint;  // For the operator.
+// Some of the rules of one table. Columns go by their positions.
+struct RuleChoice {
+  // Its NOT NULLs, valid CHECKs and domains.
+  static RuleChoice constraints_of(const Table& table);
+  bool empty() const { return required.empty() && checks.empty() && domains.empty() && generations.empty(); }
+
+  std::vector<size_t> required;
+  std::vector<const Check*> checks;
+  std::vector<size_t> domains;
+  std::vector<size_t> generations;
 };
 
-// The first of these rows that breaks a NOT NULL, a valid CHECK or the rules of a domain.
-std::optional<Violation> find_violation(RepairSession& session, ChangeFeed::Scan rows);
+struct Violation {
+  std::string key;
+  std::string value;
+  std::string constraint;  // For the operator.
+  ObjectId check{};        // Zero unless it is a CHECK of the table.
+  // Why the rule could not be computed, if so. Its function may need a writer's rights or search path.
+  std::string obstacle;
+};
+
+// For each of those rules that is broken, the first of these rows that breaks it.
+std::vector<Violation> find_violations(RepairSession& session, const RuleChoice& choice,
+                                       ChangeFeed::Scan rows);
 
 }  // namespace spillway::sql

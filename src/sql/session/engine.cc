@@ -9,6 +9,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
 #include "sql/procedural/function_plans.h"
+#include "sql/procedural/runner.h"
 #include "sql/repair/repairs.h"
 #include "sql/session/plan_cache.h"
 #include "sql/settings/parameters.h"
@@ -82,7 +83,10 @@ Status Engine::follow_replay() const try {
 
 void Engine::load(io::Environment& environment, const EngineOptions& options) {
   catalog_->load();
-  repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_});
+  const auto new_runner = [this](SessionState& session) {
+    return std::make_unique<procedural::Runner>(session, *functions_);
+  };
+  repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_, new_runner});
   or_fail(catalog_->server_defaults().reload(database_));
   workspace_->replication_slots().open(database_);
   if (!options.has_witnesses || !environment.credentials().keyring) or_fail(seal().settle({}));

@@ -157,9 +157,9 @@ Status verify_entries(btree::Forest& forest, io::Deadline deadline) {
                raw(suspects.begin()->tree), suspects.begin()->root);
 }
 
-Result<std::string> Catalog::read_note(Note note, io::Deadline deadline) {
+Result<std::string> Catalog::read_note(Note note, io::Deadline deadline, Lsn position) {
   std::string text;
-  RETURN_IF_ERROR(forest_.get(catalog_root, note_key(note), max_lsn, text, deadline).status());
+  RETURN_IF_ERROR(forest_.get(catalog_root, note_key(note), position, text, deadline).status());
   return text;
 }
 

@@ -79,7 +79,7 @@ class Catalog {
   Result<Recovered> recover(io::Deadline deadline);
 
   // Empty if it has never been written.
-  Result<std::string> read_note(Note note, io::Deadline deadline);
+  Result<std::string> read_note(Note note, io::Deadline deadline, Lsn position = max_lsn);
   Status write_note(Note note, Bytes text, io::Deadline deadline);
   // The values of the entries for a tree that this primary has created.
   std::string base_value(RootId root) const;
