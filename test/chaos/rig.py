@@ -80,6 +80,7 @@ class Rig:
         self.shape, self.network, self.nodes = shape, Network(), []
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self.emptied = None  # The storage node whose disk was wiped since the cluster was last whole.
+        self._processes_when_whole = []
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
         self._keys = self._config.parent / "keys"
@@ -203,12 +204,14 @@ class Rig:
                 break
             self._give_operators_word_if_needed()
             time.sleep(0.1)
-        self.emptied = self.emptied if missing else None
+        if not missing:
+            self.emptied, self._processes_when_whole = None, [node.process for node in self.storage]
         return missing
 
     def _give_operators_word_if_needed(self):
         """The one case in which the cluster need not recover by itself (H3): most keepers have restarted, one on an empty disk."""
-        if self.emptied is None:
+        stayed_up = sum(node.process in self._processes_when_whole for node in self.storage)
+        if self.emptied is None or 2 * stayed_up > len(self.storage):
             return
         troubles = [json.loads(node.fetch("/status") or "{}").get("trouble", "") for node in self.databases]
         if not any(f"{self.emptied.address}:{NODE_PORT} has another directory" in trouble for trouble in troubles):

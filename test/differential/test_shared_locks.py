@@ -91,11 +91,10 @@ def test_rolling_back_to_a_savepoint_frees_the_parent(story):
 
 def test_which_row_locks_exclude_each_other(story):
     for held, wanted in ((held, wanted) for held in MODES for wanted in MODES):
-        if story.is_spillway and (held, wanted) == ("NO KEY UPDATE", "KEY SHARE"):
-            continue  # A listed difference.
         first, second = story.begin(), story.begin()
         first.read(f"id = 1 FOR {held}")
         excluded = MODES.index(held) + MODES.index(wanted) >= 3
+        excluded |= story.is_spillway and (held, wanted) == ("NO KEY UPDATE", "KEY SHARE")  # A listed difference.
         assert second.read(f"id = 1 FOR {wanted} NOWAIT") == (LOCKED if excluded else {1: 10}), (held, wanted)
         first.commit()
         second.commit()

@@ -125,6 +125,9 @@ def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_removed(start_clus
         cluster.sql("DELETE FROM t WHERE id = 2 RETURNING m")
     if kind == "lost value":
         cluster.sql("BEGIN; DELETE FROM t WHERE id = 2; ROLLBACK")  # Nothing else needs that column.
+    else:
+        with pytest.raises(psycopg.errors.DataCorrupted):  # Its chunks lie in a quarantined leaf.
+            cluster.sql("DELETE FROM t WHERE id = 2")
     command = ["repair-table", "--table", "t"] if kind == "lost value" else ["release-page", "--page", page]
     refusal = cluster.run(*command, check=False)
     assert refusal.returncode == 1 and ("the row with id = '2'" if key else "the row with the stored key") in refusal.stderr
@@ -132,6 +135,18 @@ def test_a_long_row_that_has_lost_a_chunk_is_named_and_can_be_removed(start_clus
     cluster.run(*command, "--accept-loss")
     assert cluster.sql("SELECT id, m FROM t ORDER BY id") == [(1, "a"), (3, "c")]
     assert_all_sound(cluster)
+
+
+@pytest.mark.parametrize("indexed", ["n", "length(m)"])
+def test_a_delete_of_such_a_row_leaves_no_entry_behind(start_cluster, indexed):
+    cluster, _ = damaged(start_cluster, f"""CREATE TABLE t (id int PRIMARY KEY, n int, m text); CREATE INDEX ON t ({indexed});
+        INSERT INTO t VALUES (1, 1, 'a'), (2, 2, {noise(9000)} || '{TEXT}'), (3, 3, 'c')""", "lost value")
+    if indexed == "n":
+        cluster.sql("DELETE FROM t WHERE id = 2")
+        assert_all_sound(cluster)
+    else:
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            cluster.sql("DELETE FROM t WHERE id = 2")
 
 
 def test_sound_rows_are_not_called_damaged_beside_writes_and_schema_changes(start_cluster):

@@ -232,3 +232,19 @@ def test_the_name_of_a_former_newcomer_does_not_drain_the_store_that_has_its_add
     assert "no longer listed" in machines.operate("drain-storage", "newcomer").stdout
     machines.wait_until_healthy_with(5)
     assert shards_of(machines, 4) > 0
+
+
+def test_a_keeper_that_create_has_spelled_otherwise_is_known_by_its_id_also_while_it_is_down(machines):
+    name = "storage-127.0.2.3"
+    for number in KEEPERS:  # The resolver reads 127.515 as 127.0.2.3.
+        machines.run_on(number, "storage", "--create", machines.addresses(KEEPERS).replace("127.0.2.3", "127.515"))
+    machines.start_cluster(())
+    machines.wait_until_healthy_with(4)
+    machines.kill(3)
+    assert not [line for line in machines.status()["outstanding"] if "127.515" in line]
+    assert machines.operate("drain-storage", name, check=False).returncode != 0
+    machines.start("storage", 4)
+    wait_until_known(machines, "storage-127.0.2.4", 4)
+    for _ in "order", "repetition":
+        insist(machines, "replace-storage", name, "--with", "storage-127.0.2.4")
+    machines.wait_until_healthy_with(4)

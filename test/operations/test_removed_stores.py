@@ -186,7 +186,7 @@ def test_a_removed_directory_that_is_put_in_the_place_of_its_successor_stops(mac
     shutil.rmtree(machines.disk(4))
     removed.rename(machines.disk(4))
     start_store(machines, 4, "--name", "second", "--etcd", machines.address(etcd))
-    assert machines.processes[4].wait(30) != 0
+    assert machines.processes[4].wait(30) == 1
     assert "this directory was removed" in capfd.readouterr().err
 
 

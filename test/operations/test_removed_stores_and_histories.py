@@ -119,5 +119,5 @@ def test_a_removed_directory_that_starts_before_the_keepers_stops_once_they_are_
     for number in KEEPERS:
         machines.start("storage", number)
     machines.start_database_node(DATABASE)
-    assert machines.processes[4].wait(60) != 0
+    assert machines.processes[4].wait(60) == 1
     assert "this directory was removed from the cluster" in capfd.readouterr().err

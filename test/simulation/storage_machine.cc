@@ -22,7 +22,8 @@ void StorageMachine::start_if_down() {
     failure_to_start_ = node.status();
     if (node.ok()) {
       node_ = node->get();
-      if (node_->id() != voted_as_) voted_as_ = no_node;
+      has_lost_its_id_ |= last_id_ == no_node ? has_forgotten_ || is_damaged_ : node_->id() != last_id_;
+      last_id_ = node_->id();
       if (options.trust_disk)
         machine_.disk().remove(io::confirmation_path(options.directory, storage::trust_flag)).ignore();
       io::sleep_until(io::no_deadline).ignore();
@@ -33,6 +34,7 @@ void StorageMachine::start_if_down() {
 }
 
 void StorageMachine::crash() {
+  has_voted_in_this_life_ = false;
   machine_.resume();
   machine_.crash();
 }
@@ -72,7 +74,8 @@ bool StorageMachine::has_checkpointed(Lsn position) const {
 bool StorageMachine::is_faulty() {
   if (is_admitted()) {
     has_forgotten_ = false;
-    voted_as_ = node_->id();
+    has_lost_its_id_ = false;
+    has_voted_in_this_life_ = true;
   }
   return has_forgotten_ || is_damaged_;
 }

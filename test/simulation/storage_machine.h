@@ -30,8 +30,10 @@ class StorageMachine {
 
   // Whether it may lack something that it once confirmed. The protocol allows a minority of these.
   bool is_faulty();
-  // It is faulty, and has run under another id since it was last seen with its vote.
-  bool may_lack_its_seat() { return is_faulty() && voted_as_ == no_node; }
+  // It is faulty, and has lost its id since it was last seen with its vote.
+  bool may_lack_its_seat() { return is_faulty() && has_lost_its_id_; }
+  // Since it was seen with its vote, whatever it says of itself by now, and on a sound disk.
+  bool has_stayed_up() { return !is_faulty() && has_voted_in_this_life_ && machine_.is_up(); }
   void restart_on_trust();
   void back_up() { backup_ = {machine_.disk().snapshot(), is_damaged_}; }
   void roll_back();
@@ -55,7 +57,9 @@ class StorageMachine {
   bool is_running_ = false;
   Status failure_to_start_;
   Backup backup_;
-  NodeId voted_as_{};
+  NodeId last_id_ = no_node;
+  bool has_lost_its_id_ = false;
+  bool has_voted_in_this_life_ = false;
   bool is_to_be_trusted_ = false;
   bool has_forgotten_ = false;
   bool is_damaged_ = false;  // Damage may lie unnoticed for as long as the disk lasts.

@@ -138,7 +138,8 @@ void World::give_operators_word_if_needed() {
                            [&](StorageMachine& node) { return is_member(node) && node.may_lack_its_seat(); }))
     return;
   const auto votes = [&](const io::Address& seat) {
-    return std::ranges::find(nodes_, seat, &StorageMachine::address)->is_admitted();
+    StorageMachine& node = *std::ranges::find(nodes_, seat, &StorageMachine::address);
+    return node.is_admitted() || node.has_stayed_up();
   };
   if (!members.voters.empty() && members.majority(votes)) return;
   for (StorageMachine& node : nodes_) {

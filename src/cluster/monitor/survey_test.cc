@@ -103,6 +103,12 @@ TEST_F(RepairInStatus, AHolderThatDoesNotReportItsShardsAsSoundIsNamed) {
   EXPECT_EQ(survey().find("storage-3")->status.trouble, "has not yet reported 7 of its shards as whole");
 }
 
+TEST_F(RepairInStatus, AnOrderAloneKeepsTheClusterFromBeingHealthy) {
+  ASSERT_EQ(survey().health(), ClusterHealth::healthy);
+  primary().orders.emplace_back();
+  EXPECT_EQ(survey().health(), ClusterHealth::degraded);
+}
+
 TEST_F(RepairInStatus, CopiesThatAreBeingMadeAreOutstandingWork) {
   primary().store_links[0].incoming_shards = 20;
   primary().store_links[2].incoming_shards = 22;

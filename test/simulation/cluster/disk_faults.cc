@@ -28,11 +28,14 @@ void DiskFaults::observe() {
     if (node->role() == nullptr) continue;
     const Lsn applied{static_cast<uint64_t>(metric_of(*node->role(), "store_applied_position"))};
     farthest_applied_ = std::max(farthest_applied_, applied);
-    NodeId& voted_as = states_[node->name()].voted_as;
-    if (node->role()->id() != voted_as)
-      voted_as = node->role()->status().state == cluster::NodeState::up ? node->role()->id() : no_node;
-    std::optional<Lsn>& forgot_at = states_[node->name()].forgot_at;
-    if (forgot_at && has_recovered(*node, *forgot_at)) forgot_at.reset();
+    State& state = states_[node->name()];
+    state.has_lost_its_id = may_lack_its_seat(*node);
+    state.last_id = node->role()->id();
+    if (node->role()->status().state == cluster::NodeState::up) {
+      state.has_lost_its_id = false;
+      state.voted_in_life = node->lives();
+    }
+    if (state.forgot_at && has_recovered(*node, *state.forgot_at)) state.forgot_at.reset();
   }
 }
 
@@ -46,8 +49,16 @@ bool DiskFaults::is_faulty(const NodeMachine& node) const {
   return state != states_.end() && (state->second.forgot_at || state->second.is_damaged);
 }
 
-bool DiskFaults::may_lack_its_seat(const NodeMachine& node) const {
-  return is_faulty(node) && states_.at(node.name()).voted_as == no_node;
+bool DiskFaults::may_lack_its_seat(NodeMachine& node) const {
+  if (!is_faulty(node)) return false;
+  const State& state = states_.at(node.name());
+  return state.has_lost_its_id || (node.role() != nullptr && node.role()->id() != state.last_id);
+}
+
+bool DiskFaults::has_stayed_up(NodeMachine& node) const {
+  const auto state = states_.find(node.name());
+  return state != states_.end() && state->second.voted_in_life == node.lives() && node.role() != nullptr &&
+         !is_faulty(node);
 }
 
 bool DiskFaults::is_damaged(const NodeMachine& node) const {

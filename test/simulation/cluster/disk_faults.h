@@ -18,8 +18,10 @@ class DiskFaults {
 
   // It may lack something that it once confirmed.
   bool is_faulty(const NodeMachine& node) const;
-  // It has been seen with another id since it was last seen with its vote, or was never seen with that.
-  bool may_lack_its_seat(const NodeMachine& node) const;
+  // It is faulty, and has lost its id since it was last seen with its vote.
+  bool may_lack_its_seat(NodeMachine& node) const;
+  // Since it was seen with its vote, whatever it says of itself by now, and on a sound disk.
+  bool has_stayed_up(NodeMachine& node) const;
   bool is_damaged(const NodeMachine& node) const;
   // It runs, and what it once lost is not yet in its files of pages again.
   bool lacks_pages(NodeMachine& node) const;
@@ -45,7 +47,9 @@ class DiskFaults {
     Copy copy;
     std::optional<Lsn> forgot_at;  // How far the log had come, until it has made up for that.
     Lsn last_forgot_at{};
-    NodeId voted_as{};
+    NodeId last_id = no_node;
+    bool has_lost_its_id = false;
+    std::optional<size_t> voted_in_life;
     bool is_damaged = false;  // Damage may lie unnoticed for as long as the disk lasts.
   };
 

@@ -103,9 +103,19 @@ Status Operator::give_and_await(Target& target, const Order& wanted, bool may_ab
 // The operator is about to delete that node's directory.
 void Operator::check_outcome(const Order& order) {
   const std::optional<cluster::OrderedNode> removed = order.removed_node();
-  if (order.kind != OrderKind::replace_storage || bank_.latest_leader() == nullptr || !removed) return;
-  if (std::ranges::count(bank_.latest_leader()->storage_nodes(), removed->address) > 0)
-    bank_.model().violate(fmt::format("O1: `{}` has ended, but {} still votes", running_, removed->name));
+  if (order.kind != OrderKind::replace_storage || !removed) return;
+  must_not_vote_ = removed;
+  check_removal();
+}
+
+// A frozen primary may know nothing of the order. Then the next one is asked.
+void Operator::check_removal() {
+  if (!must_not_vote_ || bank_.latest_leader() == nullptr) return;
+  if (std::ranges::count(bank_.latest_leader()->storage_nodes(), must_not_vote_->address) > 0) {
+    bank_.model().violate(
+        fmt::format("O1: a replacement has ended, but {} still votes", must_not_vote_->name));
+  }
+  must_not_vote_.reset();
 }
 
 void Operator::switch_over() {
@@ -200,6 +210,7 @@ void Operator::appoint_a_rival() {
 }
 
 void Operator::tidy_up() {
+  check_removal();
   if (removed_ == nullptr) return;
   NodeMachine& spare = *std::exchange(removed_, nullptr);
   cluster_.switch_off(spare);
@@ -207,6 +218,7 @@ void Operator::tidy_up() {
   --swaps_left_;
   ++tally_["keepers that came back under their names"];
   const std::string other = spare.name() == order_.node.name ? order_.successor.name : order_.node.name;
+  must_not_vote_.reset();
   cluster_.bring_back(spare);
   replace(**std::ranges::find(cluster_.nodes(), other, &NodeMachine::name), spare);
 }

@@ -48,6 +48,7 @@ class Operator {
   void run_once(std::string name, Command command);
   void replace(const NodeMachine& leaving, NodeMachine& joining);
   void check_outcome(const cluster::Order& order);
+  void check_removal();
   void see_through(const cluster::Order& order, bool may_abort = true);
   Status give_and_await(cli::Target& target, const cluster::Order& wanted, bool may_abort);
 
@@ -59,6 +60,7 @@ class Operator {
   std::string running_;
   Status last_outcome_;
   NodeMachine* removed_ = nullptr;
+  std::optional<cluster::OrderedNode> must_not_vote_;
   size_t replacements_ = 0;
   size_t swaps_left_ = 0;
   cluster::Order order_;  // The latest.

@@ -134,13 +134,15 @@ Status Scenario::eventually(const std::function<Status()>& check) {
 void Scenario::give_operators_word_if_needed() {
   const Cluster::Nodes keepers = cluster_.keepers();
   const auto is_faulty = [&](const NodeMachine* keeper) { return disks_.is_faulty(*keeper); };
-  const auto may_lack_its_seat = [&](const NodeMachine* keeper) { return disks_.may_lack_its_seat(*keeper); };
+  const auto may_lack_its_seat = [&](NodeMachine* keeper) { return disks_.may_lack_its_seat(*keeper); };
+  const auto has_stayed_up = [&](NodeMachine* keeper) { return disks_.has_stayed_up(*keeper); };
   const auto asks_for_it = [](NodeMachine* node) {
     return node->role() != nullptr &&
            node->role()->status().trouble.find("has another directory") != std::string::npos;
   };
   disks_.observe();
   if (std::ranges::none_of(keepers, may_lack_its_seat) ||
+      2 * std::ranges::count_if(keepers, has_stayed_up) > std::ssize(keepers) ||
       std::ranges::none_of(cluster_.nodes(cluster::NodeKind::database), asks_for_it))
     return;
   for (NodeMachine* keeper : keepers) {

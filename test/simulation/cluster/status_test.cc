@@ -152,6 +152,10 @@ TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
       }
       ASSERT_EQ(said, "");
       EXPECT_GT(metric_of(*node->role(), "store_run_bytes"), 0) << node->name();
+      // The primary reviews its throttling once a second, so that alone may be told afterwards.
+      for (int look = 0; look < 20; ++look, pass(100ms)) {
+        EXPECT_THAT(complaint(), testing::MatchesRegex("([^;]* slows commits: [^;]*)?"));
+      }
     }
   });
 }

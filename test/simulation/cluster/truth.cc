@@ -58,7 +58,7 @@ bool Truth::lacks_its_seat(NodeMachine& keeper) const {
     return runs(*node) &&
            node->role()->status().recollection.keepers.id_at(keeper.record().address) == keeper.role()->id();
   };
-  return disks_.is_faulty(keeper) && !is_up(keeper) &&
+  return disks_.may_lack_its_seat(keeper) && !is_up(keeper) &&
          std::ranges::none_of(cluster_.nodes(NodeKind::database), knows_it);
 }
 
@@ -165,9 +165,12 @@ Truth::Defects Truth::defects(const Cluster::Nodes& nodes) const {
     }
     if (node->record().kind != NodeKind::storage) continue;
     // Shards that it gains make it another defect. It may have been whole just before, between two looks.
+    Shards& shards = shards_[node->name()];
+    const double held = metric_of(*node->role(), "store_shards");
+    if (held > std::exchange(shards.held, held)) ++shards.gains;
     if (disks_.lacks_pages(*node)) {
-      note(0s, fmt::format("has not yet written what it lost to its disk again, and holds {} shards",
-                           metric_of(*node->role(), "store_shards")));
+      note(0s, fmt::format("has not yet written what it lost to its disk again, after {} gains of shards",
+                           shards.gains));
     }
     if (std::ranges::none_of(cluster_.keepers(), [&](NodeMachine* keeper) { return is_linked(*keeper); }))
       note(time_to_notice, "is cut off from all keepers");

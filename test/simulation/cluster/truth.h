@@ -32,6 +32,11 @@ class Truth {
  private:
   using Predicate = std::function<bool(NodeMachine&)>;
 
+  struct Shards {
+    double held = 0;
+    size_t gains = 0;
+  };
+
   bool is_in_a_standbys_pool(const NodeMachine& node, const NodeMachine& primary) const;
   bool are_linked(const NodeMachine& one, const NodeMachine& other) const;
   bool is_majority_of_keepers(const Predicate& counts) const;
@@ -51,6 +56,7 @@ class Truth {
   Cluster& cluster_;
   const DiskFaults& disks_;
   bool is_damage_harmless_ = false;
+  mutable std::map<std::string, Shards> shards_;  // Of each store, as defects() has seen them.
 };
 
 }  // namespace spillway::simulation
