@@ -340,9 +340,8 @@ Result<std::shared_ptr<SSL_CTX>> read_context(const TlsFiles& files) {
   CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
-  // Our first choice is the cipher of io/tls_records.h. A client that asks for ChaCha first has no AES in
-  // hardware.
-  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  // Our first choice is the cipher of io/tls_records.h, with which all connections fit into memory.
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_keylog_callback(context, TrafficSecrets::note);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_max_send_fragment(context, max_sent_fragment_bytes);

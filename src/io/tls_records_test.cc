@@ -147,6 +147,13 @@ TEST_P(TlsRecords, MessagesOfAllSizesPassWithPaddingAndNewKeys) {
   });
 }
 
+TEST_P(TlsRecords, AClientThatPrefersAnotherCipherTakesNoMoreMemory) {
+  const auto prefer = [](SSL* session) {
+    SSL_set_ciphersuites(session, "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
+  };
+  converse(prefer, [](OpensslClient&, Socket& server) { EXPECT_EQ(bytes_kept_by_openssl(server), 0); });
+}
+
 TEST_P(TlsRecords, OpensslKeepsTheConnectionsThatWantAnythingElse) {
   const std::vector<std::function<void(SSL*)>> wishes{
       [](SSL* session) { SSL_set_max_proto_version(session, TLS1_2_VERSION); },

@@ -1,5 +1,6 @@
 #include "pool/local/directory.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "pool/local/guards.h"
@@ -24,6 +25,9 @@ TEST(Directory, APageTakesAnEntryAndAByte) {
   directory[PageId{pages - 1}].residence.set_absent(Lsn{uint64_t{1} << 56});
   EXPECT_EQ(directory[PageId{pages - 1}].residence.version(), Lsn{uint64_t{1} << 56});
   EXPECT_NEAR(static_cast<double>(directory.memory_bytes()) / pages, 17.2, 0.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(directory.memory_bytes(), pages * 16 * KiB / 1024)
+                              << "known bug: directory of data that is all hot",
+                          "known bug");
 }
 
 TEST(Directory, ItTakesMemoryOnlyWherePagesAreAndKnowsNothingAtFirst) {

@@ -1,7 +1,5 @@
 #include "sql/executor/workspace.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "base/units.h"
@@ -123,9 +121,8 @@ TEST(Workspace, AJoinByPrimaryKeyGoesOnWithoutRoomForAHashTable) {
       [](TestEngine& engine) {
         TestSession sql(engine);
         sql.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60000)");
-        const std::string answer =
-            sql("SELECT count(*) FROM generate_series(1, 20000) n JOIN t ON id = 3 * n");
-        EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "20000") << "known bug: hash of the other side", "53200");
+        EXPECT_EQ(sql("SELECT count(*) FROM generate_series(1, 20000) n JOIN t ON id = 3 * n"), "20000");
+        EXPECT_EQ(sql("SELECT count(*) FROM t a JOIN t b ON a.id + 1 = b.id - 1"), "59998");
       },
       little_memory);
 }

@@ -35,6 +35,8 @@ inline constexpr double merged_range = 3000;  // A scan of its own, and its firs
 
 // More seldom fit into a statement's memory.
 inline constexpr double most_hashed_rows = 700'000;
+// Where no lookup can stand in for a hash table that finds no room, more rows get a join that can spill.
+inline constexpr double most_hashed_rows_without_fallback = 10'000;
 
 inline constexpr size_t all_keys = SIZE_MAX;
 

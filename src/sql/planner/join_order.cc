@@ -135,7 +135,8 @@ class JoinSearch {
     const double starts = prefix.estimate.rows;
     const bool may_take_request = prefix.has_one_row && kind_after(part, prefix.joined) <= JoinKind::left &&
                                   (request_.is_limited() || !request_.order.empty());
-    if (std::optional<Prefix> longer = join_in_bulk(prefix, part)) offer(*std::move(longer));
+    if (std::optional<Prefix> longer = join_in_bulk(prefix, part, most_hashed_rows))
+      offer(*std::move(longer));
     if (part.right) {
       const JoinStep step{&part, starts, may_take_request};
       return offer(join(prefix, step, estimate_right_side(step, prefix.has_one_row),
@@ -176,12 +177,16 @@ class JoinSearch {
       const bool may_turn_to_hash = hashed.lookups_before_hashing && each.total < lookup->total;
       offer(join(prefix, may_turn_to_hash ? hashed : step, *lookup, approach.finds_one_row));
     }
+    if (!hashed.lookups_before_hashing) {
+      if (std::optional<Prefix> spilling = join_in_bulk(prefix, part, most_hashed_rows_without_fallback))
+        return offer(*std::move(spilling));
+    }
     offer(join(prefix, hashed, each, approach.finds_one_row));
   }
 
   // For a table that is too large for a HashLookup, or a left join that is best not hashed
   // relation by relation. With few outer rows, a wrong estimate of them would make it a cliff.
-  std::optional<Prefix> join_in_bulk(const Prefix& prefix, const JoinPart& part) {
+  std::optional<Prefix> join_in_bulk(const Prefix& prefix, const JoinPart& part, double most_rows_of_lookup) {
     constexpr double fewest_outer_rows = 5000;
     const double starts = prefix.estimate.rows;
     if (starts < fewest_outer_rows || !starts_once_ || prefix.has_one_row || planner_.side_effects() > 0 ||
@@ -202,7 +207,7 @@ class JoinSearch {
       if (bulk->is_lookup && part.right->parts.size() == 1) return std::nullopt;
     } else {
       const Approach& approach = approach_to(part, prefix.joined);
-      if (approach.hashed_rows <= most_hashed_rows) return std::nullopt;
+      if (approach.hashed_rows <= most_rows_of_lookup) return std::nullopt;
       alone = approach.alone;
       matches = approach.matches;
     }

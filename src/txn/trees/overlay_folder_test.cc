@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "page/page_editor.h"
 #include "spillway/online.h"
 #include "txn/testing/story.h"
@@ -112,6 +114,36 @@ TEST_F(Folding, ThatDamageHasStoppedEndsWithATruncation) {
       EXPECT_TRUE(committed_rows(tree) == expected);
     });
   }
+}
+
+TEST_F(Folding, ThatDamageHasStoppedLetsATruncationWriteTheKeysOfTheDamagedLeaf) {
+  for (const Isolation isolation : {Isolation::read_committed, Isolation::snapshot}) {
+    tell(options_, [&] {
+      const TreeId tree = tree_with_a_fold_that_damage_stops();
+      Client writer = impatient_client(isolation);
+      ASSERT_OK(writer.truncate_tree(tree));
+      ASSERT_OK(writer.put(tree, key_of(859), "new"));
+      ASSERT_OK(writer.commit());
+      EXPECT_TRUE((committed_rows(tree) == Rows{{key_of(859), "new"}}));
+    });
+  }
+}
+
+TEST_F(Folding, IsNoConflictForASerializableReader) {
+  tell(options_, [&] {
+    const TreeId other = commit_new_tree();
+    commit_with_a_stuck_fold();
+    Client reader = client(), scanner = client();
+    EXPECT_EQ(reader.start(Isolation::serializable).value(key_of(0)), loaded_.at(key_of(0)));
+    EXPECT_TRUE(scanner.start(Isolation::serializable).rows(first_tree) == loaded_);
+    finish_fold();
+    for (Client* each : {&reader, &scanner}) {
+      ASSERT_OK(each->put(other, each == &reader ? "reader" : "scanner", ""));
+      const Status committed = each->commit();
+      EXPECT_NONFATAL_FAILURE(EXPECT_OK(committed) << "known bug: a fold beside a serializable reader",
+                              "conflict");
+    }
+  });
 }
 
 TEST_F(Folding, GoesOnIfTheDropThatHasWithdrawnItFails) {
