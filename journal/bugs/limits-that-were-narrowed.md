@@ -9,3 +9,4 @@ A review of the documents found them. Most stay open.
 | known-67: a write after a truncation meets a damaged fold | **Does not repeat.** Whoever has replaced a tree reads nothing of the old one | `Folding.ThatDamageHasStoppedLetsATruncationWriteTheKeysOfTheDamagedLeaf` |
 | known-68: a fold gives a serializable reader `40001` | **Open.** The log does not tell a fold's edit from a change. `was_only_folded` does, but only by reading pages and history for each key, which was not built into the validation | "a fold beside a serializable reader" |
 | known-68: the first NOWAIT payment behind a held batch | **Repeats, and is no bug.** The row is locked at that moment, and NOWAIT asks for the error | `HeldBatch.ItGivesWayToAPaymentThatWillNotWaitToo` |
+| known-63: a store that cannot fold as fast as redo comes | **Repeats on the disk, slightly, and was left.** With 20 ms for each access its runs reached 1.48 times the pages, where folding is at full speed from 1.44. That pressure has no cap, so it overtakes the others. Its memory was not measured | `PageStore.OneThatCannotFoldAsFastAsRedoComesFallsBehindAndStopsGrowing` |

@@ -75,6 +75,32 @@ TEST(PageStore, NoFlushTakesTheDiskPastItsBoundBeforeAFoldHasBegun) {
   for (const uint64_t seed : {8, 10}) expect_reads_lag_and_disk_to_stay_bounded(seed);
 }
 
+TEST(PageStore, OneThatCannotFoldAsFastAsRedoComesFallsBehindAndStopsGrowing) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.layout = {.extent_pages = 128, .block_bytes = 32 * KiB};
+  options.log_limit_bytes = 1 * MiB;
+  options.buffer_bytes = 1 * MiB;
+  constexpr uint64_t pages = 1024;
+  with_stores(
+      [&](SimulatedStores& stores) {
+        stores.crash(1);
+        stores.crash(2);
+        for (PageId id{}; raw(id) < pages; id = id + 1) stores.append(stores.model().format(id, 100));
+        ASSERT_TRUE(stores.await_checkpoint(0));
+        stores.machine(0).disk().set_delay({20ms, 20ms});
+        stores.write(60'000, pages);
+        double most_bytes = 0;
+        for (const io::Deadline end = io::after(600s);
+             stores.feed(0).progress().checkpoint < stores.model().end(); pass(20ms)) {
+          ASSERT_LT(io::now(), end);
+          most_bytes = std::max(most_bytes, stores.metric(0, "store_run_bytes"));
+        }
+        EXPECT_GT(most_bytes, 0);
+        EXPECT_LT(most_bytes / (pages * page::page_bytes), 1.5);
+      },
+      options);
+}
+
 // Like a large store: the buffer has a few KiB for each extent, and every extent is busy.
 TEST(PageStore, WithLittleBufferForEachExtentItWritesLittleForEachByteOfRedo) {
   StoreOptions options = SimulatedStores::small_options();
