@@ -6,6 +6,7 @@
 #include "sql/expression/arrays.h"
 #include "sql/expression/casts.h"
 #include "sql/expression/logic.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/inlined_calls.h"
@@ -118,15 +119,14 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   Planner planner(plan, none);
   planner.binder().set_case_rules(case_rules_of(*plan.schema, table.parent));
   const bool called_functions = plan.calls_functions;
-  const Expression* value =
-      planner.fold(inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner), planner,
-                                [](const StoredFunction&) { return true; }));
+  const Expression* inlined = inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner),
+                                           planner, [](const StoredFunction&) { return true; });
+  const Expression* value = without_stable_checks(*planner.fold(inlined), planner.arena());
   plan.calls_functions = called_functions;
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {
     const StoredCall* call = StoredCall::of(node);
-    reject(call != nullptr && call->function().volatility == Volatility::immutable,
-           "a user's function in an index, other than one expression in SQL of built-in parts,");
+    if (call != nullptr && call->function().volatility == Volatility::immutable) refuse_function_in_index();
     return true;
   });
   fail(sqlstate::invalid_object_definition, "functions in an index must be marked IMMUTABLE");
@@ -141,7 +141,8 @@ IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan
     keys.push_back(part.is_computed() ? plan_index_expression(part.expression, table, plan)
                                       : make_column(part.column, type_of(table, part),
                                                     table.columns[part.column].name, plan.arena));
-    if (keys.back()->type != type_of(table, part))
+    // 0.3.0 stored a polymorphic result's type without the scale or length of its domain.
+    if (keys.back()->type.unmodified() != type_of(table, part).unmodified())
       fail(sqlstate::data_corrupted, R"(the definition of index "{}" is damaged)", index.name);
   }
   if (index.predicate.empty()) return {table, index, plan.arena.copy(Expressions(keys)), nullptr};

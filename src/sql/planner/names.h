@@ -62,6 +62,9 @@ class Names {
     for (Aliased& table : tables_) table.shape = table.shape == Shape::row ? shape : table.shape;
   }
   Shape shape_of(std::string_view alias) const { return find_table(alias)->shape; }
+  // Anonymous unless it is set, for a relation or for a function that returns the rows of a named type.
+  void set_row_type(Type type) { tables_.front().row_type = type; }
+  Type row_type_of(std::string_view alias) const { return find_table(alias)->row_type; }
 
   // A value that is true where the table has a row, and NULL where an outer join has found none. The first
   // gives it to each table that has none yet.
@@ -77,7 +80,8 @@ class Names {
 
   // For one stored table, whose key lies in that slot. No star includes it.
   void add_ctid(Slot key, Arena& arena, RequirementId reading);
-  void add_system_column(std::string_view name, Slot slot, Arena& arena);  // Likewise, of type oid.
+  void add_system_column(std::string_view name, Slot slot, Arena& arena,
+                         RequirementId reading = RequirementId::none);  // Likewise, of type oid.
   bool empty() const { return tables_.empty(); }
   bool has_table(std::string_view alias) const { return find_table(alias) != nullptr; }
   // What * or alias.* stands for. Fails with 42P01 on an unknown alias.
@@ -98,6 +102,7 @@ class Names {
     NamedValues columns;
     std::string schema;
     Shape shape = Shape::row;
+    Type row_type = TypeId::record;
     NamedValues system_columns = {};
     NamedValues present_columns = {};
     const Expression* witness = nullptr;

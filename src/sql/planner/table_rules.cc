@@ -205,19 +205,20 @@ const Expression* bind_domain_check(const ast::Expr& expression, const Expressio
   return CheckClause(planner, names, "CHECK").bind_condition(&expression);
 }
 
-const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planner& planner) {
+const Expression* plan_domain_rules(ObjectId id, const Expression* value, Planner& planner,
+                                    Stability stability) {
   const auto back_to_view = leave_view(planner);
   check_stack_depth();
   const UserType& domain = domain_with_id(id, planner);
   Arena& arena = planner.arena();
+  value = with_domain(value, 0, arena);  // Or a polymorphic function in a check would be checked in turn.
   std::vector<const Expression*> rules;
   const auto require = [&](const Expression* condition, std::string_view check) {
     const auto name = [&](std::string_view text) {
       return make_constant(TypeId::text, Value::of_bytes(text), arena);
     };
-    // It is stable, so that only a value which is really used can fail.
     rules.push_back(make_node({.kind = ExpressionKind::function,
-                               .stability = Stability::stable,
+                               .stability = stability,
                                .type = TypeId::boolean,
                                .evaluator = require_for_domain,
                                .name = "DOMAIN"},

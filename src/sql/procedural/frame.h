@@ -3,6 +3,7 @@
 //   FR2. Other values, and the plans that it gives, hold until the next begin_step().
 //   FR3. Each statement of a volatile function sees all that came before it. Those of any other function see
 //        what its caller sees, and cannot write.
+//   FR4. A variable of a table's row type has the fields that the table has for the statement that uses it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -17,6 +18,7 @@
 #include "sql/executor/function_runner.h"
 #include "sql/executor/session_state.h"
 #include "sql/procedural/function_plans.h"
+#include "sql/procedural/kept_labels.h"
 
 namespace spillway::sql::procedural {
 
@@ -39,7 +41,8 @@ class Frame {
   // Keeps what the present step has planned, for a loop.
   using Retained = std::vector<std::shared_ptr<const void>>;
 
-  Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session);
+  Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation, SessionState& session,
+        KeptLabels& labels);
 
   const ParsedFunction& parsed() const { return parsed_; }
   SessionState& session() const { return session_; }
@@ -83,6 +86,10 @@ class Frame {
 
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
+  const Schema& present_schema() const { return later_schema_ ? *later_schema_ : *parsed_.blank.schema; }
+  void follow_row_types(const Schema& earlier);
+  void follow_row_type(VariableId id, const Schema& earlier);
+  const FragmentPlan& with_labels_noted(FragmentId fragment, const FragmentPlan& planned);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   void fetch_keys_on_entry();
   // Whether its statements must make sure that the standby is up to date.
@@ -97,11 +104,14 @@ class Frame {
   void store_part(const FragmentPlan::BoundTarget& target, Value value);
 
   SessionState& session_;
+  KeptLabels& labels_;
+  const FunctionCache::Key key_;
   const StandbySession::SchemaScope callers_schema_{session_.standby.get()};
   std::shared_ptr<FunctionPlans> plans_;
   const ParsedFunction& parsed_;
-  std::optional<View> own_view_;  // Of a deferred trigger that is STABLE.
-  const View* view_;              // FR3.
+  std::optional<View> own_view_;                // Of a deferred trigger that is STABLE.
+  const View* view_;                            // FR3.
+  std::shared_ptr<const Schema> later_schema_;  // FR4. Null while it is that of the call's start.
   absl::InlinedVector<Value, 16> values_;
   std::vector<std::string> bytes_;  // FR1. Empty until a variable needs any.
   Arena arena_;

@@ -35,6 +35,7 @@ class NodeBinder {
   // For a part that only chooses a branch, and so passes no collation on to the result.
   const Expression* bind_key(const ast::Expr& node);
   Operands bind_all(ast::Exprs list);
+  Operands bind_fields(const ast::RowExpr& row);  // With its stars expanded.
   const Expression* cast_explicitly(const Expression* operand, Type type);
   const Expression* cast_to_named_type(const Expression* operand, NamedType named);
   const Expression* as_domain(const Expression* value, uint32_t domain);
@@ -64,6 +65,7 @@ class NodeBinder {
   const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
   std::vector<OrderKey> bind_order(ast::List<ast::SortItem> items);
   Operands bind_arguments(std::string_view function, ast::Exprs list);
+  bool has_closer_overload(const ast::FunctionCall& call);
   const Expression* call_any_function(const ast::FunctionCall& call, Expressions arguments);
   const Expression* call_function(std::string_view name, Expressions arguments);
   const Expression* call_type(const ast::FunctionCall& call, const Expression* argument);
