@@ -31,6 +31,6 @@ H3 allows a wait only if no majority of the keepers has stayed up and one has an
 | `Truth::lacks_its_seat` | Any old or damaged disk | A lost id |
 | The chaos rig | Any number to have stayed up | New processes for most storage nodes since the cluster was last whole |
 
-The log's simulation passed so, and so did seeds 1 to 2,048 of the cluster's. The change to the rig was not run.
+The log's simulation passed so, and so did seeds 1 to 2,048 of the cluster's and the short chaos run on disks.
 
 An id is also lost with a damaged `log/control`, and by going back to a copy from before a wipe. Both simulations still give the word then, which is more than H3 says.

@@ -21,14 +21,16 @@ FULL_LOG_FIXTURE = HERE / "expressions" / "full-log.tar.xz"
 CENTS = """CREATE DOMAIN price AS numeric(12, 2);
     CREATE FUNCTION cents(v price) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT v * 100';"""
 RULES = CENTS + """
-    CREATE FUNCTION insist(v price) RETURNS bool LANGUAGE plpgsql AS 'BEGIN IF cents(v) >= 1000 THEN RAISE ''dear''; END IF; RETURN true; END';
+    CREATE FUNCTION insist(v price) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN IF cents(v) >= 1000 THEN RAISE ''dear''; END IF; RETURN true; END';
     CREATE TABLE cap AS SELECT 1000 AS cents;
     CREATE FUNCTION fits(v price) RETURNS bool LANGUAGE sql STABLE AS 'SELECT v * 100 < cents FROM cap';
     CREATE TABLE fee (day int, rate numeric CONSTRAINT below CHECK (cents(rate) < 1000) CONSTRAINT above CHECK (cents(rate) > 0))
         PARTITION BY LIST (day);
     CREATE TABLE fee_1 PARTITION OF fee FOR VALUES IN (1); CREATE TABLE fee_2 PARTITION OF fee FOR VALUES IN (2);
     INSERT INTO fee VALUES (1, 9.999), (2, 9.99);
-    CREATE TABLE toll (rate numeric CONSTRAINT raises CHECK (insist(rate)) CONSTRAINT reads CHECK (fits(rate)) CONSTRAINT half CHECK (fits(rate / 2)));
+    CREATE TABLE toll (rate numeric CONSTRAINT raises CHECK (insist(rate)) CONSTRAINT reads CHECK (fits(rate))
+        CONSTRAINT half CHECK (fits(rate / 2)));
     INSERT INTO toll VALUES (9.999), (1);
     CREATE SCHEMA aside; CREATE TABLE aside.open AS SELECT true AS yes; SET search_path = public, aside;
     CREATE FUNCTION is_open() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE open); END';
@@ -42,7 +44,7 @@ RULES = CENTS + """
 CARDS = CENTS + "CREATE TABLE card (day int, rate numeric) PARTITION BY LIST (day); CREATE INDEX ON card (cents(rate));" + "".join(
     f"CREATE TABLE card_{day} PARTITION OF card FOR VALUES IN ({day});" for day in range(365)
 ) + "INSERT INTO card SELECT 364, id + 0.239 FROM generate_series(1, 2000) id"
-FULL = dict(port=PORT, standbys=1, memory_nodes=0, log_limit="16MiB")
+FULL = {"port": PORT, "standbys": 1, "memory_nodes": 0, "log_limit": "16MiB"}
 
 
 def wait_until_healthy(cluster):
