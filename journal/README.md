@@ -156,6 +156,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Who is acting when stored code runs](owner-scope.md)
 - [PostgreSQL's isolation specs, run to their ends](isolation-specs.md)
 - [Dividing the match of a regular expression](dividing-a-match.md)
+- [A verdict on each listed difference from PostgreSQL](differences-that-stay.md)
+- [Judges that had been loosened](strict-judges.md)
 
 ## Checking, and what it found
 

@@ -107,6 +107,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`release-page` deposed a sound primary, and so lost the only sound copy of the page](repair-release-deposes-a-primary.md) |
 |  | [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](repair-row-that-never-existed.md) |
 |  | [`--accept-loss` deleted the sound long rows of a leaf](repair-deleted-sound-long-rows.md) |
+|  | [After the upgrade, old rows broke a CHECK that counted as valid](repair-old-rows-break-a-check.md) |
+|  | [An upgrade on a full log left no primary](repair-upgrade-on-a-full-log.md) |
 
 ## Backups and the commands
 
@@ -242,6 +244,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A new child went to the row that had taken its parent's key](txn-child-of-the-row-that-took-the-key.md) |
 |  | [A write that had waited for a sharer hit the row that had taken the key](txn-key-taken-behind-a-sharer.md) |
 |  | [FOR SHARE SKIP LOCKED left out rows that others only shared](txn-sharers-turned-each-other-away.md) |
+|  | [LOCK IN EXCLUSIVE MODE let new children in](txn-exclusive-lock-and-new-children.md) |
+|  | [An UPDATE of a key kept the row while it waited for a child](txn-key-change-kept-its-row.md) |
+|  | [FOR KEY SHARE waited for, or skipped, a parent whose key stayed](txn-key-share-behind-an-update.md) |
+|  | [Beyond 32,768 shared rows, other rows were blocked](txn-many-shared-rows.md) |
+|  | [One request that closed hundreds of cycles had hundreds of victims](txn-many-victims.md) |
 
 ## SQL
 
@@ -328,6 +335,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`ROW(t.*) = ROW(u.*)` took NULLs for equal](sql-stars-in-compared-rows.md) |
 |  | [An unknown regclass passed, and zones under posix/ were refused](sql-unknown-regclass-and-posix-zones.md) |
 |  | [Other sessions could drop what a temporary table uses](sql-what-a-temporary-table-uses.md) |
+|  | [Five small differences from PostgreSQL](sql-five-small-differences.md) |
+|  | [A join hashed a side that could not spill](sql-hash-of-the-other-side.md) |
+|  | [An AFTER trigger could not supply a parent](sql-trigger-that-supplies-a-parent.md) |
 
 ## Clients and the library
 
@@ -396,6 +406,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Making a slot held up writers](feed-slot-held-up-writers.md) |
 |  | [A slot went on after an old copy was put back, or a page was taken without proof](feed-slot-outlived-an-old-copy.md) |
 |  | [Neither a timeout nor a cancel request ended the wait for a turn](waits-timeout-at-the-turnstile.md) |
+|  | [A stream whose consumer did not read ignored a cancel request](feed-stalled-stream-ignored-cancel.md) |
 
 ## Security
 
@@ -465,6 +476,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Default privileges of nothing held](security-emptied-default-privileges.md) |
 |  | [A few passwords could be set, but not used](security-passwords-that-libpq-prepares.md) |
 |  | [REFRESH needed rights that PostgreSQL does not ask for](security-refresh-needed-grants.md) |
+|  | [New rights counted for old definitions](security-new-rights-on-old-definitions.md) |
 
 ## Found by checking the promises
 
@@ -553,3 +565,4 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Without io_uring, sessions ended without `57P01`](wire-last-words-without-io-uring.md) |
 |  | [One bulk write ended listeners that were not behind](wire-notifications-of-a-bulk-write.md) |
 |  | [asyncpg could not send or read a table's row type](wire-row-types-in-asyncpg.md) |
+|  | [Promises about memory that had been narrowed, and old doubts about folds](limits-that-were-narrowed.md) |
