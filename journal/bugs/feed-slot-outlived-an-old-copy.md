@@ -19,6 +19,9 @@ An old copy has the same bytes as a cluster after a power cut, and `release-page
 A jump of the positions at every new timeline would prove as much as the first, but would show as terabytes of lag after each restart. A flag in the winner's memory would be lost
 if it died before recording the loss, and a field in the lineage would change every format that holds one.
 
+The first version failed its test on a busy machine. All that etcd had yet recorded was a later epoch, and the election's own promises made the old copies look as if they knew it.
+Under the operator's word, a later epoch now counts whatever they have promised.
+
 ## What is left
 
 If everything is put back, etcd too, and the consumer starts at `0/0`, nobody knows anything that differs from a power cut.

@@ -345,8 +345,11 @@ bool Election::has_gone_back() const {
   for (const io::Address& node : membership_.voting_members()) {
     if (roll_.counts(node)) ballots.push_back(&ballots_.at(node).ballot);
   }
+  // Their promises to us say nothing of which epochs they had seen before.
+  const bool has_word = std::ranges::all_of(ballots, &Ballot::is_trusted);
   return std::ranges::any_of(recollections_, [&](const Recollection& known) {
-    return !known.find_what_they_lack(membership_, ballots).empty();
+    return (has_word && known.keepers.epoch > membership_.epoch) ||
+           !known.find_what_they_lack(membership_, ballots).empty();
   });
 }
 
