@@ -16,18 +16,18 @@ JAVA = """class Client { public static void main(String[] words) throws Exceptio
 
 
 @needs_root
-@pytest.mark.parametrize("has_certificate", [False, True])
-def test_tls_is_offered_and_only_the_operators_certificate_demands_it(tmp_path, has_certificate):
+@pytest.mark.parametrize("has_certificate, flags", [(False, []), (True, []), (False, ["--allow-clients-without-tls"])])
+def test_tls_is_demanded_unless_the_operator_waives_it(tmp_path, has_certificate, flags):
     with private_network(), Cluster(memory_nodes=0, standbys=0, log_limit="64MiB", tls="true" if has_certificate else None) as cluster:
         subprocess.run(["ip", "address", "add", HOST, "dev", "lo"], check=True)
-        login, command = cluster.login() | {"host": HOST}, command_of(cluster, "database-0")
+        login, command = cluster.login() | {"host": HOST}, command_of(cluster, "database-0") + flags
         cluster.kill("database-0")
         start_by_hand(cluster, "database-0", [word.replace(f"127.0.0.1:{login['port']}", f"{HOST}:{login['port']}") for word in command])
 
         with eventually(lambda: psycopg.connect(**login), tolerate=psycopg.OperationalError) as connection:
             assert connection.pgconn.ssl_in_use
         psycopg.connect(**login, channel_binding="require").close()
-        if has_certificate:
+        if not flags:
             with pytest.raises(psycopg.OperationalError, match="requires TLS"):
                 psycopg.connect(**login, sslmode="disable")
             return

@@ -247,13 +247,14 @@ void add_database(Commands& commands) {
       ->capture_default_str();
   CLI::Option* certificate = command
                                  .add_option("--client-tls-certificate", settings.clients.certificate_file,
-                                             "Replaces the generated one, and demands TLS beyond loopback")
+                                             "Replaces the generated one, so that clients can verify it")
                                  ->type_name("FILE");
   CLI::Option* key =
       command.add_option("--client-tls-key", settings.clients.key_file, "That certificate's key")
           ->type_name("FILE");
   certificate->needs(key);
   key->needs(certificate);
+  command.add_flag("--allow-clients-without-tls", settings.clients.allows_plain_text, "Even beyond loopback");
   command.get_option("--etcd")->required();
 }
 

@@ -22,12 +22,15 @@ struct ServerOptions {
   // and not the real ones, which gives the real names away. Random if empty.
   std::string decoy_secret;
 
-  // PEM files. They gain that clients can verify the server, and that TLS is demanded beyond loopback.
-  // Without them, a server that listens there offers TLS with a certificate of its own making. They are off
-  // because they need an authority. Give them if clients cross a network that others control. TLS on every
-  // connection cost the main job 10 to 25% (journal/cost-of-monitoring-and-tls.md).
+  // PEM files. They gain that clients can verify the server.
+  // Without them, a server that listens beyond loopback offers TLS with a certificate of its own making. They
+  // are off because they need an authority. Give them if clients cross a network that others control.
   std::string certificate_file;
   std::string key_file;
+  // Lets clients beyond loopback decline TLS, which on every connection cost the main job 10 to 25%
+  // (journal/cost-of-monitoring-and-tls.md). It is off because the network can then read and alter their
+  // statements. Turn it on if the network is encrypted by other means.
+  bool allows_plain_text = false;
 
   size_t max_connections = 10'000;
   size_t max_message_bytes = 64 * MiB;
