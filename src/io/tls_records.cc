@@ -17,12 +17,20 @@ using namespace std::string_view_literals;
 
 constexpr size_t max_sealed_bytes = 16 * KiB + record_trailer_bytes;
 
-constexpr Bytes close_notify = "\1\0"sv;
+constexpr size_t alert_bytes = 2;
 constexpr Bytes key_update = "\x18\0\0\1\0"sv;
 constexpr Bytes key_update_with_request = "\x18\0\0\1\1"sv;
 constexpr char new_session_ticket = 4;
 
-// The reader and the writer share only the wish for a new key.
+enum class Alert : char {
+  close_notify = 0,
+  unexpected_message = 10,
+  bad_record_mac = 20,
+  record_overflow = 22,
+  user_canceled = 90,
+};
+
+// The reader and the writer share only the wish for a new key, and the news that the connection has failed.
 class RecordSocket final : public TlsSocket {
  public:
   RecordSocket(std::unique_ptr<Socket> plain, const FinishedHandshake& handshake, TlsBuffers buffers)
@@ -51,6 +59,10 @@ class RecordSocket final : public TlsSocket {
   Status write(Bytes bytes, Deadline deadline) override {
     const MemoryRefusal never = MemoryRefusal::forbidden();
     while (!bytes.empty() || !outgoing_.empty()) {
+      if (!may_send()) [[unlikely]] {
+        say_goodbye(deadline).ignore();
+        return error(Code::unavailable, "TLS: the connection with {} has ended", peer());
+      }
       seal_step(bytes);
       RETURN_IF_ERROR(send_records(deadline));
     }
@@ -59,6 +71,8 @@ class RecordSocket final : public TlsSocket {
 
   bool try_write(Bytes& bytes) override {
     const MemoryRefusal never = MemoryRefusal::forbidden();
+    if (!may_send()) [[unlikely]]
+      return false;
     seal_step(bytes);
     if (!try_to_send(outgoing_)) return false;
     if (!keeps_buffers_) outgoing_ = {};
@@ -66,7 +80,10 @@ class RecordSocket final : public TlsSocket {
   }
 
   Status say_goodbye(Deadline deadline) override {
-    sending_.seal(ContentType::alert, close_notify, outgoing_);
+    if (has_ended_.exchange(true)) return {};
+    const Alert alert = last_alert_;
+    const char level = alert == Alert::close_notify ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+    sending_.seal(ContentType::alert, std::string{level, static_cast<char>(alert)}, outgoing_);
     return send_records(deadline);
   }
 
@@ -75,6 +92,8 @@ class RecordSocket final : public TlsSocket {
  private:
   // A busy worker gets to one read and one write of a socket in a turn, so this bounds a link's rate.
   size_t step_bytes() const { return keeps_buffers_ ? 256 * KiB : 32 * KiB; }
+
+  bool may_send() const { return !has_ended_ && last_alert_ == Alert::close_notify; }  // TR4.
 
   void seal_step(Bytes& bytes) {
     if (owes_key_update_.load(std::memory_order_relaxed) || sending_.records() >= records_for_a_key_)
@@ -136,7 +155,8 @@ class RecordSocket final : public TlsSocket {
     if (bytes.size() < record_header_bytes) return {};
     const size_t size = big_endian(load<uint16_t>(bytes.data() + record_prefix.size()));
     if (bytes.front() != record_prefix.front() || size < record_trailer_bytes || size > max_sealed_bytes) {
-      fail("a malformed record");
+      refuse(size > max_sealed_bytes ? Alert::record_overflow : Alert::unexpected_message,
+             "a malformed record");
       return {};
     }
     return bytes.size() < record_header_bytes + size ? Bytes() : bytes.substr(0, record_header_bytes + size);
@@ -145,40 +165,56 @@ class RecordSocket final : public TlsSocket {
   // Gives the number of bytes that are for the reader.
   size_t open(Bytes record, char* out) {
     if (!receiving_.open(record, out)) {
-      fail("a record that was damaged or altered on the way");
+      OPENSSL_cleanse(out, record.size() - record_header_bytes - AuthenticatedCipher::tag_bytes);  // TR2.
+      refuse(Alert::bad_record_mac, "a record that was damaged or altered on the way");
       return 0;
     }
     const Bytes padded(out, record.size() - record_header_bytes - AuthenticatedCipher::tag_bytes);
     const Bytes content = padded.substr(0, std::min(padded.find_last_not_of('\0'), padded.size() - 1));
     const auto type = static_cast<ContentType>(padded[content.size()]);
-    if (type == ContentType::application_data && ticket_bytes_left_ == 0) [[likely]] {
+    if (type == ContentType::application_data && ticket_bytes_left_ == 0 && message_.empty()) [[likely]] {
       return content.size();
     }
-    if (type == ContentType::alert && content.size() == close_notify.size()) {
+    if (type == ContentType::alert && content.size() == alert_bytes) {
+      const auto alert = static_cast<Alert>(content.back());
+      if (alert == Alert::user_canceled) return 0;  // A close_notify follows.
+      if (alert != Alert::close_notify) has_ended_ = true;
       fail(fmt::format("alert {} ({})", static_cast<uint8_t>(content.back()),
                        SSL_alert_desc_string_long(content.back())));
     } else if (type != ContentType::handshake || !follow_handshake(content)) {
-      fail("an unexpected message");
+      refuse(Alert::unexpected_message, "an unexpected message");
     }
     return 0;
   }
 
-  // Nobody here resumes a session, so a server's tickets are skipped.
-  bool follow_handshake(Bytes messages) {
+  // A message may be cut anywhere. Nobody here resumes a session, so a server's tickets are skipped.
+  bool follow_handshake(Bytes fragment) {
     constexpr uint32_t length_bits = 0xffffff;
-    while (ticket_bytes_left_ < messages.size()) {
-      messages.remove_prefix(std::exchange(ticket_bytes_left_, 0));
-      if (messages == key_update || messages == key_update_with_request) {
-        if (messages == key_update_with_request) owes_key_update_ = true;
+    if (fragment.empty()) return false;
+    while (ticket_bytes_left_ < fragment.size()) {
+      fragment.remove_prefix(std::exchange(ticket_bytes_left_, 0));
+      message_ += fragment.front();
+      fragment.remove_prefix(1);
+      if (message_ == key_update || message_ == key_update_with_request) {
+        if (message_ == key_update_with_request) owes_key_update_ = true;
+        message_.clear();
         receiving_.update();
-        return true;
+        return fragment.empty();  // The rest was sealed with the old key.
       }
-      if (is_server_ || messages.front() != new_session_ticket || messages.size() < sizeof(uint32_t))
-        return false;
-      ticket_bytes_left_ = sizeof(uint32_t) + (big_endian(load<uint32_t>(messages.data())) & length_bits);
+      if (is_server_ || message_.front() != new_session_ticket) {
+        if (!key_update.starts_with(message_)) return false;
+      } else if (message_.size() == sizeof(uint32_t)) {
+        ticket_bytes_left_ = big_endian(load<uint32_t>(message_.data())) & length_bits;
+        message_.clear();
+      }
     }
-    ticket_bytes_left_ -= messages.size();
-    return !messages.empty();
+    ticket_bytes_left_ -= fragment.size();
+    return true;
+  }
+
+  void refuse(Alert alert, std::string_view what) {
+    last_alert_ = alert;
+    fail(what);
   }
 
   [[gnu::noinline]] void fail(std::string_view what) {
@@ -188,7 +224,10 @@ class RecordSocket final : public TlsSocket {
   const bool keeps_buffers_;
   const bool is_server_;
   std::atomic<bool> owes_key_update_ = false;
+  std::atomic<bool> has_ended_ = false;  // Not even an alert may be sent.
+  std::atomic<Alert> last_alert_ = Alert::close_notify;
   const uint32_t records_for_a_key_;
+  std::string message_;  // The first bytes of a message of the handshake, four at most.
   size_t ticket_bytes_left_ = 0;
   Status read_failure_;
   ByteQueue incoming_;

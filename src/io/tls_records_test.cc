@@ -2,6 +2,7 @@
 #include "io/tls_records.h"
 
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <functional>
@@ -14,6 +15,8 @@
 
 namespace spillway::io {
 namespace {
+
+using namespace std::string_view_literals;
 
 class OpensslClient {
  public:
@@ -203,6 +206,148 @@ TEST_P(TlsRecords, AWriteFinishesWhatCouldNotBeSentAtOnce) {
       writer.join();
     });
   }
+}
+
+// Seals what a server might send, right or wrong.
+class RecordGenerator {
+ public:
+  RecordGenerator(const LongDigest& secret, uint64_t seed) : key_(secret), random_(seed) {}
+
+  std::string generate() {
+    for (int step = 0; step < 12; ++step) {
+      add_data(random_.chance(0.1) ? most_bytes : random_.below(40));
+      if (random_.chance(0.3)) add_in_pieces(std::string(ticket) + std::string(ticket));
+      if (random_.chance(0.3)) add_key_update(random_.chance(0.5) ? "\x18\0\0\1\0"sv : "\x18\0\0\1\1"sv);
+      if (random_.chance(0.05)) add(ContentType::alert, "\1\x5a");
+      if (random_.chance(0.08)) add_fault();
+    }
+    add_data(5);
+    add(ContentType::alert, "\1\0"sv);
+    return std::string(records_.bytes());
+  }
+
+ private:
+  static constexpr size_t most_bytes = 16384;
+  static constexpr Bytes ticket = "\4\0\0\x0f\0\0\1\0\0\0\0\0\1n\0\1t\0\0"sv;
+
+  // The last byte of the padding takes the place of the type.
+  void add(ContentType type, Bytes content, size_t padding = 0) {
+    std::string inner = std::string(content) + static_cast<char>(type) + std::string(padding, '\0');
+    const auto last = static_cast<ContentType>(inner.back());
+    inner.pop_back();
+    key_.seal(last, inner, records_);
+  }
+
+  void add_data(size_t size) {
+    std::string content(size, '\0');
+    for (char& byte : content) byte = static_cast<char>(random_.below(3));
+    add(ContentType::application_data, content,
+        random_.chance(0.3) ? random_.below(most_bytes - size + 1) : 0);
+  }
+
+  void add_in_pieces(Bytes messages) {
+    while (!messages.empty()) {
+      const Bytes piece = messages.substr(0, 1 + random_.below(messages.size()));
+      add(ContentType::handshake, piece, random_.below(3));
+      messages.remove_prefix(piece.size());
+    }
+  }
+
+  void add_key_update(Bytes message) {
+    add_in_pieces(message);
+    key_.update();
+  }
+
+  void add_fault() {
+    ByteQueue lost;
+    const std::vector<std::function<void()>> faults{
+        [&] { key_.seal(ContentType::application_data, "lost", lost); },
+        [&] { key_.update(); },
+        [&] { add(ContentType::application_data, std::string(most_bytes + 1, 'x')); },
+        [&] { add(ContentType{}, "", 3); },
+        [&] { add(ContentType{20}, "\1"); },
+        [&] { add(ContentType::alert, "\2\x28"); },
+        [&] { add(ContentType::alert, "\1\x28"); },
+        [&] { add(ContentType::alert, "\1\0"sv); },
+        [&] { add(ContentType::alert, "\1"); },
+        [&] { add(ContentType::handshake, "\x14\0\0\0"sv); },
+        [&] { add_key_update("\x18\0\0\1\2"sv); },
+        [&] { add_key_update("\x18\0\0\2\0\0"sv); },
+        [&] {
+          add(ContentType::handshake, std::string("\x18\0\0\1\0"sv).append(ticket));
+          key_.update();
+        },
+        [&] { records_.append("\x14\3\3\0\1\1"sv); },
+        [&] { records_.append("\x17\3\3\0\3xyz"sv); }};
+    faults[random_.below(faults.size())]();
+  }
+
+  TrafficKey key_;
+  Random random_;
+  ByteQueue records_;
+};
+
+std::string read_to_the_end(Socket& socket) {
+  std::string content;
+  std::string buffer(5000, '\0');
+  while (true) {
+    const Result<size_t> count = socket.read_some(buffer, no_deadline);
+    if (!count.ok()) return content;
+    content.append(buffer, 0, *count);
+  }
+}
+
+std::string read_to_the_end(SSL* session, Bytes records) {
+  BIO_write(SSL_get_rbio(session), records.data(), static_cast<int>(records.size()));
+  std::string content;
+  std::string buffer(5000, '\0');
+  for (size_t count = 0; SSL_read_ex(session, buffer.data(), buffer.size(), &count) == 1;)
+    content.append(buffer, 0, count);
+  ERR_clear_error();
+  return content;
+}
+
+void note_secret_of_server(const SSL* session, const char* text) {
+  const std::string_view line = text;
+  if (!line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  CHECK(OPENSSL_hexstr2buf_ex(static_cast<unsigned char*>(SSL_get_app_data(session)), sizeof(LongDigest),
+                              nullptr, text + line.rfind(' ') + 1, '\0') == 1);
+}
+
+TEST_P(TlsRecords, GeneratedRecordsGiveTheBytesThatOpensslGives) {
+  LongDigest secret{};
+  const auto learn_secret = [&](SSL* session) {
+    SSL_set_app_data(session, secret.data());
+    SSL_CTX_set_keylog_callback(SSL_get_SSL_CTX(session), note_secret_of_server);
+  };
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    converse(learn_secret, [&](OpensslClient& client, Socket&) {
+      const std::string records = RecordGenerator(secret, seed).generate();
+      const auto ours = make_record_socket(
+          std::make_unique<LoopedSocket>(),
+          {.sending_secret = secret, .receiving_secret = secret, .received = records}, GetParam());
+      EXPECT_TRUE(read_to_the_end(*ours) == read_to_the_end(client.session(), records)) << "seed " << seed;
+    });
+  }
+}
+
+TEST_P(TlsRecords, AfterABadRecordThePeerGetsAnAlertAndNoData) {
+  const LongDigest secret{};
+  auto looped = std::make_unique<LoopedSocket>();
+  const ByteQueue& wire = looped->wire;
+  const std::string forged = std::string("\x17\3\3\0\x14"sv).append(20, 'x');
+  const auto socket = make_record_socket(
+      std::move(looped), {.sending_secret = secret, .receiving_secret = secret, .received = forged},
+      GetParam());
+  EXPECT_EQ(read_to_the_end(*socket), "");
+  Bytes rows = "rows";
+  EXPECT_FALSE(socket->try_write(rows));
+  EXPECT_CODE(socket->write(rows, no_deadline), Code::unavailable);
+  EXPECT_CODE(socket->write(rows, no_deadline), Code::unavailable);
+  std::string alert(3, '\0');
+  ASSERT_EQ(wire.size(), record_header_bytes + alert.size() + AuthenticatedCipher::tag_bytes);
+  ASSERT_TRUE(TrafficKey(secret).open(wire.bytes(), alert.data()));
+  EXPECT_EQ(alert, "\2\x14\x15");  // Fatal, bad_record_mac, an alert.
 }
 
 TEST(TlsKeys, AKeyIsReplacedOnceItHasSealedItsShareOfRecords) {
