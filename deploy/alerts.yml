@@ -25,7 +25,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: >-
-            Session {{ $labels.pid }} ({{ $labels.application }}) on {{ $labels.instance }} has blocked others for
+            Session {{ $labels.pid }} on {{ $labels.instance }} has blocked others for
             {{ $value | humanizeDuration }}.
 
       - alert: SpillwayStorageNodeNotVoting

@@ -17,17 +17,17 @@ tests:
           - exp_labels: {job: spillway-b, severity: page}
             exp_annotations: {summary: "No database node of spillway-b leads, so no transaction runs."}
 
-  - name: a session that blocks others pages by name, while it lasts
+  - name: a session that blocks others pages by number, while it lasts
     interval: 15s
     input_series:
-      - {series: 'spillway_blocker_seconds{job="spillway", instance="a", pid="7", application="psql"}', values: 3 18 stale}
+      - {series: 'spillway_blocker_seconds{job="spillway", instance="a", pid="7"}', values: 3 18 stale}
     alert_rule_test:
       - {eval_time: 0s, alertname: SpillwayTransactionsBlocked, exp_alerts: []}
       - eval_time: 15s
         alertname: SpillwayTransactionsBlocked
         exp_alerts:
-          - exp_labels: {job: spillway, instance: a, pid: "7", application: psql, severity: page}
-            exp_annotations: {summary: "Session 7 (psql) on a has blocked others for 18s."}
+          - exp_labels: {job: spillway, instance: a, pid: "7", severity: page}
+            exp_annotations: {summary: "Session 7 on a has blocked others for 18s."}
       - {eval_time: 30s, alertname: SpillwayTransactionsBlocked, exp_alerts: []}
 
   - name: one storage node of three may go, but not two

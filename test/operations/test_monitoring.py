@@ -90,7 +90,8 @@ def test_status_the_page_the_metrics_and_the_log_name_who_blocks_while_it_lasts(
         metrics = cluster.metrics(cluster.primary()["name"])
         assert [value >= 1 for series, value in metrics.items() if f'pid="{pid}"' in series] == [True]
         page = eventually(lambda: '"value">no commits<' in (built := render(cluster, tmp_path)) and built)
-        assert re.search(sentence, page)
+        assert re.search(sentence.replace(r" \(forgotten\)", "").replace(' of "wallets"', ""), page)
+        assert "(forgotten)" not in page and "wallets" not in page
 
         holder.execute("ROLLBACK")
         assert [payment.result() for payment in payments] == [None] * 3

@@ -26,6 +26,12 @@ HttpResponse json_response(const Json& json) {
   return {.content_type = "application/json", .body = to_text(json)};
 }
 
+// The monitoring port has no login.
+NodeStatus for_strangers(NodeStatus status) {
+  sql::hide_names(status.locks);
+  return status;
+}
+
 }  // namespace
 
 Presence::Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
@@ -106,15 +112,16 @@ HttpResponse Presence::survey(const std::vector<NodeRecord>& nodes) {
   const std::lock_guard turn(surveying_);
   if (surveys_begun_ == begun_before) {
     ++surveys_begun_;
-    last_survey_ =
-        json_response(describe(take_survey(environment_, nodes, io::after(survey_time_limit), cluster_)));
+    Survey found = take_survey(environment_, nodes, io::after(survey_time_limit), cluster_);
+    for (Finding& node : found.nodes) node.status = for_strangers(std::move(node.status));
+    last_survey_ = json_response(describe(found));
   }
   return last_survey_;
 }
 
 HttpResponse Presence::answer(std::string_view path) {
   if (path == "/metrics") return {.content_type = "text/plain; version=0.0.4", .body = metrics()};
-  if (path == "/status") return json_response(status());
+  if (path == "/status") return json_response(for_strangers(status()));
   if (path == "/health") {
     const NodeStatus status = role_.status();
     // A keeper is up as soon as it votes, which may be long before its node has all its pages.

@@ -11,6 +11,13 @@ std::string format_duration(double seconds) { return format_seconds(static_cast<
 
 }  // namespace
 
+void hide_names(LockFindings& findings) {
+  for (Blocker& blocker : findings.blockers) {
+    blocker.application_name.clear();
+    blocker.lock = blocker.lock_kind;
+  }
+}
+
 std::string describe(const Blocker& blocker) {
   std::string who = "The database's own work";
   if (blocker.pid != 0) {

@@ -14,7 +14,8 @@ struct Blocker {
   double state_s = 0;  // How long it has been in that state.
   double blocking_s = 0;
   size_t waiters = 0;
-  std::string lock;  // What the longest wait is for: `a row of "accounts"`.
+  std::string lock;       // What the longest wait is for: `a row of "accounts"`.
+  std::string lock_kind;  // The same without a name: `a row`.
 };
 
 // `Session 7 (psql), idle in transaction for 12 s, has blocked 40 sessions for 11 s, on a row of "accounts"`.
@@ -26,5 +27,8 @@ struct LockFindings {
   double longest_wait_s = 0;
   double oldest_transaction_s = 0;
 };
+
+// Leaves out the names of tables and applications, for a reader who has not said who it is.
+void hide_names(LockFindings& findings);
 
 }  // namespace spillway::sql

@@ -24,6 +24,13 @@ std::string statement_in(const std::optional<ActivityReport>& session) {
   return fmt::format("{}: {}", describe_session(*session), Fingerprint::of(session->query).text);
 }
 
+std::string kind_of(const LockTarget& target) {
+  if (target.tree == TreeId{}) return "a sequence";
+  if (target.kind == LockKind::advisory) return "an advisory lock";
+  if (target.tree == first_tree) return "a name in the catalog";
+  return target.kind == LockKind::row ? "a row" : "a table";
+}
+
 }  // namespace
 
 ActivityMonitor::ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, Catalog& catalog)
@@ -142,7 +149,8 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
   Blocker blocker{.pid = root.backend_id,
                   .blocking_s = io::to_seconds(lasted),
                   .waiters = root.waiters,
-                  .lock = name_of(root.longest.target)};
+                  .lock = name_of(root.longest.target),
+                  .lock_kind = kind_of(root.longest.target)};
   if (holder) {
     blocker.application_name = holder->application_name;
     blocker.state = sql::name_of(holder->state);
@@ -159,11 +167,11 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
 }
 
 std::string ActivityMonitor::name_of(const LockTarget& target) const {
-  if (target.tree == TreeId{}) return "a sequence";
+  if (target.tree == TreeId{} || target.tree == first_tree || target.kind == LockKind::advisory)
+    return kind_of(target);
   const std::shared_ptr<const Schema> schema = catalog_.current();
-  if (target.kind == LockKind::advisory) return "an advisory lock";
   const Table* table = schema->owner_of(target.tree);
-  if (table == nullptr) return target.tree == first_tree ? "a name in the catalog" : "a new table";
+  if (table == nullptr) return "a new table";
   return fmt::format(R"({} "{}")", target.kind == LockKind::row ? "a row of" : "table", table->name);
 }
 
@@ -181,7 +189,7 @@ void ActivityMonitor::report(MetricsVisitor& visitor) const {
   if (found.blockers.empty()) found.blockers.emplace_back();  // So that the metric always exists.
   for (const Blocker& blocker : found.blockers) {
     visitor.gauge("blocker_seconds", "How long a session has kept others waiting", blocker.blocking_s,
-                  {{"pid", std::to_string(blocker.pid)}, {"application", blocker.application_name}});
+                  {{"pid", std::to_string(blocker.pid)}});
   }
 }
 
