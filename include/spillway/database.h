@@ -35,15 +35,13 @@ struct DatabaseOptions {
   uint64_t local_cache_bytes = uint64_t{64} << 20;
   uint64_t log_tail_bytes = uint64_t{128} << 20;  // Recent redo, which is also the old versions.
   std::string temporary_directory = "/var/tmp";   // For the versions that old snapshots need.
-  // No node without a log joins until bar_page_stores() is called. That gains that a removed store cannot
-  // slip back in before the caller has read its list; there is no figure to measure. It is off because no
-  // store would ever join otherwise. Turn it on if you keep such a list, as a database node does
+  // No node without a log joins until bar_page_stores() is called, if only with an empty list. So a removed
+  // store cannot slip back in before the caller has read its list
   // (journal/bugs/store-09-drain-outlived-its-store.md).
-  bool bars_all_page_stores_at_first = false;
-  // Gains that no memory node can read or forge a row of first_tree. It is off because each miss on that tree
-  // is then a read from storage; that cost was not measured. Turn it on for a small tree that grants rights,
-  // as a database node does (journal/bugs/security-10-forged-users-and-orders.md).
-  bool guards_first_tree = false;
+  bool bars_all_page_stores_at_first = true;
+  // No memory node can read or forge a row of first_tree. Each miss on that tree is then a read from storage,
+  // so turn it off if that tree is large (journal/bugs/security-10-forged-users-and-orders.md).
+  bool guards_first_tree = true;
   // What the caller remembers from earlier primaries, so that no single storage node can mislead the
   // election.
   log::KnownKeepers known_keepers;
@@ -103,7 +101,7 @@ class Database {
 
   // False for a moment after open(). Until then, page_stores() is empty whatever the truth.
   bool knows_page_stores() const;
-  // Empty while each of storage_nodes() holds every page. A node without a log joins by being started.
+  // Empty while each of storage_nodes() holds every page. A node without a log joins unless it is barred.
   std::vector<storage::StoreStatus> page_stores() const;
   // Moves its pages to the others. After a timeout the move goes on, and the call may be repeated.
   Status drain_page_store(const io::Address& store, io::Deadline deadline);

@@ -24,7 +24,9 @@ Result<std::unique_ptr<Database>> open_small(io::Environment& environment,
                                 .storage_nodes = storage.addresses(),
                                 .memory_nodes = memory,
                                 .local_cache_bytes = 48 * page::page_bytes,
-                                .log_tail_bytes = 1 * MiB};
+                                .log_tail_bytes = 1 * MiB,
+                                .bars_all_page_stores_at_first = false,
+                                .guards_first_tree = false};
   RETURN_IF_ERROR(environment.disk().create_directories(options.temporary_directory));
   return DatabaseParts::open(environment, options, tiny_limits, io::after(60s));
 }

@@ -75,7 +75,7 @@ Result<std::string> release_by_primary(Target& target, const RepairRequest& requ
 
 Result<std::string> release_without_primary(Target& target, const RepairRequest& request, bool may_depose) {
   DatabaseOptions options{.cluster = target.cluster_id(),
-                          .bars_all_page_stores_at_first = true,
+                          .guards_first_tree = false,  // It uses no memory node.
                           .known_keepers = target.known_keepers()};
   ASSIGN_OR_RETURN(options.storage_nodes, target.keepers());
   const io::Deadline deadline = io::after(patience);

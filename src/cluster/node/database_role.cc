@@ -182,8 +182,6 @@ class DatabaseRole final : public Role {
                             .local_cache_bytes = settings_.local_cache_bytes,
                             .log_tail_bytes = settings_.log_tail_bytes,
                             .temporary_directory = settings_.directory,
-                            .bars_all_page_stores_at_first = true,
-                            .guards_first_tree = true,
                             .known_keepers = election_.known_keepers()};
     const std::optional<sql::Head> known = head_in(witness_->head());
     if (known && environment_.credentials().keyring && !adopts_users)

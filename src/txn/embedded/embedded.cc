@@ -62,7 +62,8 @@ struct EmbeddedDatabase::Parts {
     const DatabaseOptions engine{.cluster = own.cluster,
                                  .storage_nodes = {own.listen},
                                  .local_cache_bytes = options.cache_bytes,
-                                 .temporary_directory = directory};
+                                 .temporary_directory = directory,
+                                 .guards_first_tree = false};  // It has no memory node.
     ASSIGN_OR_RETURN(database, Database::open(environment, engine, io::after(patience_with_recovery)));
     return {};
   }

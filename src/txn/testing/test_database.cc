@@ -65,7 +65,8 @@ Status TestDatabase::open() {
   epoch_ = next(epoch_);
   DatabaseOptions options{.cluster = test_cluster,
                           .memory_nodes = options_.memory_nodes,
-                          .local_cache_bytes = options_.frames * page::page_bytes};
+                          .local_cache_bytes = options_.frames * page::page_bytes,
+                          .guards_first_tree = false};  // Tests keep their rows there.
   options.temporary_directory = options_.temporary_directory;
   CHECK_OK(environment_.disk().create_directories(options.temporary_directory));
   ASSIGN_OR_RETURN(database_, DatabaseParts::assemble(

@@ -121,7 +121,8 @@ Status Backups::run_restored_cluster() {
                                          .storage_nodes = {options.listen},
                                          .local_cache_bytes = 1 * MiB,
                                          .log_tail_bytes = 1 * MiB,
-                                         .temporary_directory = options.directory};
+                                         .temporary_directory = options.directory,
+                                         .guards_first_tree = false};
   ASSIGN_OR_RETURN(const std::unique_ptr<Database> database,
                    Database::open(machine_, database_options, io::after(10s)));
   RETURN_IF_ERROR(bank_.audit_copy(machine_, *database, begun_at_));
