@@ -68,7 +68,8 @@ TEST(TemporaryTables, OneWhoseTypesOthersHaveDroppedCanStillBeDropped) {
     TestSession other(engine);
     sql.must("CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int; CREATE SEQUENCE q");
     sql.must("CREATE TEMP TABLE t (e e, d d, n int DEFAULT nextval('q')); INSERT INTO t VALUES ('a', 1)");
-    other.must("DROP TYPE e, d; DROP SEQUENCE q");
+    EXPECT_EQ(other("DROP TYPE e, d"), "2BP01");
+    other.must("DROP TYPE e, d CASCADE; DROP SEQUENCE q CASCADE");
     EXPECT_EQ(sql("TABLE t"), "a|1|1");
     EXPECT_EQ(sql("INSERT INTO t VALUES ('a', 1)"), "42704");
     sql.must("SELECT count(*) FROM pg_depend; SELECT count(*) FROM pg_class; DROP TABLE t");
@@ -84,7 +85,7 @@ TEST(TemporaryTables, NorDoesADroppedFunctionDoWorseThanFailTheirStatements) {
     sql.must("CREATE TEMP TABLE t (n int DEFAULT one() CHECK (n = one())); CREATE TEMP TABLE u (n int)");
     sql.must("CREATE TRIGGER g BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION pass()");
     sql.must("INSERT INTO t DEFAULT VALUES; INSERT INTO u VALUES (1)");
-    other.must("DROP FUNCTION one, pass");
+    other.must("DROP FUNCTION one, pass CASCADE");
     for (const std::string table : {"t", "u"}) {
       EXPECT_EQ(sql("INSERT INTO " + table + " DEFAULT VALUES"), "42883") << table;
       EXPECT_EQ(sql("TABLE " + table), "1");

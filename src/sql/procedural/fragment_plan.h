@@ -28,6 +28,8 @@ struct FragmentPlan {
     VariableId variable = 0;
     std::optional<size_t> field = {};
     std::optional<FragmentId> subscript = {};
+    std::string shape = {};                   // Of the row that has the field.
+    const Expression* array_check = nullptr;  // Over the changed array, if that has a domain.
   };
 
   // What EXECUTE has computed.
@@ -60,6 +62,7 @@ struct FragmentPlan {
 // `variables` are the present values, whose records tell their fields. `dynamic` is null but for EXECUTE.
 std::unique_ptr<FragmentPlan> plan_fragment(const StoredFunction& function, const Program& program,
                                             const Fragment& fragment, std::span<const Value> variables,
-                                            const FragmentPlan::Dynamic* dynamic, SessionState& session);
+                                            const FragmentPlan::Dynamic* dynamic,
+                                            std::vector<EnumLiteral> kept_labels, SessionState& session);
 
 }  // namespace spillway::sql::procedural

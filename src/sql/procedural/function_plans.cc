@@ -5,7 +5,7 @@
 namespace spillway::sql::procedural {
 
 ParsedFunction::ParsedFunction(const StoredFunction& its_function, const Table* table,
-                               const SessionState& session, std::optional<Type> element)
+                               const SessionState& session, std::optional<DeclaredType> element)
     : instance(element ? std::make_unique<StoredFunction>(its_function.instance_for(*element)) : nullptr),
       function(instance ? *instance : its_function),
       program(Parser::parse(function, table, session)),
@@ -38,6 +38,14 @@ void FunctionPlans::try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& 
   if (plan->is_fetched_on_entry) has_keys_on_entry_ = true;
   newest_[static_cast<size_t>(fragment)].store(owned_.emplace_back(std::move(plan)).get(),
                                                std::memory_order_release);
+}
+
+FunctionCache::Key FunctionCache::key_of(const Invocation& invocation) {
+  const StoredFunction& function = invocation.function;
+  const TriggerFiring* const firing = invocation.firing;
+  if (function.element) return {function.id, ObjectId{function.element->oid()}};
+  if (firing == nullptr) return {function.id, {}};
+  return {function.id, firing->trigger.has_transition_tables() ? firing->trigger.id : firing->table.id};
 }
 
 std::shared_ptr<FunctionPlans> FunctionCache::find(Key key, const SearchPath& path) const {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/expression/arrays.h"
 #include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/records.h"
+#include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 #include "sql/types/enumeration.h"
 #include "sql/types/error.h"
@@ -16,6 +18,18 @@ namespace {
 constexpr int32_t max_parameters = 65535;
 
 std::string name_of(Type type) { return to_string(type.unmodified()); }
+
+Value value_of_same_rank(Value value, Value ascending) {
+  const Array values(ascending);
+  const int64_t rank = EnumValue(value).rank();
+  for (size_t low = 0, high = values.size(); low < high;) {
+    const size_t middle = (low + high) / 2;
+    const int64_t found = EnumValue(values[middle]).rank();
+    if (found == rank) return values[middle];
+    found < rank ? low = middle + 1 : high = middle;
+  }
+  return value;
+}
 
 }  // namespace
 
@@ -84,12 +98,16 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
         expression.kind == ExpressionKind::constant && !expression.constant.is_null() && !type.is_array;
     if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
     if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
-    return make_cast(name, type, Coercion::explicit_cast, arena_);
+    const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
+    if (expression.kind == ExpressionKind::parameter ||
+        (is_quoted && !stored_strings_.contains(expression.constant.bytes().data())))
+      name_lookups_.push_back(lookup);
+    return lookup;
   }
   if (expression.kind == ExpressionKind::constant) {
     const bool is_own = !stored_strings_.contains(expression.constant.bytes().data());
     const Expression* literal = make_literal(
-        expression, type,
+        type.has_named_rows() ? *with_present_fields(expression, type) : expression, type,
         {.is_stored_text = reads_stored_text_, .is_statement_text = is_own, .enums = enums_}, arena_);
     if (literal->kind != ExpressionKind::constant) time_literals_.push_back(literal);
     return literal;
@@ -103,35 +121,19 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
   return parameter(static_cast<int32_t>(expression.index + 1));
 }
 
-// Field by field, so that its literals and parameters get their types.
-const Expression* Binder::coerce_row(const Expression& row, Type type, Coercion coercion) {
-  const std::vector<CompositeField> fields = enums_->row_fields(type);
-  const Expressions given = values_of_constructor(row);
-  if (given.size() != fields.size()) {
-    fail(sqlstate::cannot_coerce, "cannot cast a row of {} fields to a row type of {}", given.size(),
-         fields.size());
-  }
-  std::vector<std::string_view> names;
-  std::vector<const Expression*> values;
-  for (size_t i = 0; i < fields.size(); ++i) {
-    names.push_back(fields[i].name);
-    values.push_back(coerce(given[i], fields[i].type, coercion));
-    if (values.back() != nullptr) continue;
-    fail(sqlstate::cannot_coerce, "cannot cast type {} to {} in field {} of a row", name_of(given[i]->type),
-         name_of(fields[i].type), i + 1);
-  }
-  return make_row(type, names, values, arena_);
-}
-
 const Expression* Binder::coerce(const Expression* expression, Type type, Coercion coercion) {
   if (!can_cast(expression->type, type, coercion)) return nullptr;
   if (type.has_named_rows() && is_row_constructor(*expression))
     return coerce_row(*expression, type, coercion);
   looks_up_objects_ |= is_object_reference(type.element());
+  const Type source = expression->type;
   if (expression->type.is(TypeId::unknown)) {
     expression = coerce_unknown(*expression, is_vector(type) ? type : type.unmodified());
   }
-  return make_cast(expression, type, coercion, arena_);
+  const Expression* converted = make_cast(expression, type, coercion, arena_);
+  if (!type.has_named_rows() || source == type) return converted;
+  // The NULLs of a record may stand for no row, as after an outer join.
+  return check_fields(converted, source.id == TypeId::record ? NullFields::pass : NullFields::are_checked);
 }
 
 const Expression* Binder::resolve(const Expression* expression) {
@@ -144,8 +146,32 @@ const Expression* Binder::require(const Expression* expression, Type type, std::
        name_of(expression->type));
 }
 
+// A value holds its label (EN1), and that of a parameter, a variable or a cursor may be older than a
+// renaming.
+const Expression* Binder::with_present_labels(const Expression* value) {
+  const Type type = value->type.element();
+  if (!type.is(TypeId::enumeration) || value->kind == ExpressionKind::constant || enums_ == nullptr)
+    return value;
+  if (value->type.is_array)
+    return make_array_cast(value, with_present_labels(make_column(0, type, "", arena_)), arena_);
+  const Expression*& all = enum_values_[type.modifier];
+  if (all == nullptr) {
+    std::vector<Value> values;
+    for (const EnumLabel& label : enums_->enum_of(type).labels)
+      values.push_back(EnumValue::pack(label, arena_));
+    all = make_constant(type.array(), Array::pack(values, arena_), arena_);
+  }
+  return make_node({.kind = ExpressionKind::function,
+                    .is_strict = true,
+                    .type = type,
+                    .evaluator = strict<value_of_same_rank>,
+                    .name = "LABEL"},
+                   std::array{value, all}, arena_);
+}
+
 const Expression* Binder::assign(const Expression* expression, Type type, std::string_view column) {
-  if (const Expression* converted = coerce(expression, type, Coercion::assignment)) return converted;
+  if (const Expression* converted = coerce(expression, type, Coercion::assignment))
+    return with_present_labels(converted);
   fail(sqlstate::datatype_mismatch, "column \"{}\" is of type {} but expression is of type {}", column,
        name_of(type), name_of(expression->type));
 }
