@@ -21,3 +21,14 @@ The upgrade grants nothing, makes no role and changes no owner ([the options](..
 ## Cost
 
 A writer cannot create, alter, truncate or drop tables until the operator lets it. What it attached to the administrator's tables under 0.3.0 stays, since nothing records the author.
+
+## What remains
+
+0.3.0's `owner_of_new` names the administrator for a basic user's table, and `set_first_owner` then stores what it stores for the administrator's own. So any guard must also
+strike the administrator's definitions. These were weighed, and none was built:
+
+| Option | Objection |
+|---|---|
+| Run old definitions as a lesser role | That is the design that was [taken out](rights-upgrade-took-the-administrators-tables.md) |
+| Take the author from the audit log | It is not stored data, so a backup lacks it |
+| If a cluster had writers, refuse old definitions that use more than a writer's rights until the administrator has made them again | The best that is left to try. It needs a stored mark on each old expression, and stops some statements that worked before the upgrade |
