@@ -3,9 +3,6 @@ import psycopg
 from psycopg import sql
 
 
-
-
-
 def test_a_user_logs_in_with_the_password_that_was_set(cluster):
     password = "\u05d0\u2122\u05d1"
     cluster.sql(sql.SQL("CREATE ROLE clerk LOGIN PASSWORD {}").format(password))
