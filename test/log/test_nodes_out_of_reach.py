@@ -61,7 +61,6 @@ def test_nor_is_one_that_cannot_win_the_election(rig):
         assert session.execute("SELECT 1").fetchall() == [(1,)]
 
 
-@known_bug("stores that the primary cannot reach", strict=False)
 def test_shards_do_not_move_to_stores_that_the_primary_cannot_reach(rig):
     rig.cut(*((PRIMARY, number) for number in STORES))
     add_stores(rig)

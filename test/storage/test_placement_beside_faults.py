@@ -19,7 +19,6 @@ def test_the_first_store_joins_although_a_keeper_died_before_this_primary_came(s
     subprocess.run([SPILLWAY, "add-storage", "--dir", cluster.directory], check=True, timeout=PATIENCE_S)
 
 
-@known_bug("copies for a stalled store", strict=False)
 def test_a_lost_store_is_replaced_although_another_cannot_write(start_cluster):
     def outstanding_copies():
         metrics = cluster.metrics(cluster.primary()["name"])

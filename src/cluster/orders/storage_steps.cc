@@ -80,8 +80,7 @@ std::string describe_learner(const Database& database, const Order& order) {
   if (!progress->is_connected) return fmt::format("{} does not answer", name);
   if (const auto leaving = find_store(database, order.node); leaving && leaving->shards > 0) {
     const auto stays = [&](const StoreStatus& store) {
-      return store.health == storage::Health::up && !store.is_draining &&
-             store.identity.address != order.node.address;
+      return store.takes_shards && !store.is_draining && store.identity.address != order.node.address;
     };
     const bool has_takers = !find_store(database, order.successor) ||
                             std::cmp_greater_equal(std::ranges::count_if(database.page_stores(), stays),
@@ -225,6 +224,10 @@ StepOutcome step_storage_addition(Database& database, const Order& order) {
   }
   if (store->health != storage::Health::up)
     return {order.state, fmt::format("{} does not answer", order.node.name)};
+  if (!store->takes_shards) {
+    return {order.state,
+            fmt::format("waiting until {} can write and the primary reaches it", order.node.name)};
+  }
   if (store->incoming_shards > 0) return {order.state, describe_shards(order.node, *store)};
   return {OrderState::done, fmt::format("holds {} of {} shards", store->shards, storage::shard_count)};
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <mutex>
 #include <ranges>
+#include <utility>
 
 #include "io/log_throttle.h"
 #include "storage/placement/store_id.h"
@@ -172,6 +173,7 @@ Status Balancer::step() {
   list_removed(next);
   retire_stores(next);
   const std::vector<StoreState> states = states_of(next);
+  note_fitness(next, states);
   next = plan_moves(std::move(next), states);
   return next == *placement_ ? Status() : write(next);
 }
@@ -267,8 +269,26 @@ std::vector<StoreState> Balancer::states_of(const Placement& placement) const {
                       found == roll_.stores().end() ? StoreReport() : found->second.report,
                       is_leaving(placement, store.identity),
                       silence_of(store.identity.address) > options_.gone_after});
+    // The page client connects only once the store has a place. No move ends before the next step anyway.
+    if (!placement_->index_of(store.identity.address)) continue;
+    StoreState& state = states.back();
+    state.is_reached = pages_.reaches(store.identity.address);
+    const auto unfit = unfit_since_.find(store.identity.address);
+    state.has_long_been_unfit =
+        unfit != unfit_since_.end() && io::now() - unfit->second.value_or(io::now()) > options_.lost_after;
   }
   return states;
+}
+
+void Balancer::note_fitness(const Placement& placement, std::span<const StoreState> states) {
+  auto earlier = std::exchange(unfit_since_, {});
+  for (size_t index = 0; index < states.size(); ++index) {
+    const io::Address& address = placement.stores[index].identity.address;
+    // Silence has its own clock, which stands while no keeper answers.
+    if (states[index].health != Health::up) continue;
+    unfit_since_[address] =
+        states[index].is_fit() ? std::nullopt : std::optional(earlier[address].value_or(io::now()));
+  }
 }
 
 bool Balancer::has_lost_a_holder() const {
@@ -321,6 +341,8 @@ void Balancer::publish_status() {
       }
     }
     status.is_reached = pages_.reaches(store.identity.address);
+    const auto unfit = unfit_since_.find(store.identity.address);
+    status.takes_shards = unfit != unfit_since_.end() && !unfit->second;
     status.id = store.id;
     status.is_drained_by_order = store.is_draining;
     stores.push_back(std::move(status));

@@ -17,6 +17,7 @@
 #include <atomic>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "log/writer/writer.h"
 #include "storage/client/page_client.h"
@@ -88,6 +89,7 @@ class Balancer {
   io::Duration silence_of(const io::Address& store) const;
   Health health_of(const io::Address& store) const;
   std::vector<StoreState> states_of(const Placement& placement) const;
+  void note_fitness(const Placement& placement, std::span<const StoreState> states);
   bool has_lost_a_holder() const;
   Status write(const Placement& placement);
   void adopt(SharedPlacement placement);
@@ -103,6 +105,8 @@ class Balancer {
   std::vector<io::Address> keepers_;  // With the learner.
   std::optional<log::KeeperChange> change_;
   bool is_cancelling_change_ = false;
+  // For each store that was up at the last plan: since when it has been unfit (N5), or nothing if it was fit.
+  std::map<io::Address, std::optional<io::Instant>> unfit_since_;
 
   mutable Latch latch_;
   SharedPlacement placement_;  // Null until it has been learnt.

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <numeric>
 
+#include "base/check.h"
 #include "io/random.h"
 
 namespace spillway::storage {
@@ -34,6 +35,9 @@ class Planner {
       if (listed.is_vacant()) continue;
       if (states[store].health == Health::up) up_.insert(store);
       if (states[store].health == Health::lost) lost_.insert(store);
+      if (states[store].can_write()) writing_.insert(store);
+      if (states[store].is_fit()) fit_.insert(store);
+      if (states[store].has_long_been_unfit) long_unfit_.insert(store);
       const bool is_going = listed.is_draining || states[store].is_leaving;
       if (states[store].health != Health::lost && !is_going) staying_.insert(store);
     }
@@ -45,7 +49,8 @@ class Planner {
       if (!holders.is_moving()) continue;
       if (is_spoilt(holders)) {
         holders = {holders.current, holders.current};
-      } else if (next_holders_have_checkpointed(shard, holders.joint_since)) {
+      } else if (unfit_joiners(holders).empty() &&
+                 next_holders_have_checkpointed(shard, holders.joint_since)) {
         holders = holders.is_joint() ? Placement::Holders{holders.next, holders.next}
                                      : Placement::Holders{holders.current, holders.next, max_lsn};
       }
@@ -62,7 +67,10 @@ class Planner {
         Placement::Holders& holders = placement_.shards[shard];
         if (holders.is_moving() || (only_repairs && (holders.current - staying_).empty())) continue;
         count(holders, -1);
-        holders.next = best_holders(shard, only_repairs ? shard_count : max_shards_joining_a_store);
+        const size_t most_joining = only_repairs ? shard_count : max_shards_joining_a_store;
+        holders.next = best_holders(shard, fit_, most_joining);
+        if (only_repairs && !holders.is_moving()) holders.next = best_holders(shard, writing_, most_joining);
+        CHECK(unfit_joiners(holders).empty());  // N5.
         count(holders, 1);
       }
     }
@@ -80,8 +88,9 @@ class Planner {
     } else if (listed.is_awaited && state.health == Health::up) {
       // Until it has read the log up to here, the checkpoint could come to wait for it (N2).
       listed.is_awaited = state.report.applied < placement_.version;
+      const bool may_join = !listed.is_awaited && state.is_fit();
       for (const Shard shard : order) {
-        if (state.report.kept.contains(shard)) take_back(store, shard, !listed.is_awaited);
+        if (state.report.kept.contains(shard)) take_back(store, shard, may_join);
       }
     }
     if (listed.is_awaited) awaited_.insert(store);
@@ -113,8 +122,15 @@ class Planner {
     return remainders;
   }
 
-  // By a store that has been lost or told to drain since the move began. Giving up is always safe.
+  // N5.
+  StoreSet unfit_joiners(const Placement::Holders& holders) const {
+    const bool replaces_lost_holder = !((holders.current - holders.next) & lost_).empty();
+    return holders.next - holders.current - (replaces_lost_holder ? writing_ : fit_);
+  }
+
+  // By a store that has been lost, unfit or told to drain since the move began. Giving up is always safe.
   bool is_spoilt(const Placement::Holders& holders) const {
+    if (!(unfit_joiners(holders) & long_unfit_).empty()) return true;
     const size_t good_copies = std::min((holders.current & staying_).size(), copies_per_shard);
     // It would never end (N1), whereas one that keeps the holder that was to leave may.
     const bool lacks_majority = (holders.next - lost_).size() < majority_of(holders.next) &&
@@ -133,11 +149,11 @@ class Planner {
   }
 
   // The best of the sets that differ from the current one by at most one store each way.
-  StoreSet best_holders(Shard shard, size_t most_joining) const {
+  StoreSet best_holders(Shard shard, const StoreSet& candidates, size_t most_joining) const {
     const StoreSet& current = placement_.shards[shard].current;
     StoreSet best = current;
     const auto consider = [&](const StoreSet& next) {
-      if (next.empty() || !(cost(next) < cost(current))) return;
+      if (next.empty() || !unfit_joiners({current, next}).empty() || !(cost(next) < cost(current))) return;
       if (best == current ||
           std::pair(cost(next), lot(shard, next)) < std::pair(cost(best), lot(shard, best))) {
         best = next;
@@ -145,7 +161,7 @@ class Planner {
     };
     for (const StoreSet& remainder : remainders_of(current)) {
       consider(remainder);
-      ((up_ & staying_) - awaited_ - current).for_each([&](size_t joining) {
+      ((candidates & staying_) - awaited_ - current).for_each([&](size_t joining) {
         StoreSet next = remainder;
         next.insert(joining);
         if (joining_[joining] < static_cast<int>(most_joining)) consider(next);
@@ -190,6 +206,9 @@ class Planner {
   Placement& placement_;
   const std::span<const StoreState> states_;
   StoreSet up_;
+  StoreSet writing_;
+  StoreSet fit_;
+  StoreSet long_unfit_;
   StoreSet lost_;
   StoreSet staying_;
   StoreSet awaited_;

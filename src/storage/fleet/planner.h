@@ -6,6 +6,9 @@
 //   N3. In order of importance, it seeks three good copies, different zones, and even loads.
 //   N4. A lost store that comes back is given the shards again that it has kept (L4), and the moves that
 //       were to replace it are given up. So it copies only what it has missed.
+//   N5. A shard moves only to a store that can write and that the primary reaches. The move waits while that
+//       is not so, and is given up if it lasts. If no such store can replace a lost holder, one that is out
+//       of the primary's reach does, since its copy is durable all the same.
 #pragma once
 
 #include <span>
@@ -20,6 +23,11 @@ struct StoreState {
   StoreReport report;
   bool is_leaving = false;        // With its keeper. It is drained for as long as this holds.
   bool is_gone_for_good = false;  // It has been lost for so long that it is no longer awaited.
+  bool is_reached = true;         // By the primary.
+  bool has_long_been_unfit = false;
+
+  bool can_write() const { return health == Health::up && !report.cannot_write; }
+  bool is_fit() const { return can_write() && is_reached; }  // N5.
 };
 
 // `states` has one entry for each of the placement's stores.

@@ -117,6 +117,48 @@ TEST_F(Planning, ADatabaseThatFillsHalfOfTheShardsIsSpreadEvenlyToo) {
   }
 }
 
+TEST_F(Planning, AMoveWaitsForAStoreThatThePrimaryCannotReachAndIsGivenUpIfThatLasts) {
+  add_stores({"", "", "", ""});
+  states_[3].is_reached = false;
+  EXPECT_FALSE(plan());
+  states_[3].is_reached = true;
+  ASSERT_TRUE(plan());
+
+  states_[3].is_reached = false;
+  settle();
+  EXPECT_EQ(load(0) + load(1) + load(2), 3 * shard_count);
+  EXPECT_GT(load(3), 0);
+  states_[3].has_long_been_unfit = true;
+  settle();
+  EXPECT_EQ(load(3), 0);
+}
+
+TEST_F(Planning, ALostStoresCopiesGoElsewhereIfTheirTakerCannotWrite) {
+  add_stores(std::vector<std::string>(6));
+  settle();
+  const size_t before = load(5);
+  states_[3].health = Health::lost;
+  ASSERT_TRUE(plan());
+  ASSERT_GT(load(5), before);
+  states_[5].report.cannot_write = states_[5].has_long_been_unfit = true;
+  settle();
+  EXPECT_EQ(load(3), 0);
+  EXPECT_LE(load(5), before);
+}
+
+TEST_F(Planning, AStoreOutOfThePrimarysReachReplacesALostOneOnlyIfNoOtherCan) {
+  add_stores(std::vector<std::string>(5));
+  states_[0].health = Health::lost;
+  states_[3].is_reached = false;
+  states_[3].has_long_been_unfit = true;
+  ASSERT_TRUE(plan());
+  EXPECT_EQ(load(3), 0);
+  states_[4].health = Health::lost;
+  settle();
+  EXPECT_EQ(load(0), 0);
+  EXPECT_EQ(load(3), shard_count);
+}
+
 TEST_F(Planning, ManyStoresShareInReplacingALostOne) {
   add_stores(std::vector<std::string>(24));
   settle();

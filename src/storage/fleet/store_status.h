@@ -23,6 +23,7 @@ struct StoreStatus {
   Lsn applied{};                     // Likewise.
   size_t unsound_shards = 0;         // Of those that it holds, by its last report.
   bool is_reached = true;            // By the primary itself. Its health is what the keepers hear.
+  bool takes_shards = true;          // The last plan found it fit (N5), and so has offered it its share.
   NodeId id{};                       // Unless it keeps the log.
   bool is_drained_by_order = false;  // A keeper that is being replaced is draining without that.
 };

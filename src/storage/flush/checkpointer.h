@@ -29,6 +29,8 @@ class Checkpointer {
   Status check_manifests();
 
   void send_report();
+  // For the next report.
+  void set_cannot_write(bool cannot_write) { report_.cannot_write = cannot_write; }
 
   // Whether the last checkpoint failed, or the present one has been under way for seconds.
   bool is_stalled() const;

@@ -18,12 +18,13 @@ struct StoreReport {
   ShardSet kept;  // The shards of which it has pages, however old. It can be given these cheaply (L4).
   log::TimelinePoint point;  // A keeper counts the report only if its log includes this.
   NodeId id{};
-  std::string name;  // Of its node.
+  std::string name;           // Of its node.
+  bool cannot_write = false;  // Its disk fails or hangs.
 
   Lsn checkpoint_of(Shard shard) const { return sound.contains(shard) ? replay_from : Lsn{}; }
   static auto fields(auto& r) {
     return std::tie(r.store, r.applied, r.can_apply_until, r.replay_from, r.sound, r.kept, r.point, r.id,
-                    r.name);
+                    r.name, r.cannot_write);
   }
 };
 

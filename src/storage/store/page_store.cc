@@ -111,6 +111,7 @@ void PageStore::start(RedoSource& source) {
   // Unbounded: it ends with the last extent, and nobody waits for it.
   tasks_.spawn([this] { load_indexes(environment_, *table_, io::no_deadline); });
   tasks_.spawn([this] { checkpointer_.run(); });
+  tasks_.spawn([this] { report_stalls(); });
   tasks_.spawn([this] { repairer_.run(); });
   tasks_.spawn([this] { copier_.run(); });
   tasks_.spawn([this, &source] {
@@ -173,12 +174,17 @@ void PageStore::follow_log_limit(const RedoSource& source) {
   }
 }
 
+// In a task of its own, since those that write may hang with the disk.
+void PageStore::report_stalls() {
+  while (io::sleep_for(options_.report_interval).ok()) checkpointer_.set_cannot_write(cannot_write());
+}
+
 StoreFigures PageStore::take_figures() const {
   const Lsn checkpoint = checkpointer_.last_report().replay_from;
   StoreFigures figures{
       .has_caught_up = !is_cut_off_ && checkpoint >= table_->target().value_or(max_lsn),
       .is_cut_off = is_cut_off_,
-      .cannot_write = flusher_.is_stalled() || checkpointer_.is_stalled(),
+      .cannot_write = cannot_write(),
       .is_checkpoint_overdue =
           table_->applied() - checkpoint > options_.log_limit_bytes / 100 * overdue_lag_percent,
       .has_damaged_manifest = !checkpointer_.has_whole_manifests(),

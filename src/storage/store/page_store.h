@@ -49,6 +49,8 @@ class PageStore {
   void learn_end_of_log(RedoSource& source);
   void learn_end_after_each_outage(RedoSource& source);
   void outlive_earlier_promises();
+  bool cannot_write() const { return flusher_.is_stalled() || checkpointer_.is_stalled(); }
+  void report_stalls();
   void follow_log_limit(const RedoSource& source);
   StoreFigures take_figures() const;
   void keep_figures_fresh();
