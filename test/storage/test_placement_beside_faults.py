@@ -3,7 +3,6 @@ import signal
 import subprocess
 
 from harness import SPILLWAY, eventually, load_cold_table
-from harness.marks import known_bug
 
 from .tools import wait_for_health
 
@@ -11,7 +10,6 @@ from .tools import wait_for_health
 PATIENCE_S = 80
 
 
-@known_bug("first store beside a dead keeper", strict=False)
 def test_the_first_store_joins_although_a_keeper_died_before_this_primary_came(start_cluster):
     cluster = start_cluster(standbys=1)
     cluster.kill("storage-2")

@@ -178,19 +178,33 @@ Status Balancer::step() {
   return next == *placement_ ? Status() : write(next);
 }
 
+// A silent keeper gets its place by its address, and its zone when it reports. It may turn out to call itself
+// otherwise and drop its pages, so a majority without it must be known to have them all.
 Result<Placement> Balancer::first_placement() const {
+  const auto has_all_pages = [this](const io::Address& keeper) {
+    const auto found = roll_.views().find(keeper);
+    return found != roll_.views().end() && health_of(keeper) == Health::up &&
+           found->second.own.sound == ShardSet::all() && found->second.own.applied >= writer_.tail().start();
+  };
+  const bool can_do_without_the_silent =
+      std::cmp_greater(std::ranges::count_if(keepers_, has_all_pages), keepers_.size() / 2);
   Placement placement;
   StoreSet all;
   for (const io::Address& keeper : keepers_) {
+    all.insert(placement.stores.size());
     const auto found = roll_.views().find(keeper);
-    if (found == roll_.views().end()) return error(Code::unavailable, "{} has not answered", keeper);
+    if (found == roll_.views().end()) {
+      if (!can_do_without_the_silent || silence_of(keeper) < options_.away_after)
+        return error(Code::unavailable, "{} has not answered", keeper);
+      placement.stores.push_back({{.role = StoreRole::beside_keeper, .address = keeper}});
+      continue;
+    }
     // A store that did not find itself in the placement would drop its pages.
     const StoreIdentity& identity = found->second.own.store;
     if (identity.address != keeper || !fits(identity)) {
       return error(Code::invalid_argument, "the storage node at {} calls itself {}", keeper,
                    identity.address);
     }
-    all.insert(placement.stores.size());
     placement.stores.push_back({identity});
     placement.extent_pages = found->second.extent_pages;
   }
