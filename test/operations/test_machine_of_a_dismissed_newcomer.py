@@ -1,13 +1,11 @@
 import shutil
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.rig import Rig
 
 KEEPERS, NEWCOMER, PRIMARY = (1, 2, 3), 4, 11
 
 
-@known_bug("machine of a dismissed newcomer", strict=False)
 def test_it_is_listed_again_with_an_empty_directory():
     def is_listed():
         return any(node["pid"] == rig.processes[NEWCOMER].pid for node in rig.status()["nodes"])

@@ -255,12 +255,14 @@ class DatabaseRole final : public Role {
   void exchange_with_orders() {
     OrderBook& orders = primary_->orders();
     // The intents depend on where the stores are, and which keepers count depends on the intents.
-    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
+    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders(),
+                             watcher_.roster().removed_keepers());
     if (!orders.are_hidden()) watcher_.follow_orders(orders.intents());
     watcher_.note_intents(watcher_.roster().returns_among(primary_->database().storage_nodes()));
     orders.set_memory_nodes(watcher_.roster().memory_members(node_.self.zone));
     primary_->briefer().set_roster(watcher_.roster(), node_.self.zone);
-    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders());
+    orders.set_storage_nodes(watcher_.roster().storage_nodes_for_orders(),
+                             watcher_.roster().removed_keepers());
   }
 
   // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:

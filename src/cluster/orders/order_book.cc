@@ -337,8 +337,14 @@ std::map<std::string, Intent> OrderBook::intents() const {
     const auto is_namesake = [&](const NodeRecord& node) {
       return node.name == order.node.name && node.id != order.node.id;
     };
-    if (order.kind == OrderKind::dismiss_newcomer && std::ranges::any_of(known_storage_nodes_, is_namesake))
+    const auto is_next_one = [&](const NodeRecord& node) {
+      return is_namesake(node) && !has_sent_away(node.id);
+    };
+    if (order.kind == OrderKind::dismiss_newcomer &&
+        (std::ranges::any_of(known_storage_nodes_, is_namesake) ||
+         std::ranges::any_of(removed_keepers_, is_next_one))) {
       intents[order.node.name] = Intent::serve;
+    }
   }
   for (const NodeRecord& node : known_storage_nodes_) {
     if (node.keeps_log) continue;
@@ -349,6 +355,13 @@ std::map<std::string, Intent> OrderBook::intents() const {
     }
   }
   return intents;
+}
+
+bool OrderBook::has_sent_away(NodeId keeper) const {
+  return database_.storage_membership().is_retired(keeper) ||
+         std::ranges::any_of(orders_, [&](const Order& order) {
+           return order.kind == OrderKind::dismiss_newcomer && order.node.id == keeper;
+         });
 }
 
 // What holds shards is shown, so that it can be drained: a successor may have been given the removed name
@@ -388,7 +401,10 @@ void OrderBook::set_memory_nodes(std::vector<memory::Member> known) {
   apply_memory_nodes();
 }
 
-void OrderBook::set_storage_nodes(std::vector<NodeRecord> known) { known_storage_nodes_ = std::move(known); }
+void OrderBook::set_storage_nodes(std::vector<NodeRecord> known, std::vector<NodeRecord> removed_keepers) {
+  known_storage_nodes_ = std::move(known);
+  removed_keepers_ = std::move(removed_keepers);
+}
 
 // A drain ends at once if its store has not joined yet, so that one must not join meanwhile either.
 void OrderBook::bar_stores() {

@@ -55,7 +55,7 @@ class OrderBook {
   // Those of the other zones. An order about one of their nodes goes by these.
   void set_other_pools(std::vector<PoolReport> pools) { other_pools_ = std::move(pools); }
   // These say whose address or name has gone to another node.
-  void set_storage_nodes(std::vector<NodeRecord> known);
+  void set_storage_nodes(std::vector<NodeRecord> known, std::vector<NodeRecord> removed_keepers = {});
 
  private:
   OrderBook(io::Environment& environment, ClusterId cluster, Database& database, sql::Seal& seal,
@@ -69,6 +69,7 @@ class OrderBook {
   Result<Order> confirm_removal(Order order);
   Status check_name_is_unambiguous(const OrderedNode& removed) const;
   bool has_page_store_at(const io::Address& address) const;
+  bool has_sent_away(NodeId keeper) const;
   bool has_left(const NodeRecord& store) const;
   bool has_removed_name(const NodeRecord& store) const;
   bool has_removed_directory(const NodeRecord& store) const;
@@ -101,6 +102,7 @@ class OrderBook {
   std::vector<memory::Member> known_memory_nodes_;
   std::vector<memory::Member> used_memory_nodes_;
   std::vector<PoolReport> other_pools_;
+  std::vector<NodeRecord> removed_keepers_;  // By name. The record may be that of a later node.
   std::vector<NodeRecord> known_storage_nodes_;
   io::TaskGroup task_;
 };

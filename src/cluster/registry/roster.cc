@@ -80,6 +80,14 @@ std::vector<NodeRecord> Roster::storage_nodes_for_orders() const {
   return found;
 }
 
+std::vector<NodeRecord> Roster::removed_keepers() const {
+  std::vector<NodeRecord> found;
+  for (const auto& [name, record] : records) {
+    if (record.is_keeper() && intent_for(name) == Intent::remove) found.push_back(record);
+  }
+  return found;
+}
+
 std::vector<std::string> Roster::removed_names() const {
   std::vector<std::string> names;
   for (const auto& [name, intent] : intents) {

@@ -47,6 +47,8 @@ struct Roster {
 
   // With the stores that count as removed, since a new one may have the name of one of those.
   std::vector<NodeRecord> storage_nodes_for_orders() const;
+  // The storage nodes that this leaves out.
+  std::vector<NodeRecord> removed_keepers() const;
   std::vector<std::string> removed_names() const;
   // The keepers that count as removed here, and yet vote at an address that no other node has.
   std::map<std::string, Intent> returns_among(const std::vector<io::Address>& voters) const;
