@@ -9,7 +9,7 @@ namespace {
 
 constexpr double least_crowd = 32;
 constexpr double worrying_stolen_share = 0.125;
-constexpr double longest_episode_s = 300;
+constexpr double longest_steady_backlog_s = 300;
 constexpr double weight_of_a_period = 0.2;
 // A wait is counted when it ends, so a period in which everything stood still looks calm.
 constexpr uint32_t calm_periods_that_end_an_episode = 3;
@@ -32,13 +32,17 @@ void BacklogMeter::note(const Period& period) {
     episode_.page_wait_s += period.page_wait_s;
     episode_.lock_wait_s += period.lock_wait_s;
   }
-  const bool has_lasted = episode_.seconds >= longest_episode_s;
+  if (backlog_s_ > largest_backlog_s_) {
+    largest_backlog_s_ = backlog_s_;
+    largest_at_s_ = episode_.seconds;
+  }
+  const bool has_lasted = episode_.seconds - largest_at_s_ >= longest_steady_backlog_s;
   if (backlog_s_ > 0 && calm_periods_ < calm_periods_that_end_an_episode && !has_lasted) return;
 
   const double weight = has_lasted ? 1 : weight_of_a_period;
   usual_rate_ += weight * (period.commits / period.seconds - usual_rate_);
   usual_waiters_ += weight * (waiters - usual_waiters_);
-  backlog_s_ = 0;
+  backlog_s_ = largest_backlog_s_ = largest_at_s_ = 0;
   episode_ = {.seconds = 0};
 }
 

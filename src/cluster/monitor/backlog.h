@@ -3,7 +3,7 @@
 // here, but 512 connections now carry half the load, and the rest queues for seconds in the clients' pools.
 //   BM1. A lower rate counts only while many more transactions wait than usual. Otherwise demand has fallen.
 //   BM2. A load that merely saturates the primary has no backlog, since its rate is no lower than usual.
-//   BM3. After five minutes the new state counts as usual, since the workload itself may have changed.
+//   BM3. A crowd counts as usual once the backlog has not grown for five minutes. A lower rate never does.
 //   BM4. A crowd on a machine whose host withholds an eighth of its time is reported whatever the rate, since
 //   a
 //        load that began on such a machine has no usual one.
@@ -37,6 +37,8 @@ class BacklogMeter {
   double usual_rate_ = 0;
   double usual_waiters_ = 0;
   double backlog_s_ = 0;
+  double largest_backlog_s_ = 0;  // Of this episode.
+  double largest_at_s_ = 0;       // Since its start.
   Period episode_{.seconds = 0};  // The crowded periods since the backlog began.
   uint32_t calm_periods_ = 0;
   std::bitset<8> recent_starvation_;  // A bit for each period.

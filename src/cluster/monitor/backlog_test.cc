@@ -65,11 +65,11 @@ TEST(BacklogMeter, AHostIsBlamedOnlyWhileItWithholdsMuchAndTransactionsQueue) {
   EXPECT_EQ(meter.describe(), "");
 }
 
-TEST(BacklogMeter, AHeavierWorkloadBecomesTheUsualOne) {
+TEST(BacklogMeter, ALowerRateNeverBecomesUsualButACrowdThatKeepsUpDoes) {
   BacklogMeter meter = meter_after_a_usual_minute();
-  note_repeatedly(meter, 299, second_of_slow_disk);
+  note_repeatedly(meter, 3600, second_of_slow_disk);
   EXPECT_NE(meter.describe(), "");
-  note_repeatedly(meter, 5, second_of_slow_disk);
+  note_repeatedly(meter, 301, {.commits = 40'000, .log_wait_s = 450});
   EXPECT_EQ(meter.backlog_s(), 0);
 }
 
