@@ -1,5 +1,7 @@
 #include "sql/executor/foreign_key_checks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -45,12 +47,13 @@ void ForeignKeyChecks::Item::pack(Encoder& out) const {
       .put(kind)
       .put(follows_confined_action)
       .put_sized(parent_key)
-      .put_sized(row);
+      .put_sized(row)
+      .put(earlier_triggers);
 }
 
 ForeignKeyChecks::Item ForeignKeyChecks::Item::unpack(Decoder& in) {
-  return {unpack_pointer<Reference>(in), in.get<Kind>(), in.get<bool>(), std::string(in.get_sized()),
-          std::string(in.get_sized())};
+  return {unpack_pointer<Reference>(in), in.get<Kind>(),  in.get<bool>(), std::string(in.get_sized()),
+          std::string(in.get_sized()),   in.get<size_t>()};
 }
 
 void ForeignKeyChecks::add(Item item) {
@@ -59,7 +62,10 @@ void ForeignKeyChecks::add(Item item) {
 }
 
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
-  Item item{.reference = &reference, .kind = Item::Kind::child, .row = std::string(key)};
+  Item item{.reference = &reference,
+            .kind = Item::Kind::child,
+            .row = std::string(key),
+            .earlier_triggers = queued_triggers_};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
   // Those of the first row are about to be read, or were known to the plan.
   if (waiting_.size() >= batch_size || (!waiting_.empty() && waiting_.at(0).row != key))
@@ -78,6 +84,7 @@ void ForeignKeyChecks::note_removed_parent(const Reference& reference, const Val
       values.push_back(row[reference.parent_columns[i]]);
   }
   Arena arena;
+  item.earlier_triggers = queued_triggers_;
   item.row = Array::pack(values, arena).bytes();
   add(std::move(item));
 }
@@ -86,7 +93,7 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
   const bool has_many = tried_ >= most_hopeless_checks;
   const auto is_done = [&](const Item& item) {
     // An action fires triggers even without a child, and may meet one that the statement has yet to change.
-    if (item.is_action() && (plan.calls_functions || item.kind == Item::Kind::updated_parent)) return false;
+    if (item.is_action()) return false;
     // Without an index, a search that finds a child would be a second scan of the table.
     if (item.kind != Item::Kind::child)
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
@@ -116,6 +123,10 @@ void ForeignKeyChecks::work_off(Execution& execution) {
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
     } else if (!is_deferred(item)) {
+      if (execution.plan().calls_functions) {  // FK6.
+        if (passes(item)) continue;
+        execution.session().block.triggers().fire_before_check(execution, item.earlier_triggers);
+      }
       require(item);
     } else if (!passes(item)) {
       deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
@@ -140,6 +151,15 @@ void ForeignKeyChecks::act(const Item& item, Execution& execution) {
       execution.session(), item.follows_confined_action ? nullptr : &reference.parent, reference.child);
   const OwnerScope as_owner(execution, reference.child, confined);
   is_in_confined_action_ = confined == OwnerScope::Confined::yes;
+  // An action is a query of its own, whose STABLE functions see what the statement has done.
+  std::optional<View> other_view;
+  if (execution.plan().calls_functions && execution.has_view())
+    other_view = or_fail(transaction_.view(ViewPurpose::locking));
+  const auto swap_views = [&, has_own = other_view.has_value()] {
+    if (has_own) execution.swap_view(other_view);
+  };
+  swap_views();
+  const absl::Cleanup swap_back = swap_views;
   action.begin(execution);
   // A child that was gone when we had its lock may only have got another primary key.
   for (bool has_missed = true; std::exchange(has_missed, false);) {
@@ -227,6 +247,10 @@ bool ForeignKeyChecks::has_parent(const Item& item) {
 // FK1. The hold is on the row's own key, which is what a writer of the row knows.
 bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key,
                                    std::optional<View>& before_wait) {
+  if (!transaction_.lock(reference.parent.new_children, LockMode::write, LockWait::skip).ok()) [[unlikely]] {
+    before_wait = latest();
+    or_fail(transaction_.lock(reference.parent.new_children, LockMode::write));
+  }
   const auto await_removers = [&](Bytes key) {
     while (RowShares::Holder holder = shares_.try_acquire(reference.parent, key, RowLockMode::key_share)) {
       if (!before_wait) before_wait = latest();

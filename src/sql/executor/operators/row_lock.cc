@@ -8,6 +8,7 @@
 #include "sql/executor/explanation.h"
 #include "sql/executor/partition_map.h"
 #include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
@@ -96,25 +97,64 @@ RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, 
 
 // It does not keep the row while it waits for a sharer. A payment that has inserted its child row goes on to
 // update the parent's balance, and would otherwise be in a deadlock with a DELETE of that parent.
-RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key,
+RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std::string& buffer,
                                            absl::FunctionRef<Found()> lock_row) const {
   Transaction& transaction = execution.transaction();
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
+  if (holds_only_key_) return hold_key(execution, key, buffer);
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };
     const Savepoint before = or_fail(transaction.savepoint());
     const Found found = lock_row();
-    RowShares::Holder holder =
-        found == Found::yes ? execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_)
-                            : nullptr;
+    RowShares::Holder holder = found == Found::yes ? execution.session().block.row_shares().try_acquire(
+                                                         *slots_.table, key, mode_for(execution, key, buffer))
+                                                   : nullptr;
     if (holder || shares) or_fail(transaction.rollback_to(before));
     or_fail(transaction.release(before));
     std::move(has_decided).Invoke();
     if (!holder) return found;
     if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
   }
+}
+
+RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string& row) const try {
+  if (new_keys_.empty()) return mode_;
+  Value* const old = execution.frame() + slots_.first;
+  reader_.read(key, row, old);
+  Evaluation evaluate(execution);
+  for (const auto& [column, value] : new_keys_) {
+    if (!identical(slots_.table->columns[column].type, old[column], evaluate(*value)))
+      return RowLockMode::update;
+  }
+  return mode_;
+} catch (const SqlError& error) {
+  if (!error.state.code.starts_with("22") && !error.state.code.starts_with("23")) throw;
+  return mode_;  // The statement's condition may yet leave the row out.
+}
+
+// LR7.
+RowLock::Found RowLock::hold_key(Execution& execution, Bytes key, std::string& buffer) const {
+  TransactionBlock& block = execution.session().block;
+  RowShares& shares = block.row_shares();
+  const size_t earlier_holds = shares.size();
+  while (RowShares::Holder holder = shares.try_acquire(*slots_.table, key, mode_)) {
+    if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
+  }
+  const TreeId tree = slots_.table->tree;
+  const PartSet unwanted = parts_left_out(execution, unwanted_parts_);
+  const View latest = or_fail(execution.transaction().view(ViewPurpose::constraint));
+  const bool exists = or_fail(latest.get(tree, key, buffer, unwanted));
+  if (block.options().isolation != Isolation::read_committed) {
+    const View snapshot = or_fail(execution.transaction().view());
+    std::string seen;
+    if (or_fail(snapshot.get(tree, key, seen, unwanted)) != exists ||
+        (exists && (seen != buffer || or_fail(snapshot.was_erased_since(tree, key)))))
+      fail(Status(Code::conflict, "the row was changed after the snapshot was taken"));
+  }
+  if (!exists) shares.roll_back_to(earlier_holds);
+  return exists ? Found::yes : Found::no;
 }
 
 RowLock::Found RowLock::await(Execution& execution, RowShares::Holder holder) const {
@@ -135,7 +175,7 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
   };
-  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, lock_row)
+  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, buffer, lock_row)
                                         : lock_before_any_sharer(execution, key, lock_row);
   if (outcome == Found::yes) reader_.read(key, buffer, execution.frame() + slots_.first);
   return outcome;
@@ -153,7 +193,7 @@ bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer)
   if (meets_sharers()) [[unlikely]] {
     before_sharers = or_fail(execution.transaction().view(ViewPurpose::constraint));
   }
-  const Found found = before_sharers ? lock_after_sharers(execution, key, lock_row)
+  const Found found = before_sharers ? lock_after_sharers(execution, key, buffer, lock_row)
                                      : lock_before_any_sharer(execution, key, lock_row);
   if (found != Found::yes) return false;
   if (before_sharers && or_fail(before_sharers->was_erased_since(slots_.table->tree, key)))
