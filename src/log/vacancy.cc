@@ -55,7 +55,12 @@ class Pollster {
     return ballot.lease_remaining > io::Duration(0) ? Answer::yielding : Answer::vacant;
   }
 
-  Poll poll(Tenancy tenancy) const { return {tenancy, membership_}; }
+  Poll poll(Tenancy tenancy) const {
+    const bool is_vouched_for = membership_.majority([&](const io::Address& node) {
+      return vouched_epochs_.contains(node) && vouched_epochs_.at(node) == membership_.epoch;
+    });
+    return {tenancy, membership_, is_vouched_for};
+  }
 
   void ask(const io::Address& node) {
     if (!answers_.try_emplace(node, Answer::awaited).second) return;
@@ -63,6 +68,7 @@ class Pollster {
       const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
       answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
       if (ballot.ok() && !ballot->report.has_hung_disk()) standings_[node] = ballot->report.standing;
+      if (ballot.ok() && ballot->vouches) vouched_epochs_[node] = ballot->report.adopted;
       if (ballot.ok()) learn_membership(node, ballot->membership);
       answered_.notify();
     });
@@ -116,6 +122,7 @@ class Pollster {
   Membership membership_;
   std::map<io::Address, Answer> answers_;
   std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
+  std::map<io::Address, Epoch> vouched_epochs_;
   io::Signal answered_;
   io::TaskGroup tasks_;
 };

@@ -125,17 +125,50 @@ def test_a_power_cut_with_one_damaged_control_file_heals(rig, has_operator):
     assert rows(rig, DATABASE) == 100
 
 
-@known_bug("copies from before the first primary")
-def test_copies_from_before_the_first_primary_elect_nobody(rig):
+def copy_new_keepers_and_commit(rig, have_run):
     rig.add_keepers(KEEPERS, "--log-limit", "64MiB")
-    copy(rig, *KEEPERS)
+    kill(rig, *KEEPERS)
+    for number in KEEPERS:
+        if not have_run:
+            shutil.rmtree(rig.data[number])
+            subprocess.run([*rig._commands[number], "--create", ",".join(map(rig.address, KEEPERS))], check=True)
+        shutil.copytree(rig.data[number], rig.directory / f"old-{number}")
+    start(rig, *KEEPERS)
     rig.add_database(DATABASE)
     rig.wait_until_healthy(4)
     rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int PRIMARY KEY)")
     commit(rig)
     kill(rig, DATABASE, *KEEPERS)
+
+
+@pytest.mark.parametrize("have_run", [True, False])
+def test_copies_from_before_the_first_primary_elect_nobody(rig, have_run):
+    copy_new_keepers_and_commit(rig, have_run)
     put_back(rig, *KEEPERS)
     start(rig, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+    vouch(rig, *KEEPERS)
+    rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int)")
+
+
+def test_two_such_copies_catch_up_from_the_third_keeper(rig):
+    copy_new_keepers_and_commit(rig, have_run=True)
+    put_back(rig, 1, 2)
+    start(rig, *KEEPERS, DATABASE)
+    assert rows(rig, DATABASE) == 100
+
+
+def test_a_candidate_waits_for_an_etcd_that_is_starting(rig):
+    copy_new_keepers_and_commit(rig, have_run=True)
+    put_back(rig, *KEEPERS)
+    remembered = memory(rig, DATABASE)
+    del remembered["keepers"], remembered["durable"]
+    (rig.data[DATABASE] / "roster.json").write_text(json.dumps(remembered))
+    rig.processes[ETCD].send_signal(signal.SIGSTOP)
+    logged = len(rig.log(DATABASE))
+    start(rig, *KEEPERS, DATABASE)
+    eventually(lambda: any(words in rig.log(DATABASE)[logged:] for words in ("waiting to hear what etcd", "leading in epoch")))
+    rig.processes[ETCD].send_signal(signal.SIGCONT)
     assert_refuses_or_has_every_row(rig)
 
 

@@ -179,7 +179,8 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
   ASSIGN_OR_RETURN(const log::Poll poll,
                    log::poll_keepers(environment_, options_.cluster, nodes, io::after(limit), known_keepers(),
                                      io::after(was_led ? patience_with_a_first_tie : limit)));
-  if (poll.tenancy == log::Tenancy::led) watcher_.note_keepers(poll.membership);
+  // What we remember may be the only proof that these are old copies.
+  if (poll.tenancy == log::Tenancy::led && poll.is_vouched_for) watcher_.note_keepers(poll.membership);
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
   return poll.tenancy;
 }

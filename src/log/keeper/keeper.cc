@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "io/epoch_ceiling.h"
 #include "log/groups.h"
+#include "log/protocol/keeper_id.h"
 #include "log/wire.h"
 
 namespace spillway::log {
@@ -39,6 +40,7 @@ Status Keeper::create(io::Environment& environment, const KeeperOptions& options
   ControlState state = Replica::empty_state(options, members);
   state.start = state.durable = state.base = start;
   state.acceptor.lineage = Lineage::from_origin(origin);
+  state.acceptor.id = id_at_creation(environment.random());
   return ControlFile(environment, options.cluster, options.directory).save(state);
 }
 
@@ -52,8 +54,8 @@ Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const
                  options.directory);
     state = Replica::empty_state(options, {});
   }
-  // Not in create(), since one new directory may be copied to all machines. recover() saves it.
-  if (state->acceptor.id == no_node) state->acceptor.id = NodeId{environment.random() | 1};
+  // recover() saves it.
+  if (NodeId& id = state->acceptor.id; !is_whole(id)) id = id_at_first_start(id, environment.random());
   auto replica = std::make_unique<Replica>(environment, options, std::move(control), *std::move(state));
   RETURN_IF_ERROR(replica->recover());
   spdlog::info("the log reaches from {} to {}, in epoch {}", replica->start(), replica->synced(),

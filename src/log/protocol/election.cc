@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "io/epoch_ceiling.h"
+#include "log/protocol/keeper_id.h"
 
 namespace spillway::log {
 namespace {
@@ -45,7 +46,6 @@ bool stands_by(const Ballot& ballot, const TimelinePoint& point) {
   return (has_stayed(ballot) || ballot.report.synced >= point.position) && ballot.lineage.includes(point);
 }
 
-// It was just created or restored. What others remember is of another log, and only raises the epoch (RL3).
 bool has_had_no_writer(const Membership& membership) { return membership.epoch == Epoch{}; }
 
 // EL6. Nobody could check what it says of the time before.
@@ -67,9 +67,9 @@ Election::Election(WriterId writer, Members seeds, MembershipCheck check)
 
 Members Election::nodes() const {
   Members nodes = membership_.voters.empty() ? seeds_ : membership_.voting_members();
-  if (!needs_recollections() || has_had_no_writer(membership_)) return nodes;
+  if (!needs_recollections()) return nodes;
   for (const Recollection& known : recollections_) {
-    if (!known.keepers.is_newer_than(membership_)) continue;
+    if (!is_about_this_log(known) || !known.keepers.is_newer_than(membership_)) continue;
     for (const io::Address& node : known.keepers.voting_members()) {
       if (!includes(nodes, node)) nodes.push_back(node);
     }
@@ -84,6 +84,19 @@ void Election::on_recollections(const std::vector<Recollection>& recollections) 
   for (const Recollection& known : recollections) {
     if (std::ranges::count(recollections_, known) == 0) recollections_.push_back(known);
   }
+}
+
+bool Election::knows_an_unused_voter(const Membership& known) const {
+  return std::ranges::any_of(ballots_, [&](const auto& entry) {
+    const Report& report = entry.second.ballot.report;
+    const auto is_it = [&](NodeId id) { return are_of_one_creation(id, report.id); };
+    return report.adopted == Epoch{} && (std::ranges::any_of(known.ids | std::views::values, is_it) ||
+                                         std::ranges::any_of(known.retired, is_it));
+  });
+}
+
+bool Election::is_about_this_log(const Recollection& known) const {
+  return !has_had_no_writer(membership_) || knows_an_unused_voter(known.keepers);
 }
 
 // False if it is newer, and cannot be believed.
@@ -157,8 +170,7 @@ bool Election::has_proof() const {
 // The word for a bare majority is what an operator gives when a keeper is gone, in the belief that nothing
 // is lost. So it does not overrule a proof to the contrary.
 std::string Election::find_proof_of_age() const {
-  if (!needs_recollections() || has_had_no_writer(membership_) || !roll_.is_proof_by_address(membership_))
-    return {};
+  if (!needs_recollections() || !roll_.is_proof_by_address(membership_)) return {};
   std::vector<const Ballot*> ballots;
   bool is_overruled = true;
   for (const io::Address& node : membership_.voting_members()) {
@@ -167,6 +179,7 @@ std::string Election::find_proof_of_age() const {
   }
   if (is_overruled) return {};
   for (const Recollection& known : recollections_) {
+    if (!is_about_this_log(known)) continue;
     const std::string lacking = known.find_what_they_lack(membership_, ballots);
     if (lacking.empty()) continue;
     return fmt::format(
@@ -255,7 +268,8 @@ bool Election::is_stranger(const Ballot& ballot) const {
 
 std::string Election::find_other_history() const {
   // A first writer needs every keeper's promise. So a log that has had one, beside a majority that have never
-  // been asked, is left over from an earlier restore, even if that was to the very same position.
+  // been asked, is left over from an earlier restore, even if that was to the very same position. But if
+  // it knows their directories, they are old copies, and it alone has the commits.
   const bool is_new_log = membership_.majority([&](const io::Address& node) {
     if (!roll_.counts(node)) return false;
     const Report& report = ballots_.at(node).ballot.report;
@@ -266,7 +280,7 @@ std::string Election::find_other_history() const {
   for (const auto& [node, received] : ballots_) {
     const Ballot& ballot = received.ballot;
     if (is_stranger(ballot)) continue;
-    if (is_new_log && ballot.report.adopted != Epoch{}) {
+    if (is_new_log && ballot.report.adopted != Epoch{} && !knows_an_unused_voter(ballot.membership)) {
       return fmt::format(
           "storage node {} has a log from before the others were created or restored: empty it, and do the "
           "same to it as to them",

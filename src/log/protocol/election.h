@@ -71,6 +71,10 @@ class Election {
 
   bool is_surveying() const { return epoch_ == Epoch{}; }
   bool learn_membership(const io::Address& node, const Membership& shown);
+  // Whether it has given a seat to a voter that shows no trace of a writer, and so is a copy from before.
+  bool knows_an_unused_voter(const Membership& known) const;
+  // False if the log has been created or restored since. It then only raises the epoch (RL3).
+  bool is_about_this_log(const Recollection& known) const;
   bool has_proof() const;
   // EL9. Both are empty if there is none.
   std::string find_proof_of_age() const;
