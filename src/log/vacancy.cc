@@ -41,6 +41,14 @@ class Pollster {
                  fmt::join(silent, " and "));
   }
 
+  Status check_could_win() {
+    RETURN_IF_ERROR(outcome(io::now()).status());
+    const auto is_decided = [&] { return could_win() || nodes_that(Answer::awaited).empty(); };
+    answered_.wait_until(deadline_, is_decided).ignore();
+    if (could_win()) return {};
+    return error(Code::unavailable, "too few of the storage nodes that it reaches can vote");
+  }
+
  private:
   enum class Answer : uint8_t {
     awaited,
@@ -142,6 +150,11 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           std::optional<io::Deadline> tie_break_by) {
   return Pollster(environment, cluster, nodes, deadline, std::move(known))
       .outcome(tie_break_by.value_or(deadline));
+}
+
+Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       io::Deadline deadline, KnownKeepers known) {
+  return Pollster(environment, cluster, nodes, deadline, std::move(known)).check_could_win();
 }
 
 }  // namespace spillway::log

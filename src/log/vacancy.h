@@ -36,4 +36,8 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           const std::vector<io::Address>& nodes, io::Deadline deadline,
                           KnownKeepers known = {}, std::optional<io::Deadline> tie_break_by = std::nullopt);
 
+// Fails unless the keepers that answer are enough to elect the asker.
+Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       io::Deadline deadline, KnownKeepers known);
+
 }  // namespace spillway::log

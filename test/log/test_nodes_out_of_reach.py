@@ -35,20 +35,29 @@ def wait_until_settled(rig, nodes):
     eventually(is_settled)
 
 
-@known_bug("standby without page stores", strict=False)
-def test_a_standby_that_reaches_no_page_store_is_not_handed_the_lead(rig):
+def move_all_pages_to_stores(rig):
     rig.add_database(STANDBY)
     add_stores(rig)
     wait_until_settled(rig, 8)
     for number in KEEPERS:
         eventually(lambda number=number: rig.run("drain-storage", f"storage-127.0.1.{number}", check=False).returncode == 0)
+
+
+def test_a_standby_that_reaches_no_page_store_is_not_handed_the_lead(rig):
+    move_all_pages_to_stores(rig)
     rig.cut(*((STANDBY, number) for number in STORES))
     switchover = rig.run("switchover", check=False)
     assert rig.sql_somewhere([PRIMARY, STANDBY], COUNT, timeout_s=10) == [(ROWS,)]
     assert switchover.returncode == 1
+    eventually(lambda: any("cannot reach" in node["trouble"] for node in rig.status()["nodes"]))
 
 
-@known_bug("standby that cannot win", strict=False)
+def test_a_primary_that_reaches_no_page_store_gives_way(rig):
+    move_all_pages_to_stores(rig)
+    rig.cut(*((PRIMARY, number) for number in STORES))
+    assert rig.sql_somewhere([STANDBY], COUNT) == [(ROWS,)]
+
+
 def test_nor_is_one_that_cannot_win_the_election(rig):
     rig.add_database(STANDBY)
     wait_until_settled(rig, 5)

@@ -101,7 +101,6 @@ def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluste
     let_the_primary_crawl()
 
 
-@known_bug("starved log writer", strict=False)
 def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(tmp_path):
     """`spillway up` would give the node a session of its own, and the kernel may weigh priorities only within one."""
     primary, standby, core = 11, 12, {max(os.sched_getaffinity(0))}

@@ -11,9 +11,10 @@ Candidate::Decision Candidate::decide(const Observation& observation) {
   }
   if (!vacant_since_) vacant_since_ = observation.time;
 
-  const io::Duration patience = observation.rank == Rank::behind_a_rival ? head_start
-                                : has_writer_vanished()                  ? second_look
-                                                                         : grace;
+  const io::Duration patience = observation.rank == Rank::unfit            ? head_start_of_the_fit
+                                : observation.rank == Rank::behind_a_rival ? head_start
+                                : has_writer_vanished()                    ? second_look
+                                                                           : grace;
   const io::Duration vacancy = observation.time - *vacant_since_;
   if (vacancy >= longest_deference + delay_without_etcd_) return Decision::take_over_without_claim;
   if (vacancy < patience || observation.time < rival_has_turn_until_) return Decision::wait;

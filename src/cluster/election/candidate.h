@@ -7,8 +7,9 @@
 //   E4. It acts quickly when a writer has vanished from storage nodes that were there all along, and
 //       gives the writer time when it is they that have been away.
 //   E5. etcd can hold it back for a few seconds only, whatever it says and however often that changes.
-//   E6. One that is cold gives a warm one a head start.
-//   E7. The only standby of a writer that has vanished needs no turn. The zone that took the writer has often
+//   E6. One that is cold gives a warm one a head start, and one that is not fit to lead gives a longer one to
+//   all. E7. The only standby of a writer that has vanished needs no turn. The zone that took the writer has
+//   often
 //       taken etcd's leader too, and etcd then needs a second or more to elect another.
 #pragma once
 
@@ -30,6 +31,8 @@ class Candidate {
   static constexpr io::Duration grace = std::chrono::milliseconds(500);
   // A warm standby has made its claim by then, even if it has waited out the grace.
   static constexpr io::Duration head_start = std::chrono::milliseconds(800);
+  // So has a cold one, even without etcd.
+  static constexpr io::Duration head_start_of_the_fit = std::chrono::milliseconds(2000);
   // For another standby to act on its claim.
   static constexpr io::Duration turn = std::chrono::milliseconds(1500);
   // Of a vacancy. After that, etcd is as good as none.
@@ -40,6 +43,7 @@ class Candidate {
   static constexpr io::Duration max_delay_without_etcd = std::chrono::milliseconds(1200);
 
   enum class Rank : uint8_t {
+    unfit,           // E6.
     behind_a_rival,  // E6.
     equal,
     only_standby,  // E7.

@@ -43,6 +43,13 @@ TEST(Candidate, LeavesAWorkingPrimaryAloneWhateverEtcdSays) {
   EXPECT_EQ(standby.watch(1min, led, Claim{}), Decision::wait);
 }
 
+TEST(Candidate, OneThatIsUnfitLetsEvenAColdOneGoFirst) {
+  Standby cold(1, Candidate::Rank::behind_a_rival), unfit(1, Candidate::Rank::unfit);
+  EXPECT_EQ(cold.watch(1min, vacant, std::nullopt), Decision::take_over_without_claim);
+  EXPECT_EQ(unfit.watch(1min, vacant, old_primary), Decision::claim);
+  EXPECT_LT(cold.time(), unfit.time());
+}
+
 TEST(Candidate, ClaimsOnlyAfterAnUnbrokenVacancy) {
   Standby standby;
   EXPECT_EQ(standby.watch(Candidate::grace, vacant, old_primary), Decision::wait);

@@ -12,10 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration poll_interval = 100ms;
-// A question takes four round trips, and a lease can be held over one of 0.3 s. The short limit is the rule,
-// since a frozen keeper can hold up a question for all of its time.
-constexpr io::Duration short_question_limit = 700ms;
-constexpr io::Duration long_question_limit = 1600ms;
 // The keepers do not all give a silent writer up at the same instant. If two then disagree and the third was
 // in the writer's zone, asking again is quicker than waiting. A second such answer gets the whole limit.
 constexpr io::Duration patience_with_a_first_tie = 100ms;
@@ -106,10 +102,6 @@ bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy, Candidate::
   return decision == Candidate::Decision::take_over_without_claim;
 }
 
-// A primary must soon notice that it is cut off, and a successor that is slower would be outrun by its
-// rivals.
-Status Election::check_reaches_storage() { return ask_for_tenancy(short_question_limit).status(); }
-
 Status Election::check_still_leading(const Database& database) {
   const std::optional<Claim> claim = watcher_.claim();
   if (claim && claim->epoch > database.epoch()) {
@@ -118,7 +110,8 @@ Status Election::check_still_leading(const Database& database) {
 
   const io::Instant asked = io::now();
   // The question waits in line with the clients' work, and the lease does not (R11).
-  if (claim || database.holds_lease() || check_reaches_storage().ok() || database.holds_lease()) {
+  if (claim || database.holds_lease() || ask_for_tenancy(short_question_limit).ok() ||
+      database.holds_lease()) {
     isolated_since_.reset();
     return {};
   }

@@ -16,6 +16,11 @@ namespace spillway::cluster {
 
 class Election {
  public:
+  // A question takes four round trips, and a lease can be held over one of 0.3 s. The short limit is the
+  // rule, since a frozen keeper can hold up a question for all of its time.
+  static constexpr io::Duration short_question_limit = std::chrono::milliseconds(700);
+  static constexpr io::Duration long_question_limit = std::chrono::milliseconds(1600);
+
   struct Options {
     std::string name;
     ClusterId cluster{};
@@ -45,9 +50,7 @@ class Election {
   void believe_any_keepers() { believes_any_keepers_ = true; }
   // For a primary, which calls it several times a second.
   void remember_keepers(const Database& database);
-  // Asks whether a majority of the keepers answer.
-  Status check_reaches_storage();
-  // Why a node that does not lead may be of no use as a standby. Empty if it has just reached that majority.
+  // Why a node that does not lead may be of no use as a standby. Empty if it has just reached most keepers.
   std::string trouble() const;
   void note_failed_takeover(const Status& failure) { obstacle_ = failure.message(); }
   void note_stepping_down() { change_ = {"is still stepping down", io::now()}; }

@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <span>
+
 #include "io/random.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/virtual_clock.h"
@@ -17,6 +20,8 @@ constexpr io::Duration shortest_nap = 25ms;
 constexpr io::Duration longest_nap = 75ms;
 constexpr io::Duration late_timer = 2ms;
 constexpr double suspicious_punctuality = 0.5;
+// One thread's share varies more on a busy machine than the mean of many.
+constexpr double starved_share = 0.15;
 constexpr size_t crawls_to_report = 2;
 
 io::Duration read_clock(clockid_t clock) {
@@ -44,41 +49,51 @@ void take_naps(io::Random random, std::atomic<io::Duration>& punctual) {
 
 ProcessorWatch::ProcessorWatch(io::Environment& environment, std::function<double()> simulated_share)
     : simulated_share_(std::move(simulated_share)),
-      workers_(environment.worker_count()),
+      workers_(environment.worker_count() + 1),
       tasks_(environment) {
   if (io::clock_is_virtual()) return;
   for (size_t index = 0; index < workers_.size(); ++index) {
-    tasks_.spawn_on(index, [&worker = workers_[index], seed = environment.random()] {
+    tasks_.spawn_on(worker_at(index), [&worker = workers_[index], seed = environment.random()] {
       worker.cpu_clock = cpu_clock_of_this_thread();
       take_naps(io::Random(seed), worker.punctual);
     });
   }
 }
 
-ProcessorWatch::Shares ProcessorWatch::observe() const {
-  const auto add_up = [this] {
-    std::pair<io::Duration, io::Duration> sums;
-    for (const Worker& worker : workers_) {
+ProcessorWatch::Observation ProcessorWatch::observe() const {
+  using Times = std::pair<io::Duration, io::Duration>;
+  const auto add_up = [](std::span<const Worker> workers) {
+    Times sums;
+    for (const Worker& worker : workers) {
       if (const std::optional<clockid_t> clock = worker.cpu_clock) sums.first += read_clock(*clock);
       sums.second += worker.punctual.load();
     }
     return sums;
   };
+  const std::span<const Worker> others = std::span(workers_).first(workers_.size() - 1);
+  const std::span<const Worker> reserved = std::span(workers_).last(1);
   const io::Instant start = io::now();
-  const auto [ran_before, punctual_before] = add_up();
-  if (!io::sleep_for(observation_time).ok()) return {.running = 1, .punctual = 1};
-  if (io::clock_is_virtual()) return {.running = simulated_share_ ? simulated_share_() : 1};
-  const auto [ran, punctual] = add_up();
-  const double passed_s = io::to_seconds(io::now() - start) * static_cast<double>(workers_.size());
-  return {io::to_seconds(ran - ran_before) / passed_s, io::to_seconds(punctual - punctual_before) / passed_s};
+  const Times others_before = add_up(others);
+  const Times reserved_before = add_up(reserved);
+  constexpr Shares well{.running = 1, .punctual = 1};
+  if (!io::sleep_for(observation_time).ok()) return {well, well};
+  if (io::clock_is_virtual()) return {{.running = simulated_share_ ? simulated_share_() : 1}, well};
+  const auto shares_since = [&](const Times& before, std::span<const Worker> workers) {
+    const auto [ran, punctual] = add_up(workers);
+    const double passed_s = io::to_seconds(io::now() - start) * static_cast<double>(workers.size());
+    return Shares{io::to_seconds(ran - before.first) / passed_s,
+                  io::to_seconds(punctual - before.second) / passed_s};
+  };
+  return {shares_since(others_before, others), shares_since(reserved_before, reserved)};
 }
 
 bool ProcessorWatch::is_suspect() const {
   const io::Instant start = io::now();
-  const Shares shares = observe();
+  const Observation seen = observe();
   // It was frozen, and has better things to do now than to stand trial.
   if (io::now() - start > 2 * observation_time) return false;
-  return shares.punctual < suspicious_punctuality && shares.running < crawling_share;
+  return (seen.workers.punctual < suspicious_punctuality && seen.workers.running < crawling_share) ||
+         (seen.reserved.punctual < suspicious_punctuality && seen.reserved.running < starved_share);
 }
 
 std::optional<double> ProcessorWatch::watch() {
@@ -91,7 +106,7 @@ std::optional<double> ProcessorWatch::watch() {
 
 double ProcessorWatch::hold_trial() {
   for (size_t index = 0; index < workers_.size() && !io::clock_is_virtual(); ++index) {
-    tasks_.spawn_on(index, [end = io::after(observation_time)] {
+    tasks_.spawn_on(worker_at(index), [end = io::after(observation_time)] {
       // It queues behind long work and short work in turn. As either alone, it would take that one's share.
       while (io::now() < end && !io::is_cancelled()) {
         const io::BackgroundScope behind_long_work;
@@ -99,7 +114,9 @@ double ProcessorWatch::hold_trial() {
       }
     });
   }
-  return observe().running;
+  const Observation seen = observe();
+  return seen.reserved.running < starved_share ? std::min(seen.reserved.running, seen.workers.running)
+                                               : seen.workers.running;
 }
 
 std::string ProcessorWatch::trouble() const {

@@ -6,6 +6,7 @@
 //        it hold a trial.
 //   PW3. It never waits for the workers that it watches. On a node that crawls under load, a task may queue
 //        there for a second.
+//   PW4. Every commit needs the reserved worker, so that one is also judged alone.
 #pragma once
 
 #include <atomic>
@@ -40,17 +41,25 @@ class ProcessorWatch {
     std::atomic<std::optional<clockid_t>> cpu_clock;  // Nothing until it has run its first task.
     std::atomic<io::Duration> punctual;               // The sum of its naps that ended in time.
   };
-  // Each is a fraction of the time, and the mean over all workers.
+  // Each is a fraction of the time.
   struct Shares {
     double running = 0;
     double punctual = 0;
   };
 
-  Shares observe() const;
+  struct Observation {
+    Shares workers;  // Their mean.
+    Shares reserved;
+  };
+
+  Observation observe() const;
   bool is_suspect() const;
+  size_t worker_at(size_t index) const {
+    return index + 1 < workers_.size() ? index : io::reserved_worker_index;
+  }
 
   const std::function<double()> simulated_share_;
-  std::vector<Worker> workers_;
+  std::vector<Worker> workers_;  // The last is the reserved one.
   std::atomic<size_t> crawls_in_a_row_ = 0;
   std::atomic<double> last_share_ = 1;
   io::TaskGroup tasks_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/election/election.h"
+#include "cluster/election/fitness.h"
 #include "cluster/monitor/outlook.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/control.h"
@@ -27,6 +28,8 @@ constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
 constexpr io::Duration return_interval = 300ms;
 constexpr io::Duration disk_interval = 5s;
+constexpr io::Duration reach_interval = 1s;
+constexpr size_t misses_to_give_way = 2;
 constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
@@ -58,6 +61,7 @@ class DatabaseRole final : public Role {
                   .temporary_directory = settings.directory,
                   .limits = settings.limits},
                  watcher_, bookmark_, std::move(read_port)),
+        fitness_(environment, node.cluster, election_, standby_.placement()),
         crawl_guard_(environment, node.cluster, settings.simulated_processor_share),
         tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
@@ -71,6 +75,7 @@ class DatabaseRole final : public Role {
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     if (settings.adopts_users) tasks_.spawn([this] { await_word_to_adopt_users(); });
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
+    tasks_.spawn([this] { watch_reach(); }, io::StackSize::large);
     tasks_.spawn([this] { watch_disks(); }, io::StackSize::large);
   }
 
@@ -80,6 +85,7 @@ class DatabaseRole final : public Role {
     NodeStatus status = primary_ ? primary_->status() : NodeStatus{.state = NodeState::up};
     if (!primary_) {
       status.trouble = election_.trouble();
+      if (status.trouble.empty()) status.trouble = fitness_.trouble();
       standby_.describe(status);
     }
     if (std::string crawl = crawl_guard_.trouble(); !crawl.empty()) status.trouble = std::move(crawl);
@@ -131,13 +137,16 @@ class DatabaseRole final : public Role {
     environment_.set_standing_by(true);
     io::TaskGroup following(environment_);
     following.spawn([this] { standby_.follow(); }, io::StackSize::large);
+    following.spawn([this] { fitness_.watch(); }, io::StackSize::large);
     return election_.wait_for_turn([this] { return rank(); });
   }
 
   // A node that is warm has been following the other, so two never both take themselves for the only standby.
   Candidate::Rank rank() const {
+    const size_t database_nodes = watcher_.roster().nodes(NodeKind::database).size();
+    if (database_nodes > 2 && !fitness_.trouble().empty()) return Candidate::Rank::unfit;
     if (standby_.is_colder_than_a_rival()) return Candidate::Rank::behind_a_rival;
-    const bool is_alone = standby_.is_warm() && watcher_.roster().nodes(NodeKind::database).size() == 2;
+    const bool is_alone = standby_.is_warm() && database_nodes == 2;
     return is_alone ? Candidate::Rank::only_standby : Candidate::Rank::equal;
   }
 
@@ -154,6 +163,27 @@ class DatabaseRole final : public Role {
           watcher_.note_return(node);
       }
     }
+  }
+
+  // A primary that is cut off from page stores keeps its lease, so no standby would take over by itself.
+  void watch_reach() {
+    for (size_t misses = 0; io::sleep_for(reach_interval).ok();) {
+      misses = primary_ && !reaches_every_page(primary_->database()) ? misses + 1 : 0;
+      if (misses < misses_to_give_way) continue;
+      misses = 0;
+      if (const Result<std::string> outcome = hand_over(""); outcome.ok())
+        spdlog::warn("this node reaches no copy of some pages, so {}", *outcome);
+    }
+  }
+
+  // Its links only raise the suspicion. It must fail the test that a successor passes, or the lead would
+  // bounce.
+  bool reaches_every_page(const Database& database) const {
+    return std::ranges::all_of(database.page_stores(), &storage::StoreStatus::is_reached) ||
+           fitness_
+               .check_reaches_pages(txn::DatabaseParts::placement_of(database),
+                                    io::after(Election::long_question_limit))
+               .ok();
   }
 
   // For the limit of the change feed (RP4).
@@ -288,7 +318,7 @@ class DatabaseRole final : public Role {
     if (request.kind == ControlKind::probe) {
       if (!request.successor.empty() && request.successor != node_.self.name)
         return error(Code::not_found, "{} answers at its address", node_.self.name);
-      RETURN_IF_ERROR(election_.check_reaches_storage());
+      RETURN_IF_ERROR(fitness_.check());
       return fmt::format("{} could lead", node_.self.name);
     }
     if (request.kind == ControlKind::trial) return crawl_guard_.stand_trial();
@@ -305,7 +335,7 @@ class DatabaseRole final : public Role {
                                                   : primary_->carry_out(request);
   }
 
-  // Makes sure that the successor is alive, and reaches the storage nodes, before any client is disturbed.
+  // Makes sure that the successor is alive, and fit to lead, before any client is disturbed.
   Result<std::string> hand_over(const std::string& successor) {
     if (successor == node_.self.name) return fmt::format("{} leads already", successor);
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
@@ -361,6 +391,7 @@ class DatabaseRole final : public Role {
 
   PoolBookmark bookmark_;
   Standby standby_;
+  Fitness fitness_;
   std::unique_ptr<Primary> primary_;
   io::TaskGroup* term_ = nullptr;  // From when it leads until it has given the log back.
   uint64_t takeovers_ = 0;

@@ -50,6 +50,7 @@ void Standby::follow() {
   if (read_port_) read_port_->set_standing_by(true);
   briefed_at_ = warm_at_ = io::now();
   has_warm_rival_ = false;
+  placement_ = nullptr;
   bool is_warming_up = false;
   do {
     if (follower() != nullptr) seen_ = follower_->status();
@@ -100,6 +101,7 @@ Result<txn::Briefing> Standby::ask(const NodeRecord& node) {
 void Standby::heed(txn::Briefing briefing) {
   briefed_at_ = io::now();
   has_warm_rival_ = briefing.has_warm_rival;
+  if (briefing.placement) placement_ = briefing.placement;
   // A timeline that has no log of its own yet may still be dropped, although nothing is lost.
   const log::TimelinePoint durable{.timeline = briefing.timeline, .position = briefing.durable};
   if (durable.timeline == briefed_durable_.timeline && durable.position > briefed_durable_.position)

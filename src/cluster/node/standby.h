@@ -29,6 +29,8 @@ class Standby {
   // For a node that has taken over.
   void reset();
 
+  // As of the last briefing that had one. It may be null.
+  const storage::SharedPlacement& placement() const { return placement_; }
   bool is_warm() const { return follower_ != nullptr && seen_.why_cold.empty(); }
   // Whether another standby should have the first turn at a takeover.
   bool is_colder_than_a_rival() const { return has_warm_rival_ && !is_warm(); }
@@ -52,6 +54,7 @@ class Standby {
 
   const std::unique_ptr<ReadPort> read_port_;
   std::unique_ptr<txn::Follower> follower_;
+  storage::SharedPlacement placement_;
   log::TimelinePoint briefed_durable_;
   log::TimelineId timeline_{};
   txn::FollowerStatus seen_;  // Just before the last question.

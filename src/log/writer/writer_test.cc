@@ -391,6 +391,25 @@ TEST_F(Lease, NorDoesOneThatCannotAdmitTheKeepersThatItReaches) {
   }
 }
 
+TEST_F(Lease, KeepersThatOnlyHearAWriterDoNotVouchForItsMembership) {
+  run([&](SimulatedKeepers& keepers) {
+    io::Machine& standby = keepers.add_primary().machine();
+    const auto ask = [&] {
+      return must(standby.run(
+          [&] { return poll_keepers(standby, keepers.cluster, {keepers.node(0).address}, io::after(1s)); }));
+    };
+    keepers.elect();
+    pass(1s);
+    EXPECT_TRUE(ask().is_vouched_for);
+    keepers.crash(2);
+    for (const size_t node : {0, 1}) keepers.restart(node);
+    pass(300ms);
+    const Poll poll = ask();
+    EXPECT_EQ(poll.tenancy, Tenancy::led);
+    EXPECT_FALSE(poll.is_vouched_for);
+  });
+}
+
 TEST_F(Lease, TellsAStandbyWhetherTheLogIsVacant) {
   run([&](SimulatedKeepers& keepers) {
     io::Machine& standby = keepers.add_primary().machine();

@@ -37,6 +37,9 @@ struct DatabaseParts {
   // Whether it is the first to write more than markers to a log that has been created or restored.
   static bool has_begun_history(const Database& database);
   static Lsn durable_end_of(const Database& database);
+  static storage::SharedPlacement placement_of(const Database& database) {
+    return database.parts_->backend->placement();
+  }
   static Engine& engine_of(Database& database) { return *database.parts_->engine; }
 
   // Takes the log as open() does, but only for release_without_engine() of txn/repair/release.h.
