@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operator.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 
@@ -23,6 +24,10 @@ void Execution::take_view(const Plan& plan) {
   }
 }
 
+bool Execution::has_nested_writes() const {
+  return session_.writing_statements != writing_statements_at_start_;
+}
+
 bool Execution::only_fixes_snapshot() const {
   return shared_view_ == nullptr && !plan_->needs_view && !plan_->calls_functions;
 }
@@ -35,6 +40,8 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
                       const std::optional<LiteralTime>& literal_time) {
   plan_ = &plan;
   parameters_ = parameters;
+  if (!plan.writes_as.empty()) ++session_.writing_statements;
+  writing_statements_at_start_ = session_.writing_statements;
   if (!borrowed_ && !own_) own_ = std::make_unique<Scratch>();
   scratch_ = borrowed_ ? borrowed_.get() : own_.get();
   if (scratch_->frame.size() < plan.slots) scratch_->frame.resize(plan.slots);
@@ -42,13 +49,14 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   time_.of_literals = literal_time;
 
   session_.catalog.require_snapshot_of(plan.tables);
-  if (!view_) take_view(plan);
+  if (!view_ || shared_view_ != nullptr) take_view(plan);
   session_.rights.require_all(plan.requirements, plan.approvals);
   session_.rights.require_nothing_planted(plan);
   if (plan.calls_functions) {
     for (const StoredFunction* function : plan.displacing_functions)
       session_.rights.require_trust_in(*function, session_.functions().running());
   }
+  for (const Expression* lookup : plan.name_lookups) Evaluation{*this}(*lookup);
 }
 
 void Execution::start_helping(const Execution& owner, ScanShare& share) {
@@ -70,7 +78,6 @@ void Execution::follow_time_zone() {
 void Execution::finish() {
   view_.reset();
   shared_view_ = nullptr;
-  has_nested_writes_ = false;
   cache_.clear();
   if (borrowed_) {
     needs_own_scratch_ = !workspace().scratch_pool().give_back(std::move(borrowed_));
