@@ -12,3 +12,7 @@ Only the message, which names both causes. The wait is open, and no fix was trie
 
 ## Test
 `test_a_power_cut_with_one_damaged_control_file_heals`. Its case `by_itself` is an expected failure.
+
+## A design that would not do
+By reasoning, a second file with the id alone is unsafe. The keeper would answer for its seat and have forgotten a replacement, which lets former keepers elect.
+That file must hold the membership too, and be written before each is acknowledged.

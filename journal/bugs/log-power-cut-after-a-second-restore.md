@@ -17,3 +17,4 @@ It asks etcd and the other database nodes, like any candidate among restarted ke
 The first start of a cluster waits for one heartbeat and those answers.
 If etcd is down or wiped at the second restore, and the node that led last is down too, nobody can tell the epoch. That case is an expected failure.
 Not tried: letting a point of another `Lineage::history` forbid nothing. Copies of the first restore would then pass unnoticed.
+By reasoning, the two cases mirror each other: one node remembers the log that the keepers have, and another remembers the other restore. Only a record that permits could tell which came later.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/testing/status_matchers.h"
+#include "cluster/election/fitness.h"
 #include "io/sim/simulation.h"
 #include "log/testing/simulated_keepers.h"
 #include "txn/testing/test_database.h"
@@ -58,7 +59,9 @@ TEST(StandingBy, ItGetsItsTurnOverAnyLinkOnWhichALeaseCanBeHeld) {
       ASSERT_OK(io::sleep_for(5s));
       EXPECT_FALSE(has_turn);
       EXPECT_EQ(election.trouble(), "");
-      EXPECT_FALSE(election.check_reaches_storage().ok());  // It is too slow for a switchover.
+      const storage::SharedPlacement unspread;
+      Fitness fitness(standby, keepers.cluster, election, unspread);
+      EXPECT_FALSE(fitness.check().ok());  // It is too slow for a switchover.
 
       primary.crash();
       ASSERT_OK(io::sleep_for(5s));

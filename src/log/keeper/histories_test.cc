@@ -43,16 +43,35 @@ void commit_and_stop(SimulatedKeepers& keepers, Bytes text) {
 
 TEST_F(Histories, AKeeperThatIsLeftOverDoesNotWinANewLog) {
   run([&](SimulatedKeepers& keepers) {
-    const Copy restored = copy_all(keepers);
+    const auto create_anew = [&](size_t index) {
+      keepers.crash(index);
+      keepers.wipe(index);
+      io::Machine& machine = keepers.node(index).machine;
+      machine.start([] {});
+      const Members members{keepers.node(0).address, keepers.node(1).address, keepers.node(2).address};
+      CHECK_OK(machine.run([&] { return Keeper::create(machine, keepers.keeper_options(), members); }));
+      keepers.crash(index);
+      keepers.start(index);
+    };
     commit_and_stop(keepers, "first attempt");
-    put_back(keepers, restored, {0, 1});
+    for (const size_t node : {0, 1}) create_anew(node);
     SimulatedPrimary& primary = keepers.add_primary();
     for (int attempt = 0; attempt < 2; ++attempt)
-      EXPECT_THAT(primary.take_over().to_string(), HasSubstr("storage-2:7000 has a log from before"));
-    put_back(keepers, restored, {2});
+      EXPECT_THAT(primary.take_over().to_string(), HasSubstr("has another directory than it had"));
+    create_anew(2);
     ASSERT_OK(primary.take_over());
     ASSERT_OK(primary.commit("second attempt"));
     EXPECT_THAT(keepers.durable_log(2), ElementsAre("second attempt"));
+  });
+}
+
+TEST_F(Histories, CopiesFromBeforeTheFirstWriterCatchUpFromTheKeeperThatHasTheLog) {
+  run([&](SimulatedKeepers& keepers) {
+    const Copy unused = copy_all(keepers);
+    commit_and_stop(keepers, "paid");
+    put_back(keepers, unused, {0, 1});
+    ASSERT_OK(keepers.elect().commit("paid again"));
+    EXPECT_THAT(keepers.durable_log(0), ElementsAre("paid", "paid again"));
   });
 }
 
