@@ -41,6 +41,14 @@ class Pollster {
                  fmt::join(silent, " and "));
   }
 
+  Status check_could_win() {
+    RETURN_IF_ERROR(outcome(io::now()).status());
+    const auto is_decided = [&] { return could_win() || nodes_that(Answer::awaited).empty(); };
+    answered_.wait_until(deadline_, is_decided).ignore();
+    if (could_win()) return {};
+    return error(Code::unavailable, "too few of the storage nodes that it reaches can vote");
+  }
+
  private:
   enum class Answer : uint8_t {
     awaited,
@@ -55,7 +63,12 @@ class Pollster {
     return ballot.lease_remaining > io::Duration(0) ? Answer::yielding : Answer::vacant;
   }
 
-  Poll poll(Tenancy tenancy) const { return {tenancy, membership_}; }
+  Poll poll(Tenancy tenancy) const {
+    const bool is_vouched_for = membership_.majority([&](const io::Address& node) {
+      return vouched_epochs_.contains(node) && vouched_epochs_.at(node) == membership_.epoch;
+    });
+    return {tenancy, membership_, is_vouched_for};
+  }
 
   void ask(const io::Address& node) {
     if (!answers_.try_emplace(node, Answer::awaited).second) return;
@@ -63,6 +76,7 @@ class Pollster {
       const Result<Ballot> ballot = survey(environment_, cluster_, node, deadline_);
       answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
       if (ballot.ok() && !ballot->report.has_hung_disk()) standings_[node] = ballot->report.standing;
+      if (ballot.ok() && ballot->vouches) vouched_epochs_[node] = ballot->report.adopted;
       if (ballot.ok()) learn_membership(node, ballot->membership);
       answered_.notify();
     });
@@ -116,6 +130,7 @@ class Pollster {
   Membership membership_;
   std::map<io::Address, Answer> answers_;
   std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
+  std::map<io::Address, Epoch> vouched_epochs_;
   io::Signal answered_;
   io::TaskGroup tasks_;
 };
@@ -135,6 +150,11 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           std::optional<io::Deadline> tie_break_by) {
   return Pollster(environment, cluster, nodes, deadline, std::move(known))
       .outcome(tie_break_by.value_or(deadline));
+}
+
+Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       io::Deadline deadline, KnownKeepers known) {
+  return Pollster(environment, cluster, nodes, deadline, std::move(known)).check_could_win();
 }
 
 }  // namespace spillway::log

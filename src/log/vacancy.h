@@ -24,6 +24,8 @@ enum class Tenancy : uint8_t {
 struct Poll {
   Tenancy tenancy;
   Membership membership;  // The newest that was shown, and can be believed.
+  // A majority vouch for the log of that membership's writer. Old copies that merely hear somebody do not.
+  bool is_vouched_for = false;
 };
 
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
@@ -33,5 +35,9 @@ struct Poll {
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           const std::vector<io::Address>& nodes, io::Deadline deadline,
                           KnownKeepers known = {}, std::optional<io::Deadline> tie_break_by = std::nullopt);
+
+// Fails unless the keepers that answer are enough to elect the asker.
+Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,
+                       io::Deadline deadline, KnownKeepers known);
 
 }  // namespace spillway::log
