@@ -54,6 +54,17 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A full btrfs stopped the keepers](log-full-btrfs.md) |
 |  | [Log that was kept for a dead keeper took the room of the pages](log-kept-for-a-dead-keeper.md) |
 |  | [Two lost holders were not replaced if the log had filled the keepers' disks](log-spare-room-on-full-disks.md) |
+|  | [A candidate outran an etcd that was starting](log-candidate-outran-etcd.md) |
+|  | [Copies from before the first primary served an empty database](log-copies-from-before-the-first-primary.md) |
+|  | [A standby could forget its proof that the keepers are old](log-standby-forgot-its-proof.md) |
+|  | [A switchover went to a standby that could not be elected](log-standby-that-cannot-win.md) |
+|  | [A standby that reached no page store was handed the lead](log-standby-without-page-stores.md) |
+|  | [A primary whose log writer alone was starved stayed](log-starved-writer.md) |
+|  | [A lost store's copies were given to a store that could not write](orders-copies-for-a-stalled-store.md) |
+|  | [The first page store could not join while a keeper was down](orders-first-store-beside-a-dead-keeper.md) |
+|  | [A dismissed newcomer that came back with an empty directory was not listed](orders-machine-of-a-dismissed-newcomer.md) |
+|  | [Shards moved to stores that the primary could not reach](orders-stores-out-of-the-primarys-reach.md) |
+|  | [`status` said Healthy once commits had been slow for five minutes](status-slow-for-over-five-minutes.md) |
 
 ## Damaged and old disks
 
@@ -477,6 +488,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A few passwords could be set, but not used](security-passwords-that-libpq-prepares.md) |
 |  | [REFRESH needed rights that PostgreSQL does not ask for](security-refresh-needed-grants.md) |
 |  | [New rights counted for old definitions](security-new-rights-on-old-definitions.md) |
+|  | [A client beyond loopback could decline TLS](security-clients-declined-tls.md) |
+|  | [The library's two guards were off by default](security-library-guards-were-off.md) |
+|  | [The monitoring port named a blocker's table and application](security-monitoring-port-showed-names.md) |
+|  | [Our TLS records broke three rules of RFC 8446](security-tls-records-and-the-rfc.md) |
 
 ## Found by checking the promises
 
