@@ -13,6 +13,10 @@ def case(bug, *statements):
 
 @pytest.mark.parametrize("statements", [
     case("no security barrier", "CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a"),
+    case("an unknown type that no row needs", "SELECT CASE WHEN false THEN 'absent'::regtype END"),
+    case("the domain of an index's key", "CREATE DOMAIN d AS int CHECK (VALUE > 0); CREATE TABLE t (v d)",
+         "CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'",
+         "CREATE INDEX ON t (tens(v))", "INSERT INTO t VALUES (5)"),
 ])
 def test_the_answer_is_that_of_postgres(twins, statements):
     *setup, probe = statements

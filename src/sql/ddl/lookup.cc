@@ -359,6 +359,11 @@ void require_right_to_call(const Expression& bound, SessionState& session) {
   });
 }
 
+void require_right_to_inlined_calls(Plan& scratch, SessionState& session) {
+  Approvals none;
+  session.rights.require_all(std::exchange(scratch.requirements, {}), none);
+}
+
 void require_right_to_use(const DeclaredType& type, SessionState& session) {
   if (const auto* found = session.catalog.schema()->find<UserType>(type.definition()))
     session.rights.require(*found, Privileges::usage);

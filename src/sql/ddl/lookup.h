@@ -104,6 +104,8 @@ std::string stored_text(const ast::Expr& written, const Expression& bound, const
 
 // For an expression that DDL is about to compute for a table's rows.
 void require_right_to_call(const Expression& bound, SessionState& session);
+// The same for the calls that planning has replaced by their bodies, since this was last asked.
+void require_right_to_inlined_calls(Plan& scratch, SessionState& session);
 // For a new column. Built-in types and the rows of relations need no right.
 void require_right_to_use(const DeclaredType& type, SessionState& session);
 

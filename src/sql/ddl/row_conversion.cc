@@ -5,6 +5,7 @@
 
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/ddl/lookup.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/table_rules.h"
@@ -159,7 +160,9 @@ RowConversion::RowConversion(Execution& execution, const Table& old, const Table
     formats_.push_back(plan_index_format(table, index, planner.plan()));
     targets_.push_back({.is_unique = index.is_unique() || may_collide});
   }
+  planner.plan().requirements.clear();  // Rebuilding an index needs no right to its functions.
   find_new_constraints(planner);
+  require_right_to_inlined_calls(planner.plan(), execution.session());
 
   find_drawn_columns();
   needed_ = needed_old_columns(planner);

@@ -78,6 +78,7 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
   if (definition.default_value != nullptr)
     column.default_text = text_of_default(*definition.default_value, column);
   origins_.push_back({.value = plan_default(column, planner_)});
+  require_right_to_inlined_calls(scratch_, execution_.session());
 }
 
 void TableDraft::add_plain_column(std::string_view name, Type type, ObjectId domain) {

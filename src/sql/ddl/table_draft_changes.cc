@@ -185,6 +185,7 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   }
   const bool is_kept = operand->kind == ExpressionKind::column && operand->index == *origin.column;
   if (!is_kept || !is_widening(from, column.type)) origin.value = planner_.fold(value);
+  require_right_to_inlined_calls(scratch_, execution_.session());
 
   // The default must still make sense.
   if (!column.default_text.empty()) {

@@ -60,6 +60,16 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   SessionState& session = execution_.session();
   if (statement.if_not_exists && !claim_name(session, table_.parent, statement.name, /*if_not_exists=*/true))
     return false;
+  follow_schema();
+  for_each_text_of(index, [&](const std::string& text) {
+    sql::visit(*bind_over_row(StoredExpression(text).node(), table_, planner_), [&](const Expression& node) {
+      const StoredCall* call = StoredCall::of(node);
+      if (call != nullptr && may_be_inlined(call->function()) &&
+          calls_an_overload(call->function(), scratch_))
+        refuse_function_in_index();
+      return true;
+    });
+  });
   insert_index(std::move(index), std::move(names));
   if (const Index& added = table_.indexes.back(); !added.is_built()) {
     session.notice(
@@ -133,15 +143,6 @@ std::vector<uint16_t> TableDraft::positions_of(ast::Identifiers columns) const {
 
 void TableDraft::settle_key_types(Index& index) {
   follow_schema();
-  for_each_text_of(index, [&](const std::string& text) {
-    sql::visit(*bind_over_row(StoredExpression(text).node(), table_, planner_), [&](const Expression& node) {
-      const StoredCall* call = StoredCall::of(node);
-      if (call != nullptr && may_be_inlined(call->function()) &&
-          calls_an_overload(call->function(), scratch_))
-        refuse_function_in_index();
-      return true;
-    });
-  });
   if (!index.predicate.empty())
     planner_.binder().require(plan_index_expression(index.predicate, table_, scratch_), TypeId::boolean,
                               "WHERE");

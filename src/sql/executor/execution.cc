@@ -56,7 +56,14 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
     for (const StoredFunction* function : plan.displacing_functions)
       session_.rights.require_trust_in(*function, session_.functions().running());
   }
-  for (const Expression* lookup : plan.name_lookups) Evaluation{*this}(*lookup);
+  for (const Expression* lookup : plan.name_lookups) {
+    Evaluation evaluate(*this);
+    // A catalog of PostgreSQL that we lack fails only the row that needs it.
+    const Value name = evaluate(lookup->argument(0));
+    if (!name.is_null() && !name.bytes().starts_with("pg_") &&
+        !name.bytes().starts_with("information_schema."))
+      evaluate(*lookup);
+  }
 }
 
 void Execution::start_helping(const Execution& owner, ScanShare& share) {

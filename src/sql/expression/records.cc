@@ -88,11 +88,9 @@ const Expression* make_checked(const Expression* value, const Expression* check,
 
 bool is_checked(const Expression& node) { return node.evaluator == checked_value; }
 
-const Expression* without_stable_checks(const Expression& root, Arena& arena) {
+const Expression* without_checks(const Expression& root, Arena& arena) {
   return rewrite(root, arena, [&](const Expression& node) {
-    return is_checked(node) && node.stability != Stability::immutable
-               ? without_stable_checks(node.argument(0), arena)
-               : nullptr;
+    return is_checked(node) ? without_checks(node.argument(0), arena) : nullptr;
   });
 }
 

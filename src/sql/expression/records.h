@@ -23,8 +23,8 @@ const Expression* make_field(const Expression* row, size_t position, const Compo
 // The value, once `check` has been evaluated over it as column 0.
 const Expression* make_checked(const Expression* value, const Expression* check, Arena& arena);
 bool is_checked(const Expression& node);
-// For an index, which is computed without the session that those checks need.
-const Expression* without_stable_checks(const Expression& root, Arena& arena);
+// For an index, which is computed without a session, and must find the key of a stored row that fails them.
+const Expression* without_checks(const Expression& root, Arena& arena);
 
 // A row IS NULL if all its fields are, and IS NOT NULL if none is.
 const Expression* make_row_null_test(const Expression* row, bool negated, Arena& arena);

@@ -145,6 +145,13 @@ std::optional<std::vector<RowMember>> Clause::whole_row(const ast::Expr& node) {
   return members;
 }
 
+bool Clause::expands_when_compared(const ast::Star& star) {
+  if (planner_.has_standard_rows()) return true;
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && star.position != 0)
+    uses->unexpanded_stars.insert(star.position - 1);
+  return false;
+}
+
 std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node) {
   std::string_view table;
   if (const auto* star = node.as<ast::Star>()) table = star->table;

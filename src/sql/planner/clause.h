@@ -48,6 +48,7 @@ class Clause : public Scope {
   NamedType type(const ast::TypeName& written) override { return planner_.find_type(written); }
   const Expression* constrain(const Expression* value, uint32_t domain) override;
   std::optional<std::vector<RowMember>> whole_row(const ast::Expr& node) override;
+  bool expands_when_compared(const ast::Star& star) override;
   std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) override;
   const Expression* table_value(const ast::Star& table) override;
   void note_bare_name(const ast::ColumnRef& name) override;

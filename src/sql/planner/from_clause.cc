@@ -254,9 +254,9 @@ FromClause::Part FromClause::read(const ast::FunctionRef& function) {
 
 // The function gives the present fields of its rows, of which a view may know fewer, or by other names.
 void FromClause::name_fields(Names& names, const ast::FunctionRef& function, Type row_type) {
-  const auto* call = function.call->as<ast::FunctionCall>();
-  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && call != nullptr)
-    uses->calls_in_from[call->name.position - 1] = {!function.alias.name.empty(), row_type};
+  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && function.position != 0)
+    uses->calls_in_from[function.position - 1] = {!function.alias.name.empty(), row_type,
+                                                  ast::column_name({function.call})};
   const auto named_as = [&](const std::vector<CompositeField>& fields) {
     NamedValues columns(names.columns().begin(), names.columns().begin() + std::ssize(fields));
     for (size_t i = 0; i < fields.size(); ++i) columns[i].name = fields[i].name;
@@ -397,7 +397,8 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
     equalities.push_back(planner_.binder().apply_operator("=", left_value, right_value));
     planner_.mark_used(*equalities.back());
     if (join.kind == ast::JoinRef::Kind::full) {
-      columns.push_back({std::string(name), make_coalesce(type, unified, planner_.arena())});
+      const Expression* either = make_coalesce(type, unified, planner_.arena());
+      columns.push_back({std::string(name), with_domain(either, common_domain(unified), planner_.arena())});
       continue;
     }
     // An inner join shows the side that needs no conversion: of 1 and 1.00, the numeric.

@@ -121,7 +121,7 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   const bool called_functions = plan.calls_functions;
   const Expression* inlined = inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner),
                                            planner, [](const StoredFunction&) { return true; });
-  const Expression* value = without_stable_checks(*planner.fold(inlined), planner.arena());
+  const Expression* value = without_checks(*planner.fold(inlined), planner.arena());
   plan.calls_functions = called_functions;
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {

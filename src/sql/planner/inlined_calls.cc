@@ -40,7 +40,8 @@ const Expression* bind_body(const StoredFunction& function, ParseTree::Origin or
   planner.binder().set_case_rules(outer.binder().case_rules());
   NamedValues parameters;
   for (const FunctionParameter* input : function.inputs()) {
-    types.types.push_back(input->declared.type);
+    const ObjectId domain = origin == ParseTree::Origin::client ? input->declared.domain : ObjectId{};
+    types.declare(types.types.size(), {input->declared.type, static_cast<uint32_t>(domain)});
     parameters.push_back({input->name, planner.binder().parameter(static_cast<int32_t>(types.types.size()))});
   }
   const Expression* body = planner.binder().coerce(bind_over_names(*written, {{}, parameters}, planner),

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/writes/insert.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/indexes.h"
@@ -61,9 +62,9 @@ std::vector<const Index*> find_arbiters(const TargetTable& target, const ast::On
   Clause inference(planner, names, "ON CONFLICT");
   limit_list(clause.keys.size(), "the target of ON CONFLICT");
   const auto as_in_an_index = [&](const Expression* value) {
-    if (value != nullptr)
-      value = inline_calls(*planner.fold(value), planner, [](const StoredFunction&) { return true; });
-    return planner.fold(value);
+    if (value == nullptr) return value;
+    value = inline_calls(*planner.fold(value), planner, [](const StoredFunction&) { return true; });
+    return without_checks(*planner.fold(value), planner.arena());
   };
   std::vector<const Expression*> wanted;
   for (const ast::Expr& key : clause.keys) wanted.push_back(as_in_an_index(inference.bind_value(key)));

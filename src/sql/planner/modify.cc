@@ -104,14 +104,14 @@ class ModificationPlanner {
     }
     Conditions rechecks = where_.conditions;
     rechecks.insert(rechecks.end(), where_.rechecks.begin(), where_.rechecks.end());
-    Modification::Parts parts{.writer = plan_writer(target_.table, planner_),
+    const std::vector<uint16_t> updated = change_ ? columns_set_by(*change_) : std::vector<uint16_t>();
+    Modification::Parts parts{.writer = plan_writer(target_.table, planner_, updated),
                               .lock = lock_for_write(target_.slots, !change_, planner_),
                               .recheck = Recheck(planner_.all_of(rechecks)),
                               .change = std::move(change_),
                               .returning = std::move(results)};
     plan_foreign_keys(parts.writer,
-                      parts.change ? RowWrites{.updated_columns = columns_set_by(*parts.change)}
-                                   : RowWrites{.deletes = true},
+                      parts.change ? RowWrites{.updated_columns = updated} : RowWrites{.deletes = true},
                       planner_);
     if (parts.change)
       plan_random_keys(parts.writer, TriggerEvent::update, {&parts.change->assignments, 1},

@@ -86,6 +86,7 @@ class Planner final : public EnumCatalog, public RowTypes {
   std::vector<CompositeField> written_fields(Type type) const override;
   void note_selection(const ast::FieldSelect& selection, Type type, size_t position) override;
   const Expression* domain_check(Type type, uint32_t domain) override;
+  Type parent_row_type(Type type) const override;
   void note_short_row(uint32_t offset, size_t missing) override;
   void note_longer_literal(uint32_t offset, std::string_view text) override;
   // See StoredView::has_standard_rows.

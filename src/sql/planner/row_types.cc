@@ -1,6 +1,7 @@
 // The methods of Planner that the binder asks about the rows of named types.
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_type.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/planner.h"
@@ -38,6 +39,13 @@ const Expression* Planner::domain_check(Type type, uint32_t domain) {
   if (rules == nullptr) return nullptr;
   if (view_context_.view == nullptr) plan_.found_by_path.insert(schema().holder_of(ObjectId{domain}));
   return fold_constants(*rules, arena());
+}
+
+Type Planner::parent_row_type(Type type) const {
+  if (!type.has_named_rows() || type.is_array) return type;
+  const auto* table = schema().find<Table>(DeclaredType{type}.definition());
+  if (table == nullptr || !table->is_partition()) return type;
+  return {TypeId::record, static_cast<int32_t>(partitioned_table_of(schema(), *table).id)};
 }
 
 void Planner::note_selection(const ast::FieldSelect& selection, Type type, size_t position) {

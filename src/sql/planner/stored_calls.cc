@@ -163,8 +163,13 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
     candidates.push_back({.parameters = overload.match.types,
                           .stored_function = static_cast<uint32_t>(overload.function->id)});
   }
-  const std::optional<Routine> chosen =
+  std::optional<Routine> chosen =
       choose_routine(ExpressionKind::function, call.name.name, candidates, arguments);
+  if (!chosen) {
+    std::vector<const Expression*> widened;
+    for (const Expression* argument : arguments) widened.push_back(planner.binder().as_parent_row(argument));
+    chosen = choose_routine(ExpressionKind::function, call.name.name, candidates, widened);
+  }
   const auto* function =
       chosen ? planner.schema().find<StoredFunction>(ObjectId{chosen->stored_function}) : nullptr;
   const auto is_displaced = [&](const Routine& rival) {

@@ -11,6 +11,7 @@
 #include "sql/planner/clause.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
+#include "sql/planner/triggers.h"
 #include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
@@ -21,6 +22,8 @@ class CheckClause : public Clause {
   using Clause::Clause;
 
   Variables* variables() const override { return nullptr; }
+  // The text is bound anew for each statement, and must still bind when the table has other columns.
+  bool expands_when_compared(const ast::Star& /*star*/) override { return false; }
 
   PlannedSubquery subquery(const ast::SubqueryExpr& /*link*/) override {
     fail(sqlstate::feature_not_supported,
@@ -238,12 +241,16 @@ const Expression* plan_domain_rules(const Table& table, size_t position, Planner
       column.domain, make_column(position, column.type, column.name, planner.arena()), planner));
 }
 
-TableWriter plan_writer(const Table& table, Planner& planner) {
+TableWriter plan_writer(const Table& table, Planner& planner, std::span<const uint16_t> only_updated) {
   planner.plan().written_tables.push_back(table.lock_tree());
   std::vector<const Expression*> checks;
   checks.reserve(table.checks.size());
   for (const Check& check : table.checks) checks.push_back(plan_check(check, table, planner));
+  const bool may_set_any =
+      only_updated.empty() || table.is_partitioned() || may_change_updated_rows(planner.schema(), table);
   for (size_t column = 0; column < table.columns.size(); ++column) {
+    if (!may_set_any && !table.columns[column].is_generated && std::ranges::count(only_updated, column) == 0)
+      continue;
     if (const Expression* rules = plan_domain_rules(table, column, planner)) checks.push_back(rules);
   }
   return writer_with(table, std::move(checks), planner);

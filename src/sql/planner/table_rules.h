@@ -47,7 +47,8 @@ const Expression* plan_domain_rules(const Table& table, size_t column, Planner& 
 // Its check, with `value` for VALUE.
 const Expression* bind_domain_check(const ast::Expr& expression, const Expression* value, Planner& planner);
 
-TableWriter plan_writer(const Table& table, Planner& planner);
+// An UPDATE lists the columns that it sets, so that the domains of the others are not checked.
+TableWriter plan_writer(const Table& table, Planner& planner, std::span<const uint16_t> only_updated = {});
 
 // The position of a column that a statement names. Fails with 42703.
 size_t target_column(const Table& table, std::string_view name);

@@ -59,6 +59,7 @@ struct ViewUses {
   struct CallInFrom {
     bool has_alias = false;
     Type row_type;
+    std::string name;
   };
 
   struct Call {
@@ -86,7 +87,7 @@ struct ViewUses {
   std::map<uint32_t, Type> expanded_rows;         // The entries of select lists that are (value).*
   std::map<uint32_t, size_t> short_rows;          // How many fields each ROW lacks.
   std::map<uint32_t, std::string> longer_literals;
-  std::set<uint32_t> unexpanded_stars;           // In VALUES, if the view lacks standard rows.
+  std::set<uint32_t> unexpanded_stars;           // If the view lacks standard rows.
   std::map<uint32_t, std::string> sole_columns;  // Likewise: the column that the name of a function means.
   std::map<uint32_t, std::string>
       implied_aliases;  // Of the entries of select lists that hold a changed name.

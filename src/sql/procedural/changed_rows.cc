@@ -30,13 +30,20 @@ bool has_columns_of(const Table& table, Composite row) {
 Value with_present_fields(Value row, Type type, std::span<const Schema* const> earlier, const Schema& now,
                           Arena& arena) {
   const Table* table = table_defining(type, now);
-  if (table == nullptr || row.is_null()) return row;
+  if (row.is_null()) return row;
   if (type.is_array) {
     std::vector<Value> rows = elements_of(Array(row));
     for (Value& each : rows) each = with_present_fields(each, type.element(), earlier, now, arena);
     return Array::pack(rows, arena, Array(row).lower_bound());
   }
   const Composite fields(row);
+  if (table == nullptr) {  // A view can only gain columns, at its end.
+    const std::vector<CompositeField> present = row_fields_in(now, type);
+    if (present.size() <= fields.size()) return row;
+    std::vector<Value> values(present.size());
+    for (size_t i = 0; i < fields.size(); ++i) values[i] = fields.field_as(i, present[i].type);
+    return Composite::pack(RowShape(RowShape::encode(present)), values, arena);
+  }
   for (const Schema* schema : earlier) {
     const Table* old = table_defining(type, *schema);
     if (old == nullptr || !has_columns_of(*old, fields)) continue;
@@ -60,9 +67,10 @@ void require_same_places(Type type, const Schema& earlier, const Schema& now) {
   const Table* table = table_defining(type, now);
   if (old == nullptr || table == nullptr) return;
   for (size_t i = 0; i < old->columns.size(); ++i) {
-    if (table->position_of_column(old->number_of_column(i)) != i ||
-        table->columns[i].type != old->columns[i].type)
-      fail_changed_rows(*table);
+    if (table->position_of_column(old->number_of_column(i)) != i) fail_changed_rows(*table);
+    const Type from = old->columns[i].type;
+    const Type to = table->columns[i].type;
+    if (from != to && !(from.is(TypeId::varchar) && to.is(TypeId::varchar))) fail_changed_rows(*table);
   }
 }
 

@@ -25,6 +25,10 @@ void require_allowed_in_function(const ast::Stmt& statement) {
          "PREPARE, DEALLOCATE or DISCARD in a function");
 }
 
+std::string_view shape_of(Value row) {
+  return row.is_null() ? std::string_view() : Composite(row).shape().bytes();
+}
+
 class FragmentPlanner final : public Variables {
  public:
   FragmentPlanner(const StoredFunction& function, const Program& program, const Fragment& fragment,
@@ -111,11 +115,11 @@ class FragmentPlanner final : public Variables {
     const auto [id, parts] = *found;
     if (parts == name.size()) return reference_to(id, arena);
     if (has_other_meaning && program_.variables[id].is_record() && values_[id].is_null()) return nullptr;
-    const std::vector<CompositeField> fields = fields_of_variable(id);
+    const std::vector<CompositeField> fields = own_fields_of(id);
     if (has_other_meaning && std::ranges::count(fields, name.back(), &CompositeField::name) == 0)
       return nullptr;
     const size_t position = position_of_field(id, fields, name.back());
-    return make_field(reference_to(id, arena), position, fields[position], arena);
+    return make_field(reference_to(id, arena, is_held(id)), position, fields[position], arena);
   }
 
   std::optional<std::vector<RowMember>> expand(std::string_view name, Arena& arena) override {
@@ -165,11 +169,12 @@ class FragmentPlanner final : public Variables {
                                                      : Type();
   }
 
-  const Expression* reference_to(VariableId id, Arena& arena) {
-    made_.used_variables.push_back(id);
+  const Expression* reference_to(VariableId id, Arena& arena, bool to_held_row = false) {
+    const VariableId place = to_held_row ? place_of_held_row(program_, id) : id;
+    made_.used_variables.push_back(place);
     const auto [type, domain] = program_.variables[id].declared;
     return make_node({.kind = ExpressionKind::parameter,
-                      .index = id,
+                      .index = place,
                       .type = type,
                       .domain = static_cast<uint32_t>(domain)},
                      {}, arena);
@@ -184,10 +189,26 @@ class FragmentPlanner final : public Variables {
     }
     if (values_[id].is_null())
       fail(sqlstate::object_not_in_prerequisite_state, R"(record "{}" is not assigned yet)", variable.name);
-    const RowShape shape = Composite(values_[id]).shape();
-    if (std::ranges::count(made_.assumptions, id, &FragmentPlan::Assumption::record) == 0)
-      made_.assumptions.push_back({id, std::string(shape.bytes())});
-    return shape.fields();
+    return RowShape(assume_shape(id)).fields();
+  }
+
+  // Those that can be named (FR4).
+  std::vector<CompositeField> own_fields_of(VariableId id) {
+    return is_held(id) ? RowShape(assume_shape(place_of_held_row(program_, id))).fields()
+                       : fields_of_variable(id);
+  }
+
+  bool is_held(VariableId id) {
+    const VariableId place = place_of_held_row(program_, id);
+    return place < values_.size() && !program_.variables[id].declared.type.is_array &&
+           !assume_shape(place).empty();
+  }
+
+  std::string_view assume_shape(VariableId place) {
+    const std::string_view shape = shape_of(values_[place]);
+    if (std::ranges::count(made_.assumptions, place, &FragmentPlan::Assumption::record) == 0)
+      made_.assumptions.push_back({place, std::string(shape)});
+    return shape;
   }
 
   size_t position_of_field(VariableId id, std::span<const CompositeField> fields,
@@ -231,7 +252,8 @@ class FragmentPlanner final : public Variables {
     FragmentPlan::BoundTarget& bound =
         made_.targets.emplace_back(target.variable, std::nullopt, target.subscript);
     if (!target.field.empty()) {
-      const std::vector<CompositeField> fields = fields_of_variable(target.variable);
+      const std::vector<CompositeField> fields = own_fields_of(target.variable);
+      bound.is_held = is_held(target.variable);
       bound.field = position_of_field(target.variable, fields, target.field);
       bound.shape = RowShape::encode(fields);
       declared = {fields[*bound.field].type, ObjectId{fields[*bound.field].domain}};
@@ -363,8 +385,7 @@ class FragmentPlanner final : public Variables {
 
 bool FragmentPlan::fits(std::span<const Value> variables) const {
   return std::ranges::all_of(assumptions, [&](const Assumption& assumed) {
-    const Value row = variables[assumed.record];
-    return !row.is_null() && Composite(row).shape().bytes() == assumed.shape;
+    return shape_of(variables[assumed.record]) == assumed.shape;
   });
 }
 

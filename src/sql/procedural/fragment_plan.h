@@ -15,8 +15,14 @@
 
 namespace spillway::sql::procedural {
 
+// Once a row type has changed during a call, a second value for each variable follows the first ones: its row
+// as it was before the change, or else NULL (FR4).
+inline VariableId place_of_held_row(const Program& program, VariableId id) {
+  return static_cast<VariableId>(program.variables.size() + id);
+}
+
 struct FragmentPlan {
-  // It holds only while this record has a row of this shape.
+  // It holds only while this record has a row of this shape. An empty shape stands for NULL.
   struct Assumption {
     bool operator==(const Assumption&) const = default;
 
@@ -30,6 +36,7 @@ struct FragmentPlan {
     std::optional<FragmentId> subscript = {};
     std::string shape = {};                   // Of the row that has the field.
     const Expression* array_check = nullptr;  // Over the changed array, if that has a domain.
+    bool is_held = false;                     // The field is one of a held row.
   };
 
   // What EXECUTE has computed.

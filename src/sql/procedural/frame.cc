@@ -67,7 +67,10 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
   // An earlier call in the same statement may have taken in a change of the schema.
   if (const Plan* caller = invocation.caller == nullptr ? nullptr : &invocation.caller->plan();
       caller != nullptr && caller->schema != parsed_.blank.schema && caller->command) [[unlikely]] {
-    follow_row_types(*caller->schema);
+    require_same_places(program.result.type, *caller->schema, present_schema());
+    for (const VariableId id : program.inputs) {
+      if (has_outdated_row(id, *caller->schema)) set_with_present_fields(id, values_[id], *caller->schema);
+    }
   }
   if (plans_->has_keys_on_entry()) fetch_keys_on_entry();
 }
@@ -86,19 +89,41 @@ void Frame::fetch_keys_on_entry() {
   has_fetched_keys_ = count < lookahead;
 }
 
-// FR4. Rows that were made under `earlier`, or when the call began, get the present fields.
-void Frame::follow_row_types(const Schema& earlier) {
-  require_same_places(parsed_.program.result.type, earlier, present_schema());
-  for (VariableId id = 0; id < values_.size(); ++id) follow_row_type(id, earlier);
+bool Frame::has_outdated_row(VariableId id, const Schema& earlier) const {
+  const DeclaredType declared{parsed_.program.variables[id].declared.type};
+  return declared.type.has_named_rows() && !values_[id].is_null() &&
+         earlier.holder_of(declared.definition()) != present_schema().holder_of(declared.definition());
 }
 
-void Frame::follow_row_type(VariableId id, const Schema& earlier) {
-  const DeclaredType declared{parsed_.program.variables[id].declared.type};
-  if (!declared.type.has_named_rows() || values_[id].is_null() ||
-      earlier.holder_of(declared.definition()) == present_schema().holder_of(declared.definition()))
-    return;
+// For a row that was made under `earlier`, or when the call began.
+void Frame::set_with_present_fields(VariableId id, Value row, const Schema& earlier) {
+  const Type type = parsed_.program.variables[id].declared.type;
   const std::array schemas{&earlier, parsed_.blank.schema.get()};
-  set(id, with_present_fields(values_[id], declared.type, schemas, present_schema(), arena_).copy_to(arena_));
+  set(id, with_present_fields(row, type, schemas, present_schema(), arena_).copy_to(arena_));
+}
+
+void Frame::follow_row_type(VariableId id, const std::shared_ptr<const Schema>& earlier) {
+  if (held_.contains(id)) {
+    hold(id, values_[place_of_held_row(parsed_.program, id)], held_[id].schema);
+  } else if (has_outdated_row(id, *earlier)) {
+    hold(id, values_[id], earlier);
+  }
+}
+
+// FR4. The whole is derived from the held row each time, so a change that is undone loses nothing.
+void Frame::hold(VariableId id, Value row, std::shared_ptr<const Schema> schema) {
+  if (values_.size() == parsed_.program.variables.size()) {
+    // No other call has the places for held rows, so none may get the plans that use them.
+    retained_.push_back(plans_);
+    plans_ = std::make_shared<FunctionPlans>(plans_->parsed(), session_);
+    values_.resize(2 * values_.size());
+    follow_transaction();
+    context_ = expressions_.context(arena_);
+  }
+  row = row.copy_to(arena_);
+  set_with_present_fields(id, row, *schema);
+  const HeldRow& held = held_[id] = {std::string(row.bytes()), std::move(schema)};
+  values_[place_of_held_row(parsed_.program, id)] = row.relocated(held.bytes.data());
 }
 
 void Frame::begin_step() {
@@ -122,7 +147,7 @@ void Frame::set(VariableId variable, Value value) {
          R"(null value cannot be assigned to variable "{}" declared NOT NULL)",
          parsed_.program.variables[variable].name);
   }
-  values_[variable] = value;
+  lend(variable, value);
 }
 
 std::pair<const FragmentPlan&, Value> Frame::compute(FragmentId fragment) {
@@ -165,7 +190,8 @@ std::span<const Value> Frame::keep_outputs(const FragmentPlan& planned, std::spa
 void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
   // The body of a loop may have given a record other fields than the loop assigns to.
   const auto is_stale = [&](const FragmentPlan::BoundTarget& target) {
-    return target.field && parsed_.program.variables[target.variable].is_record() && !planned.fits(values_);
+    return target.field && (target.is_held || parsed_.program.variables[target.variable].is_record()) &&
+           !planned.fits(values_);
   };
   if (!planned.assumptions.empty() && std::ranges::any_of(planned.targets, is_stale))
     fail(sqlstate::datatype_mismatch, "a record has changed its fields during a loop that assigns to them");
@@ -177,7 +203,7 @@ void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
       require_same_places(parsed_.program.variables[target.variable].declared.type, *planned.plan->schema,
                           *later_schema_);
     target.field || target.subscript ? store_part(target, outputs[i]) : set(target.variable, outputs[i]);
-    if (is_outdated && !target.field) follow_row_type(target.variable, *planned.plan->schema);
+    if (is_outdated && !target.field) follow_row_type(target.variable, planned.plan->schema);
   }
 }
 
@@ -185,7 +211,9 @@ void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
   const auto changed = [&](Value old) {
     return target.subscript ? with_element(old, evaluate(*target.subscript).value, value, arena_) : value;
   };
-  const Value whole = values_[target.variable];
+  const bool is_held = target.field && held_.contains(target.variable);
+  const Value whole =
+      values_[is_held ? place_of_held_row(parsed_.program, target.variable) : target.variable];
   if (!target.field) return set(target.variable, changed(whole));
   const RowShape shape = whole.is_null() ? RowShape(target.shape) : Composite(whole).shape();
   if (!whole.is_null())
@@ -195,7 +223,8 @@ void Frame::store_part(const FragmentPlan::BoundTarget& target, Value value) {
     fields[i] = Composite(whole).field_as(i, shape.type_of(i));
   fields[*target.field] = changed(fields[*target.field]);
   if (target.array_check != nullptr) value_of(*target.array_check, &fields[*target.field], arena_);
-  set(target.variable, Composite::pack(shape, fields, arena_));
+  const Value row = Composite::pack(shape, fields, arena_);
+  is_held ? hold(target.variable, row, held_[target.variable].schema) : set(target.variable, row);
 }
 
 Frame::Prepared Frame::prepare(FragmentId fragment, const FragmentPlan::Dynamic* dynamic,
@@ -350,7 +379,8 @@ const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dy
     // An exception block may go on after a failure here, which must then come again.
     absl::Cleanup go_back = [&] { later_schema_ = earlier; };
     later_schema_ = session_.catalog.schema();
-    follow_row_types(*earlier);
+    require_same_places(parsed_.program.result.type, *earlier, present_schema());
+    for (VariableId id = 0; id < parsed_.program.variables.size(); ++id) follow_row_type(id, earlier);
     std::move(go_back).Cancel();
   }
   std::unique_ptr<FragmentPlan> made =

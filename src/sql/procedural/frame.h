@@ -3,12 +3,14 @@
 //   FR2. Other values, and the plans that it gives, hold until the next begin_step().
 //   FR3. Each statement of a volatile function sees all that came before it. Those of any other function see
 //        what its caller sees, and cannot write.
-//   FR4. A variable of a table's row type has the fields that the table has for the statement that uses it.
+//   FR4. A variable of a table's row type has the fields that the table has for the statement that uses it
+//        as a whole. By name it keeps its own fields, until it is assigned as a whole.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -57,7 +59,11 @@ class Frame {
   Value operator[](VariableId variable) const { return values_[variable]; }
   void set(VariableId variable, Value value);
   // Its bytes must outlast the call.
-  void lend(VariableId variable, Value value) { values_[variable] = value; }
+  void lend(VariableId variable, Value value) {
+    values_[variable] = value;
+    if (!held_.empty() && held_.erase(variable) > 0)
+      values_[place_of_held_row(parsed_.program, variable)] = Value::null();
+  }
 
   // For a fragment that gives one value. The first leaves it unconverted.
   std::pair<const FragmentPlan&, Value> compute(FragmentId fragment);
@@ -87,8 +93,10 @@ class Frame {
  private:
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   const Schema& present_schema() const { return later_schema_ ? *later_schema_ : *parsed_.blank.schema; }
-  void follow_row_types(const Schema& earlier);
-  void follow_row_type(VariableId id, const Schema& earlier);
+  bool has_outdated_row(VariableId id, const Schema& earlier) const;
+  void set_with_present_fields(VariableId id, Value row, const Schema& earlier);
+  void follow_row_type(VariableId id, const std::shared_ptr<const Schema>& earlier);
+  void hold(VariableId id, Value row, std::shared_ptr<const Schema> schema);
   const FragmentPlan& with_labels_noted(FragmentId fragment, const FragmentPlan& planned);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   void fetch_keys_on_entry();
@@ -114,6 +122,11 @@ class Frame {
   std::shared_ptr<const Schema> later_schema_;  // FR4. Null while it is that of the call's start.
   absl::InlinedVector<Value, 16> values_;
   std::vector<std::string> bytes_;  // FR1. Empty until a variable needs any.
+  struct HeldRow {
+    std::string bytes;
+    std::shared_ptr<const Schema> schema;  // That it was made under.
+  };
+  std::map<VariableId, HeldRow> held_;  // FR4. Those whose type has changed since they were assigned.
   Arena arena_;
   Retained retained_;
   Execution expressions_;

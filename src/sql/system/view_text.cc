@@ -217,10 +217,12 @@ class ViewWriter {
   // See ast::FieldSelect.
   const Token* selected_field(size_t anchor, int32_t ordinal) const {
     const Token* token = token_at(anchor) + 1;
+    bool is_chain = true;  // As in a.b[1].c, which needs no brackets around it.
     for (int depth = 0, outermost = 0; token->kind != TokenKind::end && ordinal > 0; ++token) {
+      is_chain &= depth > 0 || token->is('[') || token->is('.') || token[-1].is('.');
       depth += nesting_of(*token);
       outermost = std::min(outermost, depth);
-      if (token->is('.') && depth == outermost && depth < 0) --ordinal;
+      if (token->is('.') && depth == outermost && (depth < 0 || (is_chain && token[-1].is(']')))) --ordinal;
     }
     return token;
   }
@@ -250,7 +252,6 @@ class ViewWriter {
     const RowBinding* row = binding_of(call.row_type);
     if (row == nullptr) return;
     const Token* next = token_at(splicer_.end_of_name(offset));
-    const std::string function = name_in(next[-1]);
     std::vector<RelationBinding::Column> known;
     for (int16_t number = 0; const ViewColumn& field : row->fields) known.push_back({++number, field.name});
     std::map<int16_t, std::string_view> present;
@@ -259,7 +260,7 @@ class ViewWriter {
 
     while (!next->is(')')) next = end_of_argument(next + 1);
     next += next[1].is("with") && next[2].is("ordinality") ? 3 : 1;
-    Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = function};
+    Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = call.name};
     if (call.has_alias) read_alias(next, mention);
     Columns columns = compare_columns(std::move(present), known, mention);
     if (mention.columns.size() > known.size()) {  // The last names the ordinality.
@@ -425,7 +426,8 @@ class ViewWriter {
     const auto matters = [&](std::string_view name) {
       return has_natural_join_ || names_.contains(std::string(name));
     };
-    const bool has_star = !is_bound_ || mention.is_query || !uses_.stars.empty();
+    const bool has_star =
+        !is_bound_ || mention.is_query || !uses_.stars.empty() || !uses_.sole_columns.empty();
     Columns columns;
     for (size_t place = 0; place < known.size(); ++place) {
       const bool is_listed = place < mention.columns.size();

@@ -46,7 +46,7 @@ SELECT md5(string_agg((n || 'e' || e)::float8::text, ' ' ORDER BY n, e)) FROM ge
 SELECT md5(string_agg((n * 7919 + 4503599627370496::numeric * e)::float8::text, ' ' ORDER BY n, e)) FROM generate_series(0, 30) n, generate_series(1, 3000, 7) e
 SELECT right('abc', -2147483648), right('abc', -2147483647), left('abc', -2147483648)
 SELECT 1 FROM pg_class WHERE relname = 'absent' AND oid = 'absent'::regclass
-SELECT CASE WHEN false THEN 'absent'::regtype END
+SELECT CASE WHEN false THEN 'absent'::regnamespace END
 DO 'BEGIN PERFORM FROM generate_series(1, 0) WHERE ''absent''::regclass IS NULL OR true; END'
 SELECT timestamptz '2026-07-01 12:00+00' AT TIME ZONE 'posix/Europe/Paris', timestamptz '2026-07-01 12:00+00' AT TIME ZONE 'POSIX/America/Argentina/Salta'
 SELECT set_config('timezone', 'posix/europe/paris', true)

@@ -296,7 +296,9 @@ const Expression* NodeBinder::bind_is_distinct(const ast::Expr& left, const ast:
     const ast::Exprs rights = right.as<ast::RowExpr>()->fields;
     const auto is_star = [](const ast::Expr& field) { return field.is<ast::Star>(); };
     Operands tests;
-    if (!std::ranges::equal(lefts, rights, {}, is_star, is_star)) {
+    // Two stars in the same place are compared as values, unless they may differ in width.
+    const auto stars = std::ranges::count_if(lefts, is_star);
+    if (!std::ranges::equal(lefts, rights, {}, is_star, is_star) || stars > (binder_.is_in_view() ? 0 : 1)) {
       const Operands ones = bind_fields(*left.as<ast::RowExpr>());
       const Operands others = bind_fields(*right.as<ast::RowExpr>());
       if (ones.size() != others.size())

@@ -125,11 +125,13 @@ const Expression* NodeBinder::bind(const ast::DefaultValue& /*value*/) {
   fail(sqlstate::syntax_error, "DEFAULT is not allowed in this context");
 }
 
-NodeBinder::Operands NodeBinder::bind_fields(const ast::RowExpr& row) {
+NodeBinder::Operands NodeBinder::bind_fields(const ast::RowExpr& row, bool is_compared) {
   constexpr size_t max_fields = 1664;
   Operands values;
   for (const ast::Expr& field : row.fields) {
-    const auto expanded = field.is<ast::Star>() ? scope_.whole_row(field) : std::nullopt;
+    const auto* star = field.as<ast::Star>();
+    const bool expands = star != nullptr && (!is_compared || scope_.expands_when_compared(*star));
+    const auto expanded = expands ? scope_.whole_row(field) : std::nullopt;
     for (const RowMember& member : expanded ? *expanded : std::vector<RowMember>{{{}, bind(field)}})
       values.push_back(member.value);
     if (values.size() > max_fields)
@@ -140,7 +142,7 @@ NodeBinder::Operands NodeBinder::bind_fields(const ast::RowExpr& row) {
 
 const Expression* NodeBinder::bind(const ast::RowExpr& row) {
   std::vector<RowMember> members;
-  for (const Expression* value : bind_fields(row))
+  for (const Expression* value : bind_fields(row, /*is_compared=*/false))
     members.push_back({arena_.copy(fmt::format("f{}", members.size() + 1)), value});
   Expression made = *make_anonymous_row(members, arena_);
   made.index = row.position;  // For coerce_row().

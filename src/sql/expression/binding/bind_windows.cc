@@ -37,7 +37,10 @@ const Expression* NodeBinder::bind_window_call(std::string_view name, const ast:
   if (inner.window_calls_ > 0) fail(sqlstate::windowing_error, "window function calls cannot be nested");
   inner.forbid_sets_since(0, "window function calls");
   ++window_calls_;
-  return scope_.window_call(window);
+  const Expression* result = scope_.window_call(window);
+  if (window.function <= WindowFunction::ntile || window.function == WindowFunction::aggregate) return result;
+  const std::array values{window.arguments[0], window.arguments[window.arguments.size() == 3 ? 2 : 0]};
+  return with_domain(result, common_domain(values), arena_);
 }
 
 void NodeBinder::bind_window_arguments(const ast::FunctionCall& call, WindowCall& window) {

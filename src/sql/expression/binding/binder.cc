@@ -99,6 +99,9 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
     if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
     const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
+    // Tools name types and functions of PostgreSQL that we lack, in conditions that no row reaches.
+    if (!type.is(TypeId::regclass) && !type.is(TypeId::regnamespace) && !type.is(TypeId::regrole))
+      return lookup;
     if (expression.kind == ExpressionKind::parameter ||
         (is_quoted && !stored_strings_.contains(expression.constant.bytes().data())))
       name_lookups_.push_back(lookup);
@@ -122,7 +125,10 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
 }
 
 const Expression* Binder::coerce(const Expression* expression, Type type, Coercion coercion) {
-  if (!can_cast(expression->type, type, coercion)) return nullptr;
+  if (!can_cast(expression->type, type, coercion)) {
+    const Expression* row = as_parent_row(expression);
+    return row->type == type ? row : nullptr;
+  }
   if (type.has_named_rows() && is_row_constructor(*expression))
     return coerce_row(*expression, type, coercion);
   looks_up_objects_ |= is_object_reference(type.element());
@@ -177,6 +183,13 @@ const Expression* Binder::assign(const Expression* expression, Type type, std::s
 }
 
 Type Binder::unify(std::span<const Expression*> expressions, std::string_view construct) {
+  const auto is_other_row = [&](const Expression* each) {
+    return each->type.has_named_rows() && expressions[0]->type.has_named_rows() &&
+           each->type != expressions[0]->type;
+  };
+  if (std::ranges::any_of(expressions, is_other_row)) {
+    for (const Expression*& each : expressions) each = as_parent_row(each);
+  }
   const std::optional<Type> type = common_type(expressions);
   if (!type) fail(sqlstate::datatype_mismatch, "{} types cannot be matched", construct);
   for (const Expression*& expression : expressions) {

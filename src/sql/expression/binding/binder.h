@@ -62,7 +62,10 @@ class Scope {
   virtual const Expression* constrain(const Expression* value, uint32_t /*domain*/) { return value; }
   // The columns of the table that the node names as a whole, if it does.
   virtual std::optional<std::vector<RowMember>> whole_row(const ast::Expr& /*node*/) { return std::nullopt; }
-  // The same for use as one value. It ignores aliases, and in a view follows the table's later changes.
+  // Whether a star in a ROW that is compared stands for those columns. Otherwise it is one value.
+  virtual bool expands_when_compared(const ast::Star& /*star*/) { return true; }
+  // As whole_row(), for use as one value. It ignores aliases, and in a view follows the table's later
+  // changes.
   virtual std::optional<std::vector<RowMember>> row_value(const ast::Expr& node) { return whole_row(node); }
   // That one value. Null if there is no such table.
   virtual const Expression* table_value(const ast::Star& /*table*/) { return nullptr; }
@@ -109,6 +112,8 @@ class RowTypes {
   virtual void note_selection(const ast::FieldSelect& selection, Type type, size_t position) = 0;
   // Over column 0, which has that type. It fails unless the value fits the domain. Null if all do.
   virtual const Expression* domain_check(Type type, uint32_t domain) = 0;
+  // That of its table for the row of a partition. Any other type stays as it is.
+  virtual Type parent_row_type(Type type) const = 0;
   // For a ROW or a literal at that offset, which lacks fields that its type has gained.
   virtual void note_short_row(uint32_t offset, size_t missing) = 0;
   virtual void note_longer_literal(uint32_t offset, std::string_view text) = 0;
@@ -188,6 +193,9 @@ class Binder {
   // Whether it has read a literal whose meaning depends on the time or its zone.
   bool has_time_literals() const { return !time_literals_.empty(); }
   std::vector<const Expression*>& time_literals() { return time_literals_; }
+  bool is_in_view() const { return is_in_view_; }
+  // The row of a partition as one of its table. Anything else stays as it is.
+  const Expression* as_parent_row(const Expression* value);
 
  private:
   const Expression* coerce_unknown(const Expression& expression, Type type);

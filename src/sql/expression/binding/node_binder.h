@@ -35,7 +35,7 @@ class NodeBinder {
   // For a part that only chooses a branch, and so passes no collation on to the result.
   const Expression* bind_key(const ast::Expr& node);
   Operands bind_all(ast::Exprs list);
-  Operands bind_fields(const ast::RowExpr& row);  // With its stars expanded.
+  Operands bind_fields(const ast::RowExpr& row, bool is_compared = true);  // With its stars expanded.
   const Expression* cast_explicitly(const Expression* operand, Type type);
   const Expression* cast_to_named_type(const Expression* operand, NamedType named);
   const Expression* as_domain(const Expression* value, uint32_t domain);

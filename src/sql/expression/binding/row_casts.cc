@@ -44,6 +44,12 @@ const Expression* Binder::coerce_row(const Expression& row, Type type, Coercion 
   return make_row(type, fields, values, arena_);
 }
 
+const Expression* Binder::as_parent_row(const Expression* value) {
+  const Type parent = row_types_ == nullptr ? value->type : row_types_->parent_row_type(value->type);
+  if (parent == value->type) return value;
+  return coerce(coerce(value, TypeId::record, Coercion::implicit), parent, Coercion::implicit);
+}
+
 const Expression* Binder::check_fields(const Expression* rows, NullFields nulls) {
   if (row_types_ == nullptr) return rows;
   const auto is_given = [&](const Expression* value) {

@@ -360,14 +360,23 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
 TermPointer Analyzer::stored_call(const ast::FunctionCall& written, const DefinitionContext::Callee& callee,
                                   Terms arguments) {
   const size_t positional = arguments.size() - written.argument_names.size();
+  Type element;  // What anyelement stands for.
   for (size_t i = 0; i < arguments.size(); ++i) {
-    arguments[i] = converted(arguments[i], callee.arguments[i]);
+    const Type given = arguments[i]->type.unmodified();
+    if (callee.arguments[i].id == unknown && !given.is(unknown))
+      element = callee.arguments[i].is_array ? given.element() : given;
+  }
+  const auto settled = [&](Type type) {
+    return type == any_array ? element.array() : type == any_element ? element : type;
+  };
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    arguments[i] = converted(arguments[i], settled(callee.arguments[i]));
     std::string prefix = written.is_variadic && i + 1 == arguments.size() ? "VARIADIC " : "";
     if (i >= positional) prefix += quote_identifier(written.argument_names[i - positional]) + " => ";
     if (!prefix.empty())
       arguments[i] = make({word, arguments[i]->type, prefix + print_term(*arguments[i], Brackets::all)});
   }
-  return make({call, callee.result, callee.name, std::move(arguments)});
+  return make({call, settled(callee.result), callee.name, std::move(arguments)});
 }
 
 TermPointer Analyzer::sequence_call(std::string_view function, Terms arguments) {

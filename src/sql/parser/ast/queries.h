@@ -46,6 +46,7 @@ struct FunctionRef {
   Alias alias;
   bool with_ordinality;
   List<TypeName> column_types = {};  // Of a column definition list, whose names are those of the alias.
+  int32_t position = 0;              // Of the call, counted from 1.
 };
 
 // CROSS JOIN is an inner join without a condition.

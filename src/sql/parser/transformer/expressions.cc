@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "sql/parser/transformer/feature_names.h"
 #include "sql/parser/transformer/transformer.h"
 #include "sql/types/text_scanner.h"
@@ -109,21 +108,6 @@ Expr Transformer::column(const PgQuery__ColumnRef& reference) {
   return make<Expr>(ast::Star{from_end(1), reference.location + 1});
 }
 
-namespace {
-
-// Of the token by which the library locates a node of any kind, counted from 1. Zero if there is none.
-int32_t position_of(const RawNode& node) {
-  const auto member = [](const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
-    return reinterpret_cast<const char*>(&message) + field.offset;
-  };
-  const auto* content = *reinterpret_cast<const ProtobufCMessage* const*>(
-      member(node.base, *protobuf_c_message_descriptor_get_field(node.base.descriptor, node.node_case)));
-  const auto* location = protobuf_c_message_descriptor_get_field_by_name(content->descriptor, "location");
-  return location == nullptr ? 0 : load<int32_t>(member(*content, *location)) + 1;
-}
-
-}  // namespace
-
 Expr Transformer::indirection(const PgQuery__AIndirection& path) {
   // Each step is a level of our tree, although the library's has them in one list.
   constexpr size_t max_steps = 2;
@@ -137,6 +121,8 @@ Expr Transformer::indirection(const PgQuery__AIndirection& path) {
          nodes(innermost->a_indirection->indirection, innermost->a_indirection->n_indirection))
       selections += step->node_case != PG_QUERY__NODE__NODE_A_INDICES ? 1 : 0;
   }
+  if (innermost->node_case == PG_QUERY__NODE__NODE_TYPE_CAST && position_of(*innermost) == 0)
+    innermost = innermost->type_cast->arg;  // A literal after the name of its type.
   for (const RawNode* step : nodes(path.indirection, path.n_indirection)) {
     const Expr* operand = arena_.make(result);
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {

@@ -183,7 +183,8 @@ ast::FromItem Transformer::from_item(const RawNode& node) {
             each(columns, [&](const RawNode& column) { return text(column.column_def->colname); });
       return make<ast::FromItem>(ast::FunctionRef{
           child(items_of(*raw.functions[0]).front()), named, raw.ordinality != 0,
-          each(columns, [&](const RawNode& column) { return column_definition(*column.column_def).type; })});
+          each(columns, [&](const RawNode& column) { return column_definition(*column.column_def).type; }),
+          position_of(*items_of(*raw.functions[0]).front())});
     }
     case PG_QUERY__NODE__NODE_JOIN_EXPR:
       return join(*node.join_expr);

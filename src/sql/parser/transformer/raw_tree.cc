@@ -4,6 +4,7 @@
 #include <exception>
 #include <span>
 
+#include "base/bytes.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
 
@@ -89,6 +90,16 @@ RawNodes items_of(const RawNode& list) {
 
 std::string_view string_of(const RawNode& node) {
   return node.node_case == PG_QUERY__NODE__NODE_STRING ? node.string->sval : "";
+}
+
+int32_t position_of(const RawNode& node) {
+  const auto member = [](const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
+    return reinterpret_cast<const char*>(&message) + field.offset;
+  };
+  const auto* content = *reinterpret_cast<const ProtobufCMessage* const*>(
+      member(node.base, *protobuf_c_message_descriptor_get_field(node.base.descriptor, node.node_case)));
+  const auto* location = protobuf_c_message_descriptor_get_field_by_name(content->descriptor, "location");
+  return location == nullptr ? 0 : load<int32_t>(member(*content, *location)) + 1;
 }
 
 std::string_view kind_name(const RawNode& node) {

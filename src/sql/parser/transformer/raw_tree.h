@@ -44,4 +44,7 @@ bool is_deeper_than(const ProtobufCMessage& message, TreeDepth most);
 // Calls `visit` for the node and those below it, parents first. False skips a node's children.
 void walk(const RawNode& node, absl::FunctionRef<bool(const RawNode&)> visit);
 
+// In the text, counted from 1. Zero if the node has none.
+int32_t position_of(const RawNode& node);
+
 }  // namespace spillway::sql

@@ -1,0 +1,15 @@
+# A restored view read another field of the same name
+
+**Found by:** An independent test of the fixes to rows and domains.
+
+**How it showed:** `x[1].a`, `(t '(1,2)').a` and `FROM CAST(...)` were printed with a field's old name.
+
+**Cause:** The printer did not find those fields, or that call, in the text.
+
+**Fix:** It finds chains without brackets, typed literals and any kind of call in FROM.
+
+**What remains:** `unnest` of several arrays, whose columns belong to more than one row type.
+
+**Test:** `test/differential/test_rows_and_migrations.py`.
+
+**Cost:** None.

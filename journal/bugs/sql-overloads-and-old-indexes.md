@@ -1,0 +1,15 @@
+# An overload blocked migrations, and an index hid one on a domain
+
+**Found by:** An independent test of the fixes to rows and domains.
+
+**How it showed:** ALTER TYPE and LIKE got `0A000` for an old index. CREATE INDEX changed a function's result.
+
+**Cause:** The search for overloads judged old indexes too, and gave parameters no domains.
+
+**Fix:** Only CREATE INDEX searches, and with the domains.
+
+**What remains:** A new index on a function that calls an overload is refused with `0A000`.
+
+**Test:** `test/differential/test_rows_and_migrations.py`.
+
+**Cost:** None.

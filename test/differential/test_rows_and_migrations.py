@@ -1,0 +1,147 @@
+"""Rows, domains and calls whose definitions change under them. Each case has a control without its trigger."""
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import eventually
+from harness.marks import known_bug
+
+from .twins import Statement, outcome_of
+
+T = "CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 2); CREATE TABLE log (b int)"
+HELD = "DO $$DECLARE r t; BEGIN SELECT * INTO r FROM t; @; INSERT INTO log VALUES (r.b); END$$"
+WHEN = """CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER noted AFTER UPDATE ON t FOR EACH ROW WHEN ({}) EXECUTE FUNCTION noted()"""
+PARTS = """CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE p PARTITION OF t DEFAULT; INSERT INTO t VALUES (1);
+    CREATE FUNCTION f(t) RETURNS int LANGUAGE sql AS 'SELECT $1.a'"""
+CENTS = """CREATE DOMAIN cents AS int; CREATE TABLE t (c cents); INSERT INTO t VALUES (1);
+    CREATE FUNCTION abs(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 77'"""
+# The trigger and the control stand for @.
+CASES = {
+    "held row: undone drop": ("BEGIN ALTER TABLE t DROP b; PERFORM 1 / (r.a - 1); EXCEPTION WHEN OTHERS THEN END",
+                      "BEGIN PERFORM 1 / (r.a - 1); EXCEPTION WHEN OTHERS THEN END", T, HELD, "TABLE log"),
+    "held row: rollback": ("ALTER TABLE t DROP b; PERFORM 1; ROLLBACK", "ROLLBACK", T, HELD, "TABLE log"),
+    "held row: replaced column": ("ALTER TABLE t RENAME b TO old_b; ALTER TABLE t ADD b int", "ALTER TABLE t ADD c int", T, HELD, "TABLE log"),
+    "stored star: json column": ("json", "int", T, WHEN.format("ROW(NEW.*) <> ROW(OLD.*)"), "ALTER TABLE t ADD c @", "UPDATE t SET b = 3"),
+    "stored star: longer row": ("t", "log", T, WHEN.format("ROW(NEW.*) = ROW(9, 9)"), "ALTER TABLE @ ADD c int", "UPDATE t SET b = 3"),
+    "stored star: check": ("t", "log", T, "ALTER TABLE t ADD CHECK (ROW(t.*) <> ROW(0, 0))", "ALTER TABLE @ ADD c int", "UPDATE t SET b = 3"),
+    "partition: star": ("p", "t", PARTS, "SELECT f(x.*) FROM @ x"),
+    "partition: view": ("p", "t", PARTS, "CREATE VIEW v AS SELECT f(x) FROM @ x"),
+    "overload: index": ("ON t (size(c))", "ON t (c)", CENTS, "CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'",
+                "CREATE INDEX @", "SELECT size(c) FROM t"),
+    "overload: alter": ("lower", "other", "CREATE TABLE t (v varchar, n int)",
+                "CREATE FUNCTION k(v varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(v)'; CREATE INDEX ON t (k(v))",
+                "CREATE FUNCTION @(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT pg_catalog.lower($1)'",
+                "ALTER TABLE t ALTER n TYPE bigint"),
+    "distinct: two stars": ("ROW(o.*, t.*)", "ROW(1, 1, 1)",
+                    "SELECT ROW(t.*, o.*) IS DISTINCT FROM @ FROM (VALUES (1, 1)) t, (VALUES (1)) o"),
+    "domain: window": ("first_value(c) OVER ()", "c", CENTS, "SELECT abs(@) FROM t"),
+    "domain: full join": ("FULL", "LEFT", CENTS, "SELECT abs(c) FROM t @ JOIN t u USING (c)"),
+    "held row: renamed": ("ALTER TABLE t RENAME b TO c", "NULL", T, HELD),
+    "held row: dropped": ("ALTER TABLE t DROP b", "NULL", T, HELD),
+    "held row: assigned": ("ALTER TABLE t ALTER b TYPE bigint; r.b := 9", "r.b := 9", T, HELD),
+    "held row: view": (", 5 c", "", T, "CREATE VIEW v AS TABLE t",
+                "DO $$DECLARE r v; BEGIN SELECT * INTO r FROM v; CREATE OR REPLACE VIEW v AS SELECT * @ FROM t; PERFORM r.*; END$$"),
+    "distinct: view": ("t", "log", T, "CREATE VIEW v AS SELECT a FROM t, (VALUES (1, 2)) u WHERE ROW(t.*) IS NOT DISTINCT FROM ROW(u.*)",
+               "ALTER TABLE @ ADD c int", "TABLE v"),
+    **{f"printed: {name}": (query, "(x[1]).a FROM (SELECT array_agg(t) x FROM t) q", T, "CREATE VIEW v AS SELECT @",
+                      "ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int",
+                      "DO $$BEGIN EXECUTE 'CREATE VIEW restored AS ' || pg_get_viewdef('v'); END$$", "TABLE restored")
+       for name, query in {"element": "x[1].a FROM (SELECT array_agg(t) x FROM t) q", "literal": "(t '(1,2)').a",
+                           "unnest": "a FROM unnest(ARRAY(SELECT t FROM t), ARRAY[1]) q"}.items()},
+    "held row: assigned anew": ("ALTER TABLE t DROP b, ADD b int DEFAULT 8; SELECT * INTO r FROM t", "NULL", T, HELD),
+    "held row: in a loop": ("ALTER TABLE t DROP b; FOR r.a IN SELECT r.b + g FROM generate_series(1, 3) g LOOP r.b := r.b + r.a; END LOOP",
+                            "NULL", T, HELD),
+    "partition: union": ("p", "t", PARTS, "SELECT f(r), r::text FROM (SELECT x r FROM @ x UNION ALL SELECT t FROM t) q"),
+    "partition: cast": ("p", "t", PARTS, "SELECT f(x), ((x.*)::t).a FROM @ x"),
+    "domain: element": ("(ARRAY[c])[1]", "c", CENTS, "SELECT abs(@) FROM t"),
+    "domain: arbiter": ("CHECK (VALUE > 0)", "", "CREATE DOMAIN d AS int @; CREATE TABLE t (v d)",
+                        "CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'",
+                        "CREATE UNIQUE INDEX ON t (tens(v))", "INSERT INTO t VALUES (50), (51) ON CONFLICT (tens(v)) DO NOTHING"),
+    "stored star: null": ("NULL", "1", "CREATE TABLE t (a int CHECK (a = 1 IS TRUE OR ROW(t.*) <> ROW(t.*)))", "INSERT INTO t VALUES (@)"),
+    "lacking: catalog": ("pg_largeobject", "pg_class", "SELECT 1 FROM pg_class WHERE relname = 'absent' AND relam = '@'::regclass"),
+    "lacking: type": ("record", "int4", "SELECT 1 FROM pg_proc WHERE proname = 'absent' AND prorettype = '@'::regtype"),
+    "domain: null": ("NOT NULL", "", "CREATE DOMAIN d AS int @; CREATE FUNCTION absent() RETURNS d LANGUAGE sql AS 'SELECT 1::d WHERE false'",
+                "CREATE TABLE c AS SELECT 1 i, absent()", "UPDATE c SET i = 2"),
+}
+OPEN = {
+    "stored star: longer row": "a compared star in a check or a trigger",
+    "stored star: check": "a compared star in a check or a trigger",
+    "stored star: null": "a compared star in a check or a trigger",
+    "overload: index": "an index on a function that calls an overload",
+    "domain: element": "the domain of an element",
+    "printed: unnest": "fields of unnest with several arrays",
+}
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=known_bug(OPEN[name]) if name in OPEN else ()) for name in CASES])
+def test_the_answer_is_that_of_postgres(twins, name):
+    for statement in CASES[name][2:]:
+        assert not twins.check(statement.replace("@", CASES[name][0])).sqlstate
+
+
+@pytest.mark.parametrize("name", sorted(CASES.keys() - OPEN.keys()))
+def test_control_answer(twins, name):
+    for statement in CASES[name][2:]:
+        assert not twins.check(statement.replace("@", CASES[name][1])).sqlstate
+
+
+@pytest.mark.parametrize("call", ["CAST(ROW(1, 2) AS t) q", "CAST(ROW(1, 2) AS t)", "coalesce(ROW(1, 2)::t)"])
+def test_a_row_in_from_is_printed_with_the_names_that_the_view_knows(twins, call):
+    """PostgreSQL's own text of such a view is ambiguous, so it cannot judge."""
+    twins.check(f"{T}; CREATE VIEW v AS SELECT a FROM {call}; ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int")
+    [[printed]] = outcome_of(twins.spillway, Statement("SELECT pg_get_viewdef('v')")).rows
+    assert outcome_of(twins.spillway, Statement(printed.decode())).rows == [[b"1"]], printed
+
+
+def beside_a_migration(twins, dsns, migration):
+    twins.check(T + """; CREATE FUNCTION save(n int) RETURNS void LANGUAGE plpgsql AS
+        $$DECLARE r t; BEGIN r.a := 7; r.b := n; PERFORM pg_advisory_xact_lock(1); INSERT INTO t (a, b) VALUES (r.a, r.b); END$$""")
+    waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query = 'SELECT save(500)'"
+    for dsn in dsns:
+        with psycopg.connect(dsn, autocommit=True) as caller, psycopg.connect(dsn, autocommit=True) as other, ThreadPoolExecutor() as pool:
+            other.execute("SELECT pg_advisory_lock(1)")
+            call = pool.submit(caller.execute, "SELECT save(500)")
+            eventually(lambda: other.execute(waiting).fetchall())
+            other.execute(migration)
+            other.execute("SELECT pg_advisory_unlock(1)")
+            call.result()
+    twins.check("SELECT a, b FROM t")
+
+
+def test_a_field_outlasts_another_sessions_migration(twins, spillway_dsn, postgres_dsn):
+    beside_a_migration(twins, [spillway_dsn, postgres_dsn],
+                       "ALTER TABLE t ADD nb bigint; UPDATE t SET nb = b; ALTER TABLE t DROP b; ALTER TABLE t RENAME nb TO b")
+
+
+@pytest.mark.parametrize("call", ["first(a) > 0", "first(ARRAY[v]) <> 'x'", "either(v, 'y') <> 'x'", "cardinality(either(a, '{2}')) > 0",
+                                  "first(listed(1, 2)) > 0", "first(listed(VARIADIC a)) > 0"])
+def test_a_polymorphic_call_in_a_check_is_printed_so_that_it_restores(twins, call):
+    assert not twins.check(f"""CREATE FUNCTION first(anyarray) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1[1]';
+        CREATE FUNCTION either(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT coalesce($1, $2)';
+        CREATE FUNCTION listed(VARIADIC anyarray) RETURNS anyarray LANGUAGE sql IMMUTABLE AS 'SELECT $1';
+        CREATE TABLE t (a int[], v text, CHECK ({call}))""").sqlstate
+    printed = "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass"
+    if "listed(1" not in call:  # PostgreSQL prints those arguments as an array.
+        twins.check(printed)
+    assert not twins.check(f"DO $$BEGIN EXECUTE 'ALTER TABLE t ADD ' || ({printed}); END$$").sqlstate
+
+
+def without_execute(twins, key, statement):
+    twins.check(f"""BEGIN; CREATE ROLE bob; GRANT ALL ON SCHEMA public TO bob;
+        CREATE FUNCTION signed(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 77'; REVOKE ALL ON FUNCTION signed FROM PUBLIC;
+        CREATE TABLE t (a int); CREATE INDEX ON t ({key}); SET LOCAL ROLE bob; CREATE TABLE mine AS SELECT 1 a""")
+    try:
+        assert twins.check(statement).sqlstate == "42501"
+    finally:
+        twins.check("ROLLBACK")
+
+
+@pytest.mark.parametrize("change", ["ADD b int DEFAULT signed(1)", "ALTER a TYPE int USING signed(a)", "ADD CHECK (signed(a) > 0)"])
+def test_alter_table_needs_execute(twins, change):
+    without_execute(twins, "signed(a)", f"ALTER TABLE mine {change}")
+
+
+def test_alter_table_needs_execute_without_an_index_too(twins):
+    without_execute(twins, "a", "ALTER TABLE mine ADD b int DEFAULT signed(1)")
