@@ -190,8 +190,15 @@ std::span<const Value> Frame::keep_outputs(const FragmentPlan& planned, std::spa
 void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
   // The body of a loop may have given a record other fields than the loop assigns to.
   const auto is_stale = [&](const FragmentPlan::BoundTarget& target) {
-    return target.field && (target.is_held || parsed_.program.variables[target.variable].is_record()) &&
-           !planned.fits(values_);
+    const Variable& variable = parsed_.program.variables[target.variable];
+    if (!target.field || !(target.is_held || variable.is_record()) || planned.fits(values_)) return false;
+    if (variable.is_record()) return true;
+    const Value held = values_[place_of_held_row(parsed_.program, target.variable)];
+    const std::vector<CompositeField> own = held.is_null()
+                                                ? row_fields_in(present_schema(), variable.declared.type)
+                                                : Composite(held).shape().fields();
+    return !std::ranges::equal(own, RowShape(target.shape).fields(), {}, &CompositeField::name,
+                               &CompositeField::name);
   };
   if (!planned.assumptions.empty() && std::ranges::any_of(planned.targets, is_stale))
     fail(sqlstate::datatype_mismatch, "a record has changed its fields during a loop that assigns to them");
