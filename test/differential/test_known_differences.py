@@ -17,6 +17,9 @@ def case(bug, *statements):
     case("the domain of an index's key", "CREATE DOMAIN d AS int CHECK (VALUE > 0); CREATE TABLE t (v d)",
          "CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'",
          "CREATE INDEX ON t (tens(v))", "INSERT INTO t VALUES (5)"),
+    case("domains of untouched columns", "CREATE DOMAIN d AS int NOT NULL",
+         "CREATE FUNCTION absent() RETURNS d LANGUAGE sql AS 'SELECT 1::d WHERE false'", "CREATE TABLE c AS SELECT 1 i, absent()",
+         "MERGE INTO c USING (SELECT 1) s ON true WHEN MATCHED THEN UPDATE SET i = 2"),
 ])
 def test_the_answer_is_that_of_postgres(twins, statements):
     *setup, probe = statements
