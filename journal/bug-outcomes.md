@@ -34,7 +34,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | feed-3 | Fixed: [A publication that was dropped and made again left a silent hole](bugs/feed-hole-while-publication-was-gone.md). The rest is slots-2 and slots-3 |
 | feed-4 | Fixed: [`max_slot_wal_keep_size` without a unit was 1,024 times too small](bugs/feed-limit-in-kilobytes.md) |
 | feed-5 | Fixed: [A change that went by its partitioned table's name had the partition's identity](bugs/feed-partition-had-another-identity.md) |
-| feed-6 | Fixed: [One long row stopped a consumer that had only the documented rights](bugs/feed-long-row-stopped-a-consumer.md). Open for the longest rows: "half a reader's memory" |
+| feed-6 | Fixed: [One long row stopped a consumer that had only the documented rights](bugs/feed-long-row-stopped-a-consumer.md); [A very long change stopped a consumer that may only read](bugs/feed-long-change-held-twice.md) |
 | feed-7 | Fixed: [Two truncations around a rename became one](bugs/feed-truncations-around-a-rename.md) |
 | feed-8 | Fixed: [A sender whose socket was full did not hear its consumer](bugs/feed-deaf-while-sending.md) |
 | feed-9 | Fixed: [A long transaction could not commit beside a busy feed](bugs/feed-failed-an-old-snapshot.md) |
@@ -90,12 +90,11 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | migrations-6 | Fixed: [The fields of rows and polymorphic results lost their domains](bugs/sql-domains-of-fields.md) |
 | migrations-7 | Fixed: [A function that waited for a migration filled the old row type](bugs/sql-row-variable-beside-a-migration.md) |
 | known-12 | Fixed: [Other sessions could drop what a temporary table uses](bugs/sql-what-a-temporary-table-uses.md). Open: "a cascade to a temporary table" |
-| log-4 | Open: "standby without page stores" |
-| log-6 | Open: "starved log writer" |
+| log-4 | Fixed: [A standby that reached no page store was handed the lead](bugs/log-standby-without-page-stores.md) |
 | log-7 | Fixed: [Without a majority, whoever queued behind an idle transaction got no error](bugs/txn-lock-wait-outlasted-an-outage.md) |
-| log-8 | Open: "standby that cannot win" |
-| log-9 | Open: "first store beside a dead keeper" |
-| log-10 | Open: "copies for a stalled store" |
+| log-6 | Fixed: [A primary whose log writer alone was starved stayed](bugs/log-starved-writer.md) |
+| log-8 | Fixed: [A switchover went to a standby that could not be elected](bugs/log-standby-that-cannot-win.md) |
+| log-9 | Fixed: [The first page store could not join while a keeper was down](bugs/orders-first-store-beside-a-dead-keeper.md) |
 | ops-1 | Fixed: [A damaged page of the feed could not be released, and a new slot then stopped writes](bugs/feed-page-could-not-be-released.md) |
 | ops-2, known-8 | Fixed: [A repair left orphans under a foreign key that counted as valid](bugs/repair-left-orphans-under-a-valid-key.md) |
 | ops-3 | Fixed: [Upgraded sequences looked unused, and could spoil a dump](bugs/sql-upgraded-sequences.md) |
@@ -105,12 +104,12 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | orders-5, orders-13 | Fixed: [A newcomer was said to have left while it got its vote, and came back under a new primary](bugs/orders-dismissal-was-no-order.md) |
 | orders-6 | Fixed: [`verify` did not read the newest log from disk](bugs/verify-cached-log.md) |
 | orders-7 | Fixed: [`verify` passed although every stored copy of a page was quarantined](bugs/verify-quarantined-copies.md) |
-| orders-9 | Fixed: [`status` stayed Healthy when a keeper's log was gone](bugs/verify-log-gone-and-healthy.md). That `verify` skips the file `head` is open, with no test |
+| orders-9 | Fixed: [`status` stayed Healthy when a keeper's log was gone](bugs/verify-log-gone-and-healthy.md); [`verify` did not check a keeper's file `head`](bugs/verify-head.md) |
 | orders-10 | Fixed: [Each `verify` mended only some of a damaged log](bugs/verify-wide-damage.md) |
 | orders-11 | Fixed: [An abort that could never end was accepted](bugs/orders-abort-without-end.md) |
 | orders-12 | Fixed: [Beside a switchover, `verify` called a sound log damaged](bugs/verify-beside-a-switchover.md) |
 | orders-14 | Fixed: [Rows in doubt were named in hexadecimal for many types of primary key](bugs/repair-keys-in-hexadecimal.md) |
-| orders-15 | Open: "stores that the primary cannot reach" |
+| log-10 | Fixed: [A lost store's copies were given to a store that could not write](bugs/orders-copies-for-a-stalled-store.md) |
 | outside-1 | Fixed: [A killed keeper's late write overwrote what its successor had confirmed](bugs/io-write-outlived-its-process.md) |
 | outside-3 | Fixed: [One statement ended a primary that was refused a thread](bugs/sql-refused-thread-ended-the-primary.md) |
 | outside-4 | Fixed: [SIMILAR TO misread brackets that hold a class](bugs/sql-similar-to-brackets.md) |
@@ -125,7 +124,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | query-1 | Fixed: [`to_timestamp` dropped a digit after quoted text](bugs/sql-template-eats-a-digit.md) |
 | query-3 | Fixed: [`VALUES (t.*)` in a query gave one record](bugs/sql-star-in-values.md) |
 | query-4 | Fixed: [Two outputs of one column became one key of grouping sets](bugs/sql-outputs-as-grouping-keys.md) |
-| query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md). Its kin are open: "overloads of aggregates" |
+| query-5 | Fixed: [A user's overload of to_json or concat was never called](bugs/sql-overload-of-to-json-never-called.md); [Built-in aggregates hid a user's overloads](bugs/sql-overloads-of-aggregates.md) |
 | query-6 | Fixed: [A whole row with two columns of one name failed with 42702](bugs/sql-whole-row-with-equal-names.md) |
 | query-7 | Fixed: [`to_timestamp` ignored the precision of FF1 to FF5, and a lone TZM](bugs/sql-template-precision.md) |
 | query-8 | Fixed: [A backslash did not escape a quote in a template](bugs/sql-template-backslash.md) |
@@ -135,15 +134,46 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | query-12 | Fixed: [A variable escaped its domain, and a time had a day](bugs/sql-values-that-a-type-lacks.md) |
 | recheck-1, recheck-3 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md) |
 | recheck-2 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
-| recheck-4 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open in part: "domains in a record" |
+| recheck-4 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md); [The fields of rows and polymorphic results lost their domains](bugs/sql-domains-of-fields.md) |
 | retention-3 | Fixed: [Nodes of 0.3.0 and 0.4.0 neither refused each other nor worked together](bugs/io-versions-did-not-refuse-each-other.md) |
 | retention-1 | Fixed: [Last week's plan made expiry remove the base of the backup that it kept](bugs/backup-last-weeks-plan.md) |
 | retention-2 | Fixed: [An old disk outvoted a newer backup, and a restore gave the abandoned history](bugs/backup-old-disk-of-another-history.md) |
 | retention-4 | Fixed: [`--until` refused the time that was printed for a backup](bugs/backup-until-refused-the-printed-time.md) |
 | retention-5 | Fixed: [Last week's label on one server stopped incremental backups and expiry](bugs/backup-last-weeks-label.md) |
 | election-1 | Fixed: [An empty directory overruled a proof of age](bugs/log-empty-directory-overruled-a-proof.md) |
+| orders-15 | Fixed: [Shards moved to stores that the primary could not reach](bugs/orders-stores-out-of-the-primarys-reach.md) |
+| slots-8 | Fixed: [A dismissed newcomer that came back with an empty directory was not listed](bugs/orders-machine-of-a-dismissed-newcomer.md) |
+| election-3 | Fixed: [Copies from before the first primary served an empty database](bugs/log-copies-from-before-the-first-primary.md) |
+| upgrade-6 | Fixed: [An upgrade on a full log left no primary](bugs/repair-upgrade-on-a-full-log.md) |
+| upgrade-7 | Fixed: [After the upgrade, old rows broke a CHECK that counted as valid](bugs/repair-old-rows-break-a-check.md) |
+| migrations-8 | Fixed: [New rights counted for old definitions](bugs/security-new-rights-on-old-definitions.md) |
+| locks-7 | Fixed: [LOCK IN EXCLUSIVE MODE let new children in](bugs/txn-exclusive-lock-and-new-children.md) |
+| known-26 | Fixed: [Our TLS records broke three rules of RFC 8446](bugs/security-tls-records-and-the-rfc.md) |
+| known-52 | Fixed: [One request that closed hundreds of cycles had hundreds of victims](bugs/txn-many-victims.md) |
+| rows-1, rows-10 | Fixed: [A row variable's field became NULL beside a migration](bugs/sql-held-field-became-null.md) |
+| rows-2 | Fixed: [A dump with a polymorphic call in a table did not restore](bugs/sql-polymorphic-calls-in-dumps.md) |
+| rows-4 | Fixed: [A partition's row did not convert to its table's type](bugs/sql-row-of-a-partition.md) |
+| rows-5 | Fixed: [ALTER TABLE computed a function without EXECUTE](bugs/security-alter-table-without-execute.md) |
+| rows-8 | Fixed: [IS DISTINCT FROM was true for equal rows with two stars](bugs/sql-distinct-rows-with-stars.md) |
+| rows-12 | Fixed: [An old view over a function's renamed column did not restore](bugs/sql-sole-column-renamed.md) |
+| cascades-0, cascades-7 | Fixed: [Pending checks, cascades and triggers did not spill](bugs/sql-pending-work-did-not-spill.md) |
+| cascades-1, cascades-2 | Fixed: [A cascade could not move a row to another partition](bugs/sql-cascade-across-partitions.md) |
+| cascades-3 | Fixed: [A STABLE trigger function took a snapshot for each query](bugs/sql-stable-trigger-snapshots.md) |
+| cascades-5 | Fixed: [A write by key reached rows that were newer than its statement](bugs/sql-write-by-key-after-its-function.md) |
+| cascades-8 | Fixed: [Cascades differed from 64 rows on](bugs/sql-cascades-of-many-rows.md) |
+| cascades-9 | Fixed: [A session kept an advisory lock that it had been refused](bugs/gate-refused-advisory-lock.md) |
+| rows-3 | Fixed: [ADD COLUMN broke triggers and checks that compare `ROW(t.*)`](bugs/sql-stored-stars-in-comparisons.md). Open in part: "a compared star in a check or a trigger" |
+| rows-6, rows-7 | Fixed: [An overload blocked migrations, and an index hid one on a domain](bugs/sql-overloads-and-old-indexes.md). Open in part: "an index on a function that calls an overload" |
+| rows-9 | Fixed: [Window functions and FULL JOIN USING lost a domain](bugs/sql-domains-of-windows-and-full-joins.md). Open in part: "the domain of an element" |
+| rows-11 | Fixed: [UPDATE checked the domains of columns that it did not set](bugs/sql-domains-of-untouched-columns.md). Open in part: "domains of untouched columns" |
+| rows-13 | Fixed: [Rows of 0.3.0 could not be deleted](bugs/sql-old-keys-that-break-a-domain.md). Open in part: "the domain of an index's key" |
+| rows-14 | Fixed: [A restored view read another field of the same name](bugs/sql-more-printed-fields.md). Open in part: "fields of unnest with several arrays" |
+| rows-15 | Fixed: [A query failed for a built-in name that no row needed](bugs/sql-names-that-we-lack.md). Open in part: "an unknown type that no row needs" |
+| known-54 | Fixed: [An UPDATE of a key kept the row while it waited for a child](bugs/txn-key-change-kept-its-row.md). Open in part: "a key that waits" |
+| known-55 | Fixed: [A join hashed a side that could not spill](bugs/sql-hash-of-the-other-side.md). Open in part, no test |
+| known-60 | Fixed: [Beyond 32,768 shared rows, other rows were blocked](bugs/txn-many-shared-rows.md). Open while memory is short, no test |
+| known-37, known-38 | Fixed: [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md); [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md). The port has no login, and nothing is encrypted at rest |
 | election-2 | Open: "damaged control file and a power cut" |
-| election-3 | Open: "copies from before the first primary" |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
 | election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |
 | election-6 | Fixed: [Old copies that had met the running primary were elected](bugs/log-old-copies-that-met-the-primary.md) |
@@ -158,24 +188,23 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | binding-2 | Fixed: [A polymorphic namesake beat the built-in function](bugs/sql-polymorphic-namesake.md) |
 | slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
 | slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
-| slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md). Open in part: "a backlog that nothing published" |
+| slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md); [An old slot skipped writes that no publication had, in silence](bugs/feed-backlog-that-nothing-published.md) |
 | slots-5 | Fixed: [`--accept-loss` deleted the sound long rows of a leaf](bugs/repair-deleted-sound-long-rows.md). Open in part, no test: a long row of an earlier release can mix two versions |
 | slots-6 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
 | slots-7 | Fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](bugs/feed-generated-key-stopped-a-subscriber.md) |
-| slots-8 | Open: "machine of a dismissed newcomer" |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
 | rights-2 | Fixed: [A basic user's materialized view ran as the administrator](bugs/rights-view-of-a-basic-user.md) |
 | rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |
 | rights-4 | Fixed: ["No partition found" showed columns that the role could not read](bugs/rights-partition-key-in-an-error.md) |
-| rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md). Open for PREPARE and SET CONSTRAINTS: "types without USAGE" |
+| rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md); [Some statements spared a right](bugs/security-detours-around-rights.md) |
 | rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md). A long refusal is still cut, with no test |
 | rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
 | schema-1 | Fixed: [A restored view called another function](bugs/sql-restored-view-calls-another-function.md). Its kin are open: "views that cannot be printed" |
 | schema-2 | Fixed: [After ADD COLUMN, a dump with a grouped view could not be restored](bugs/sql-grouped-view-cannot-be-restored.md). Its kin are open: "views that cannot be printed" |
 | schema-3 | Fixed: [ALTER TABLE ONLY disabled a trigger in the partitions too](bugs/sql-only-disables-partition-triggers.md) |
-| schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md). Its kin are open: "overloads of aggregates" |
+| schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md); [Built-in aggregates hid a user's overloads](bugs/sql-overloads-of-aggregates.md) |
 | schema-5 | Fixed: [A prepared statement's enum label changed its meaning after RENAME VALUE](bugs/sql-prepared-enum-label.md) |
-| wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md). Open for casts: "domains in the rows of a table" |
+| wire-1 | Fixed: [A parameter lost its domain's check, scale and length](bugs/sql-parameter-lost-its-domain.md); [The fields of rows and polymorphic results lost their domains](bugs/sql-domains-of-fields.md) |
 | wire-2 | Fixed: [JDBC's CallableStatement could not read a result or an OUT parameter](bugs/sql-void-parameters-of-jdbc.md) |
 | wire-3 | Fixed: [Under load a cancelled write committed](bugs/waits-cancel-at-the-turnstile.md) |
 | wire-8 | Fixed: [A long error was cut in the middle of a character](bugs/sql-error-cut-in-a-character.md) |
@@ -187,14 +216,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-6 | Fixed: [After an upgrade, a spoiled index answered until the check reached it](bugs/repair-index-before-its-check.md) |
 | known-7 | Fixed: [A primary that was resumed from a snapshot could draw a random key again](bugs/sql-random-key-drawn-again.md) |
 | known-9, known-10 | Open, no test: a `setval` after an ALTER, and damage from earlier versions |
-| known-13 | Fixed: [A slot went on after a restore or a repair as if nothing were missing](bugs/feed-slot-outlived-restore-or-repair.md). Open for a copy that is put back: "looks like a power cut" |
-| known-14 | Open, no test. The manual's own example of a guarded division, and three variants of it, gave PostgreSQL's answer |
-| known-15, known-17 to known-25 | Open, no test: the manual's other differences from PostgreSQL |
-| known-26 | Open, no test: the TLS records have had no review |
+| known-13 | Fixed: [A slot went on after a restore or a repair as if nothing were missing](bugs/feed-slot-outlived-restore-or-repair.md); [A slot went on after an old copy was put back, or a page was taken without proof](bugs/feed-slot-outlived-an-old-copy.md) |
 | known-27 | Open: "no security barrier" |
 | known-28 | Fixed: [A BEFORE trigger of a cascade ran as the session's role](bugs/rights-cascade-before-trigger.md) |
 | known-29 | Fixed: [A new user read every table, and a writer could drop any](bugs/rights-new-user-read-everything.md) |
-| known-30 to known-38 | Open, no test: passwords, unsafe defaults, and nodes that are trusted |
 | known-39 | Open: "lagging store on a narrow link" |
 | known-40 | Open: "link that narrows under load" |
 | known-41 | Open, no test: the lease lapses for moments on a narrow link |
@@ -202,16 +227,19 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-43 | Open, no test: a bulk writer walks history |
 | known-48 | Open: "old tables of idle sessions" |
 | known-49 to known-51 | Open, no test: waits behind a lagging build, a throttled log and a dead store |
-| known-52 to known-54 | Open: "many victims", "a cycle of queue order", "a key that waits" |
-| known-55 | Open: "hash of the other side" |
 | known-57 | Open: "release without a proof" |
 | known-58 | Open: "standby that has crawled" |
-| known-59 to known-70 | Open, no test: Django's suites, coarse locks, blocked writers, bounds on memory, blind spots of `status`, needless errors, a warm successor's reads, and a login that timed out |
 | known-71, known-72 | [Not reproduced](suspected-losses.md) |
 | known-73 to known-82 | Open and unexplained, no test: late payments, a crawling primary that stayed, a `status` that stayed Degraded, slow scans and commits, two hung loads, a backup server that ended at its start, and a late memory node under TLS |
 | known-83 | Fixed: [The simulation's operator vouched too readily](bugs/simulation-operator-vouched-too-readily.md) |
-| known-84 to known-98 | No bug of the product: tests that were changed or loosened, and what the suites excuse. They have not been tightened |
 | known-99 to known-108 | No bug: [figures of speed](figures-of-0.3.0.md#where-it-is-slower-than-we-aim-at) that break no promise |
 | known-47 | No bug: keepers refuse such redo, as `BadInput.IsRefusedWithAReasonAndChangesNothing` shows |
 | locks-8 | No bug: a row that has moved to another partition has left the key that the UPDATE names. PostgreSQL's retry after its `40001` changes no row either |
 | locks-9 | No bug: which changed rows a FOR UPDATE loop meets again depends, in PostgreSQL, on how far it has fetched ahead |
+| known-30 to known-36 | Open, no test: a session outlives its password, and nodes are trusted. known-31 is no bug, since `GuessLimiter` slows wrong passwords down |
+| known-53 | Open: "a cycle of queue order" |
+| known-14, known-15, known-17 to known-24 | Some are fixed, and [each of the others has its verdict](differences-that-stay.md). Of known-24, DROP OWNED follows PostgreSQL's manual, and Z5 demands that a lost membership counts at once |
+| known-59, known-61, known-64 to known-66, known-69, known-70 | Open, no test: Django's suites, blocked writers, blind spots of `status`, a warm successor's reads, and a login that timed out. By its code, known-66 looks fixed |
+| known-63, known-67, known-68 | [The first repeats, the second does not](bugs/limits-that-were-narrowed.md), and the third is open: "a fold beside a serializable reader" |
+| known-85 to known-98 | [Most of these tests are strict again](strict-judges.md). Those of known-93 to known-95 are not |
+| cascades-4, cascades-6 | Open, no test: a `40001` that PostgreSQL does not give, for STABLE code beside a new index, and for a child whose parent gets another primary key. Fixes widened the first and brought the second |

@@ -349,6 +349,18 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Five small differences from PostgreSQL](sql-five-small-differences.md) |
 |  | [A join hashed a side that could not spill](sql-hash-of-the-other-side.md) |
 |  | [An AFTER trigger could not supply a parent](sql-trigger-that-supplies-a-parent.md) |
+|  | [IS DISTINCT FROM was true for equal rows with two stars](sql-distinct-rows-with-stars.md) |
+|  | [UPDATE checked the domains of columns that it did not set](sql-domains-of-untouched-columns.md) |
+|  | [Window functions and FULL JOIN USING lost a domain](sql-domains-of-windows-and-full-joins.md) |
+|  | [A row variable's field became NULL beside a migration](sql-held-field-became-null.md) |
+|  | [A restored view read another field of the same name](sql-more-printed-fields.md) |
+|  | [A query failed for a built-in name that no row needed](sql-names-that-we-lack.md) |
+|  | [Rows of 0.3.0 could not be deleted](sql-old-keys-that-break-a-domain.md) |
+|  | [An overload blocked migrations, and an index hid one on a domain](sql-overloads-and-old-indexes.md) |
+|  | [A dump with a polymorphic call in a table did not restore](sql-polymorphic-calls-in-dumps.md) |
+|  | [A partition's row did not convert to its table's type](sql-row-of-a-partition.md) |
+|  | [An old view over a function's renamed column did not restore](sql-sole-column-renamed.md) |
+|  | [ADD COLUMN broke triggers and checks that compare `ROW(t.*)`](sql-stored-stars-in-comparisons.md) |
 
 ## Clients and the library
 
@@ -492,6 +504,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The library's two guards were off by default](security-library-guards-were-off.md) |
 |  | [The monitoring port named a blocker's table and application](security-monitoring-port-showed-names.md) |
 |  | [Our TLS records broke three rules of RFC 8446](security-tls-records-and-the-rfc.md) |
+|  | [ALTER TABLE computed a function without EXECUTE](security-alter-table-without-execute.md) |
 
 ## Found by checking the promises
 

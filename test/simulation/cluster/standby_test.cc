@@ -49,10 +49,8 @@ class Standbys : public testing::Test {
 
   static void await(const std::function<bool()>& condition) {
     const io::Deadline deadline = io::after(60s);
-    while (!condition()) {
-      ASSERT_LT(io::now(), deadline);
-      CHECK_OK(io::sleep_for(10ms));
-    }
+    while (!condition() && io::now() < deadline) CHECK_OK(io::sleep_for(10ms));
+    EXPECT_TRUE(condition());
   }
   void await_warmth() {
     await([&] {
