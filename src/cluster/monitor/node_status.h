@@ -109,6 +109,7 @@ struct NodeStatus {
   NodeState state = NodeState::down;
   log::Recollection recollection;  // Of a database node.
   std::string trouble;             // What keeps it from its work although it runs, and what to look at.
+  bool is_abridged = false;        // Names were left out, which only a channel gives.
   std::string version;
   int pid = 0;
   uint64_t uptime_s = 0;
@@ -142,6 +143,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 counters, commit_p99_ms, outlined_pages, verified_pages,
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
-                                                capacity, is_warm, backlog)
+                                                capacity, is_warm, backlog, is_abridged)
 
 }  // namespace spillway::cluster

@@ -69,7 +69,7 @@ Result<NodeStatus> ask_over_channel(io::Environment& environment, ClusterId clus
 }
 
 // The first answer counts. The channel is tried once HTTP has failed, or has had a quarter of the time.
-// It is also asked for the names of a blocker's application and table, which HTTP leaves out.
+// It is also asked for the names that HTTP leaves out.
 void ask(io::Environment& environment, std::optional<ClusterId> cluster, Finding& node,
          io::Deadline deadline) {
   io::Wakeup http_has_ended;
@@ -78,7 +78,7 @@ void ask(io::Environment& environment, std::optional<ClusterId> cluster, Finding
   over_http.spawn([&] {
     if (Result<NodeStatus> status = ask_over_http(environment, cluster, node.record, deadline); status.ok()) {
       node.status = *std::move(status);
-      if (node.status.locks.blockers.empty()) over_channel.cancel();
+      if (!node.status.is_abridged) over_channel.cancel();
     }
     http_has_ended.wake();
   });

@@ -26,8 +26,12 @@ HttpResponse json_response(const Json& json) {
   return {.content_type = "application/json", .body = to_text(json)};
 }
 
-// The monitoring port has no login.
+// The monitoring port has no login. A trouble quotes the names of tables and users, and an error that follows
+// one may show a value.
 NodeStatus for_strangers(NodeStatus status) {
+  const size_t first_name = status.trouble.find('"');
+  status.is_abridged = first_name != std::string::npos || !status.locks.blockers.empty();
+  if (first_name != std::string::npos) status.trouble.erase(first_name).append("... (see `spillway status`)");
   sql::hide_names(status.locks);
   return status;
 }

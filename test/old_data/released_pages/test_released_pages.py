@@ -3,6 +3,7 @@ import contextlib
 import re
 import subprocess
 import tarfile
+import urllib.request
 
 import psycopg
 import pytest
@@ -27,6 +28,8 @@ def test_indexes_are_mended_and_leaked_pages_freed_also_across_a_failover():
         cluster.kill(cluster.primary()["name"])
         cluster.up()
         eventually(lambda: 'an index that disagrees with table "doubled"' in cluster.run("status", check=False).stdout)
+        with urllib.request.urlopen(cluster.primary()["metrics_url"].replace("/metrics", "/status")) as for_strangers:
+            assert b"doubled" not in for_strangers.read()
         assert cluster.sql("SELECT id FROM lacking WHERE code = 'code of lacking'") == [(1,)]
         eventually(lambda: cluster.sql("INSERT INTO surplus VALUES (2, 'code of surplus') ON CONFLICT DO NOTHING RETURNING id"),
                    tolerate=psycopg.errors.DataCorrupted)
