@@ -127,6 +127,29 @@ TEST(Waits, ACancelRequestCountsForAStatementThatIsStillAtTheTurnstile) {
   with_server({}, story, /*workers=*/1);
 }
 
+TEST(Waits, TheTurnstileFailsNoStatementThatControlsTheTransactionOrTheSession) {
+  for (const bool cancels : {false, true}) {
+    for (const char* text : {"BEGIN", "/* a */ start transaction", "ROLLBACK", "DISCARD ALL", "RESET ALL",
+                             "SET search_path = a"}) {
+      const auto story = [&](TestServer& server) {
+        TestClient holder = server.log_in();
+        TestClient late = server.log_in();
+        holder.query("SELECT pg_advisory_lock(1)");
+        if (!cancels) late.query("SET statement_timeout = 20");
+        std::vector<TestClient> crowd;
+        while (crowd.size() < Turnstile::places) crowd.push_back(server.log_in());
+        for (TestClient& each : crowd) each.send(query_message("SELECT pg_advisory_xact_lock(1)"));
+        ASSERT_OK(io::sleep_for(10ms));
+        late.send(query_message(text));
+        ASSERT_OK(io::sleep_for(5ms));
+        if (cancels) cancel(server, late);
+        EXPECT_NE(late.replies().find("C("), std::string::npos) << text;
+      };
+      with_server({}, story, /*workers=*/1);
+    }
+  }
+}
+
 TEST(Waits, AStatementTimesOutAtTheTurnstile) {
   const auto story = [](TestServer& server) {
     TestClient holder = server.log_in();

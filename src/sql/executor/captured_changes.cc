@@ -19,13 +19,30 @@ constexpr size_t most_idle_bytes = 1 * KiB;
 
 }  // namespace
 
-void CapturedChanges::keep_description(const PublishedTable& table) {
-  if (std::ranges::count(description_ids_, table.id()) > 0) return;
+// An omission must not speak for a publication that is dropped before its commit: another may take the name.
+void CapturedChanges::follow(const Schema& old, const Schema& now) {
+  gaps_.follow(old, now);
+  const auto refusal = MemoryRefusal::forbidden();
+  const auto is_dropped = [&](const TableDescription::Listing& listing) {
+    return find_publication(old, session_.database(), listing.publication) != nullptr &&
+           find_publication(now, session_.database(), listing.publication) == nullptr;
+  };
+  for (Omission& omission : omissions_) {
+    TableDescription description = TableDescription::decode(description_of(omission.table));
+    if (std::erase_if(description.listings, is_dropped) == 0) continue;
+    const std::string encoded = description.encode();
+    omission.table = TableDescription::id_of(encoded);
+    keep_description(omission.table, encoded);
+  }
+}
+
+void CapturedChanges::keep_description(DescriptionId id, Bytes description) {
+  if (std::ranges::count(description_ids_, id) > 0) return;
   const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
-  description_ids_.push_back(table.id());
-  if (std::ranges::count(copied_ids_, table.id()) > 0) return;
-  copied_ids_.push_back(table.id());
-  Encoder(copied_descriptions_).put_sized(table.description());
+  description_ids_.push_back(id);
+  if (std::ranges::count(copied_ids_, id) > 0) return;
+  copied_ids_.push_back(id);
+  Encoder(copied_descriptions_).put_sized(description);
 }
 
 template <typename AppendMessage>
@@ -33,12 +50,12 @@ void CapturedChanges::add(const PublishedTable& table, char action, AppendMessag
   if (!table.publishes(action)) {
     const Omission omission{table.id(), action};
     if (std::find(omissions_.rbegin(), omissions_.rend(), omission) != omissions_.rend()) return;
-    keep_description(table);
+    keep_description(table.id(), table.description());
     return omissions_.push_back(omission);
   }
   if (tail_.empty()) preload_buffer(tail_);
   apply_rollback();
-  keep_description(table);
+  keep_description(table.id(), table.description());
   append(table.id(), append_message);
 }
 

@@ -25,6 +25,8 @@ class CapturedChanges {
   explicit CapturedChanges(SessionState& session) : session_(session), gaps_(session) {}
 
   PublicationGaps& gaps() { return gaps_; }
+  // The session has gone from one committed schema to the other.
+  void follow(const Schema& old, const Schema& now);
 
   // As in PublishedTable::action_of().
   void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
@@ -44,7 +46,7 @@ class CapturedChanges {
 
  private:
   uint64_t bytes() const { return kept_bytes_.value_or(spilled_.size() * feed_piece_bytes + tail_.size()); }
-  void keep_description(const PublishedTable& table);
+  void keep_description(DescriptionId id, Bytes description);
   template <typename AppendMessage>
   void add(const PublishedTable& table, char action, AppendMessage append_message);
   template <typename AppendMessage>

@@ -1,7 +1,11 @@
 #include "sql/executor/session_state.h"
 
+#include <algorithm>
+#include <array>
+
 #include "io/crypto.h"
 #include "io/tasks/clock.h"
+#include "io/tasks/preemption.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
@@ -11,10 +15,24 @@
 #include "sql/executor/system_catalog.h"
 #include "sql/executor/workspace.h"
 #include "sql/parser/identifiers.h"
+#include "sql/parser/lexer.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 namespace {
+
+// Drivers and pools take the success of these for granted, so the wait for a turn must not fail them.
+bool controls_transaction_or_session(std::string_view text) {
+  static constexpr auto verbs = std::to_array<std::string_view>(
+      {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "listen", "prepare", "release",
+       "reset", "rollback", "savepoint", "set", "start", "unlisten"});
+  const auto unchecked = io::InterruptScope::uninterruptible();
+  Lexer lexer(text);
+  Token first = lexer.next();
+  while (first.is(';')) first = lexer.next();
+  return first.kind == TokenKind::end ||
+         std::ranges::any_of(verbs, [&](std::string_view verb) { return first.is(verb); });
+}
 
 // Whether a bound write may go by its plan although this object has been made, changed or dropped since.
 bool leaves_bound_writes_right(const Object& object, bool is_new) {
@@ -71,7 +89,7 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
   }
   catalog.set_on_follow([this](const Schema& old, const Schema& now) {
     if (block.is_open() && publications_of(old, this->database()) != publications_of(now, this->database()))
-      block.captured_changes(*this).gaps().follow(old, now);
+      block.captured_changes(*this).follow(old, now);
   });
 }
 
@@ -159,7 +177,7 @@ void SessionState::fail_if_cancelled() const {
   if (const Status status = transaction.check_interrupt(); status.is(Code::cancelled)) fail(status);
 }
 
-void SessionState::begin_statement(Message message) {
+void SessionState::begin_statement(std::string_view text, Message message) {
   const bool begins_transaction = !block.is_open();
   if (begins_transaction) activity.note_new_transaction();
   const io::WallTime now = activity.begin_statement();
@@ -168,8 +186,8 @@ void SessionState::begin_statement(Message message) {
     follow_server_defaults();
     activity.begin_transaction();
   }
-  if (time_in_line_ > io::Duration()) [[unlikely]] {
-    const io::Duration waited = std::exchange(time_in_line_, {});
+  if (const io::Duration waited = std::exchange(time_in_line_, {});
+      waited > io::Duration() && !controls_transaction_or_session(text)) [[unlikely]] {
     if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
       fail(Status(Code::timed_out, "the statement ran out of time"));
     time_carried_over_ += waited;
@@ -182,7 +200,8 @@ void SessionState::begin_statement(Message message) {
   if (activity.is_terminated()) [[unlikely]] {
     throw termination_error();
   }
-  if (activity.has_cancel_request()) [[unlikely]] {
+  if (activity.has_cancel_request() && !(begins_transaction && message == Message::next &&
+                                         controls_transaction_or_session(text))) [[unlikely]] {
     fail(Status(Code::cancelled, "the statement was cancelled"));
   }
   if (begins_transaction) block.begin(statement_start_);

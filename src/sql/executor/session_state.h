@@ -42,7 +42,7 @@ class SessionState final : public FunctionHost {
   // request has been cancelled, also between two of its statements or messages. The statements of one message
   // all have its time, as in PostgreSQL.
   enum class Message : uint8_t { next, same };
-  void begin_statement(Message message = Message::next);
+  void begin_statement(std::string_view text, Message message = Message::next);
   // For AND CHAIN. It does not fail, not even in a session that has been terminated.
   void begin_chained_transaction();
   // The statement goes on, and so does its timeout.

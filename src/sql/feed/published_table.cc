@@ -117,6 +117,10 @@ std::string TableDescription::encode() const {
   return bytes;
 }
 
+DescriptionId TableDescription::id_of(Bytes encoded) {
+  return DescriptionId{XXH3_64bits(encoded.data(), encoded.size())};
+}
+
 TableDescription TableDescription::decode(Bytes bytes) {
   TableDescription made;
   Decoder in(bytes);
@@ -161,7 +165,7 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
 
 PublishedTable::PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row)
     : description_(description.encode()),
-      id_(DescriptionId{XXH3_64bits(description_.data(), description_.size())}),
+      id_(TableDescription::id_of(description_)),
       is_in_a_publication_(!description.own.messages.empty()),
       is_known_by_whole_row_(by_whole_row),
       columns_(is_in_a_publication_ ? published_columns(table, by_whole_row)

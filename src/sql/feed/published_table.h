@@ -50,6 +50,7 @@ struct TableDescription {
   std::string actions_missed_by(const Publication& publication) const;
   std::string encode() const;
   static TableDescription decode(Bytes bytes);
+  static DescriptionId id_of(Bytes encoded);
 
   Relation own;    // Neither has messages if no publication has the table.
   Relation whole;  // The partitioned table, for a partition.

@@ -121,7 +121,7 @@ bool ReplicationCommands::try_run(std::string_view text) {
       std::ranges::find_if(commands, [&](const Known& known) { return words.take(known.word); });
   if (command == commands.end()) return false;
   check_utf8(text);
-  session_.begin_statement();
+  session_.begin_statement(text);
   session_.catalog.refresh();
   if (session_.block.has_failed())
     fail(sqlstate::in_failed_sql_transaction,

@@ -107,7 +107,7 @@ void Session::begin_step_of(const Statement& statement) {
   const Plan& plan = statement.plan();
   state_->require_runnable(plan);
   state_->activity.lend_query(statement.text());
-  state_->begin_statement();
+  state_->begin_statement(statement.text());
   state_->require_fresh(plan);
   state_->activity.show_query_id(plan.fingerprint.id);
 }
@@ -157,7 +157,7 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
     has_only_prepared_ = has_done_nothing_else;
     const MemoryWaiver waiver(*state_, parameter_types.empty() && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
-    state_->begin_statement();
+    state_->begin_statement(text);
     state_->plan_and_lock([&]() -> const Plan& {
       statement = statements_.prepare(text, parameter_types);
       state_->require_runnable(statement->plan());
