@@ -115,8 +115,9 @@ void ReplicationSlots::open(Database& database) {
   SlotLoss loss = loss_since(found, lineage);
   if (!find_end_of_feed(found, transaction) && loss == SlotLoss::none) loss = SlotLoss::damage;
   transaction.rollback();
+  const bool has_slots_of_other_timeline = found.timeline != timeline_ && !found.slots.empty();
   for (ReplicationSlot& slot : found.slots) {
-    if (found.timeline != timeline_) slot.furthest_sent = std::min(slot.furthest_sent, found.end);
+    if (has_slots_of_other_timeline) slot.furthest_sent = std::min(slot.furthest_sent, found.end);
   }
   const bool is_abandoned = loss != SlotLoss::none;
   if (is_abandoned) abandon_feed(found, loss, timeline_);
@@ -124,12 +125,12 @@ void ReplicationSlots::open(Database& database) {
   adopt_slots(found.slots);
   log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
               !std::ranges::all_of(found.slots, &ReplicationSlot::is_lost));
-  if (!is_abandoned) return;
-  // Before any commit goes unstored, since the next primary might not come to the same verdict.
+  if (!is_abandoned && !has_slots_of_other_timeline) return;
+  // Before any commit, since the next primary might not come to the same verdict.
   try {
     record([](FeedRecord&) {});
   } catch (const SqlError& error) {
-    spdlog::warn("cannot record for now that the replication slots are lost: {}", error.message);
+    spdlog::warn("cannot record for now what has become of the replication slots: {}", error.message);
   }
 }
 
