@@ -69,3 +69,12 @@ def test_a_stream_is_cancelled_within_a_long_value_that_nobody_reads(published):
         with pytest.raises((Lost, Refused)):
             next(deaf.transactions(60))
     assert len(first_transaction(published.dsn)[0]["N"][0]) == 30_000_002
+
+
+@pytest.mark.parametrize("value", ["'-2562047788:00:54.775807'::interval - '1 us'::interval",
+                                   "json_build_object('body', (repeat('[', 1000) || repeat(']', 1000))::json)"],
+                         ids=["least_interval", "deep_json"])
+def test_a_value_that_cannot_be_converted_reaches_a_binary_consumer(published, value):
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql(f"CREATE TABLE t AS SELECT {value} AS c")
+    assert len(first_transaction(published.dsn, ", binary 'on'")) == 1

@@ -6,6 +6,7 @@
 #include "base/varint.h"
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/codecs/codec.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 namespace {
@@ -39,7 +40,7 @@ void spell_sent_value(Type type, Value value, bool in_binary, Appender& out) {
   out.replace(start - sizeof(uint32_t), big_endian(static_cast<uint32_t>(out.size() - start)));
 }
 
-// Each value says which form it has, so one that there is no memory to convert need not stop its consumer.
+// Each value says which form it has, so one that cannot be converted need not stop its consumer.
 void append_sent_text(Bytes text, std::optional<Type> binary, Appender& out,
                       std::vector<LongValue>* long_values) {
   constexpr size_t copies_to_convert = 8;
@@ -49,8 +50,13 @@ void append_sent_text(Bytes text, std::optional<Type> binary, Appender& out,
                   !has_memory_for(copies_to_convert * text.size(), MemoryNeed::refusable)))
     return append_sent_value('t', text, out, long_values);
   Arena arena;
-  spell_sent_value(*binary, parse_text(*binary, text, {.is_stored_text = true}, arena), /*in_binary=*/true,
-                   out);
+  Value value;
+  try {
+    value = parse_text(*binary, text, {.is_stored_text = true}, arena);
+  } catch (const SqlError&) {
+    return append_sent_value('t', text, out, long_values);
+  }
+  spell_sent_value(*binary, value, /*in_binary=*/true, out);
 }
 
 void append_unpacked_column(Decoder& in, std::optional<Type> binary, Appender& out,
