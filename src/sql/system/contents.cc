@@ -1,5 +1,6 @@
 #include "sql/system/contents.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "sql/catalog/partitions.h"
@@ -163,10 +164,25 @@ void add_type_of(RowWriter& writer, const Object& definition, Type values, std::
       {{"typnamespace", definition.parent}, {"typowner", oid_of_role(writer.acl_of(definition).owner)}});
 }
 
+// Types whose names differ only in leading underscores share out the free names of that form, shortest first.
+std::string name_of_array_type(const Schema& schema, const Object& element) {
+  std::string name = element.name.substr(std::min(element.name.find_first_not_of('_'), element.name.size()));
+  for (size_t waiting = 0;; name.insert(0, 1, '_')) {
+    const Object* holder = schema.holder_of(element.parent, name);
+    if (holder != nullptr && holder->name == name) {
+      if (name.size() < element.name.size()) ++waiting;
+    } else if (waiting > 0) {
+      --waiting;
+    } else if (name.size() > element.name.size()) {
+      return name;
+    }
+  }
+}
+
 // Right after its element.
 void add_array_type(RowWriter& writer, const Object& definition, Type element) {
   writer.amend({{"typarray", oid_of(element.array())}});
-  add_type_of(writer, definition, element.array(), "_" + definition.name);
+  add_type_of(writer, definition, element.array(), name_of_array_type(writer.schema(), definition));
   writer.amend({{"typelem", definition.id}});
 }
 
