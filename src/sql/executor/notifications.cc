@@ -9,12 +9,28 @@
 
 namespace spillway::sql {
 
+// What all have read may have to stay behind an unread entry, but needs no payload there.
+void NotificationQueue::drop_reader_of(uint64_t number) {
+  Entry& entry = entries_[number - first_];
+  if (--entry.readers_left > 0) return;
+  std::string& payload = entry.notification.payload;
+  if (exemption_.covers(number)) {
+    exemption_.unread_bytes -= entry.bytes();
+    exemption_.bytes -= payload.size();
+  }
+  bytes_ -= payload.size();
+  std::string().swap(payload);
+}
+
 void NotificationQueue::trim() {
   constexpr size_t most_bytes = 16 * MiB;
   while (!entries_.empty() &&
          (entries_.front().readers_left == 0 || bytes_ - exemption_.bytes > most_bytes)) {
     const Entry& oldest = entries_.front();
-    if (first_ >= exemption_.first && exemption_.bytes > 0) exemption_.bytes -= oldest.bytes();
+    if (exemption_.covers(first_)) {
+      exemption_.bytes -= oldest.bytes();
+      if (oldest.readers_left > 0) exemption_.unread_bytes -= oldest.bytes();
+    }
     seconds_unread_ = 0;
     ++first_;
     if (oldest.readers_left > 0)
@@ -76,9 +92,9 @@ void Notifier::publish(LogPosition commit) {
   size_t bytes = 0;
   for (const auto& [verb, channel, payload] : requests_)
     bytes += sizeof(NotificationQueue::Entry) + channel.size() + payload.size();
-  const bool is_exempt = bytes > std::max(least_exempt_bytes, queue_.exemption_.bytes);
+  const bool is_exempt = bytes > std::max(least_exempt_bytes, queue_.exemption_.unread_bytes);
   if (is_exempt) {
-    queue_.exemption_ = {queue_.end_, bytes};
+    queue_.exemption_ = {queue_.end_, queue_.end_ + requests_.size(), bytes, bytes};
     queue_.seconds_unread_ = 0;
   }
   const ChargedTo payer(is_exempt ? account_ : nullptr);
@@ -96,8 +112,8 @@ void Notifier::publish(LogPosition commit) {
 void Notifier::unlisten(std::string_view channel) {
   const auto goes = [&](std::string_view own) { return channel.empty() || own == channel; };
   for (uint64_t number = std::max(next_, queue_.first_); is_listening() && number < queue_.end_; ++number) {
-    NotificationQueue::Entry& entry = queue_.entries_[number - queue_.first_];
-    if (goes(entry.notification.channel) && is_for_me(entry, number)) --entry.readers_left;
+    const NotificationQueue::Entry& entry = queue_.entries_[number - queue_.first_];
+    if (goes(entry.notification.channel) && is_for_me(entry, number)) queue_.drop_reader_of(number);
   }
   std::erase_if(since_, [&](const auto& own) {
     const auto shared = queue_.channels_.find({database_, own.first});
@@ -123,12 +139,12 @@ std::optional<std::vector<Notification>> Notifier::take(absl::FunctionRef<bool(L
   std::vector<Notification> taken;
   size_t bytes = 0;
   for (next_ = std::max(next_, queue_.first_); next_ < queue_.end_ && bytes < most_bytes; ++next_) {
-    NotificationQueue::Entry& entry = queue_.entries_[next_ - queue_.first_];
+    const NotificationQueue::Entry& entry = queue_.entries_[next_ - queue_.first_];
     if (!is_for_me(entry, next_)) continue;
     if (entry.position > own_commit_ && !is_durable(entry.position)) break;
     taken.push_back(entry.notification);
     bytes += entry.bytes();
-    --entry.readers_left;
+    queue_.drop_reader_of(next_);
   }
   queue_.trim();
   return taken;

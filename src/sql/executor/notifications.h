@@ -55,9 +55,14 @@ class NotificationQueue {
   // NO4.
   struct Exemption {
     uint64_t first = 0;
-    size_t bytes = 0;  // That are left of the entries from there on.
+    uint64_t end = 0;
+    size_t bytes = 0;  // That are left of those entries.
+    size_t unread_bytes = 0;
+
+    bool covers(uint64_t number) const { return first <= number && number < end; }
   };
 
+  void drop_reader_of(uint64_t number);
   void trim();
 
   std::mutex mutex_;
