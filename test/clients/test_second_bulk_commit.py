@@ -2,8 +2,6 @@
 import select
 import time
 
-import pytest
-
 COUNT = 3000
 
 
