@@ -173,6 +173,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-55 | Fixed: [A join hashed a side that could not spill](bugs/sql-hash-of-the-other-side.md). Open in part, no test |
 | known-60 | Fixed: [Beyond 32,768 shared rows, other rows were blocked](bugs/txn-many-shared-rows.md). Open while memory is short, no test |
 | known-37, known-38 | Fixed: [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md); [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md). The port has no login, and nothing is encrypted at rest |
+| streams-1, streams-2 | Fixed: [BEGIN and DISCARD ALL timed out at the turnstile](bugs/waits-begin-failed-at-the-turnstile.md) |
+| streams-3 | Fixed: [A crash let in the consumer of an abandoned history](bugs/feed-old-copy-and-a-crash.md) |
+| streams-4 | Fixed: [A stored value stopped a binary consumer for good](bugs/feed-value-stopped-a-binary-consumer.md) |
+| streams-5 | Fixed: [A second bulk commit disconnected a listener that had read everything](bugs/wire-second-bulk-commit.md) |
+| streams-6 | Fixed: [pg_type had a name twice](bugs/wire-type-name-twice.md) |
+| streams-7 | Fixed: [A reused name of a publication hid a write](bugs/feed-omission-under-a-reused-name.md) |
+| defaults-1 to defaults-4 | Fixed: [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md); [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md). Open, no test: asyncpg's message for a wrong password |
 | election-2 | Open: "damaged control file and a power cut" |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
 | election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |

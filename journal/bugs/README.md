@@ -430,6 +430,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A slot went on after an old copy was put back, or a page was taken without proof](feed-slot-outlived-an-old-copy.md) |
 |  | [Neither a timeout nor a cancel request ended the wait for a turn](waits-timeout-at-the-turnstile.md) |
 |  | [A stream whose consumer did not read ignored a cancel request](feed-stalled-stream-ignored-cancel.md) |
+|  | [A crash let in the consumer of an abandoned history](feed-old-copy-and-a-crash.md) |
+|  | [A reused name of a publication hid a write](feed-omission-under-a-reused-name.md) |
+|  | [A stored value stopped a binary consumer for good](feed-value-stopped-a-binary-consumer.md) |
+|  | [BEGIN and DISCARD ALL timed out at the turnstile](waits-begin-failed-at-the-turnstile.md) |
 
 ## Security
 
@@ -594,3 +598,5 @@ among the [known issues](../../docs/known-issues.md).
 |  | [One bulk write ended listeners that were not behind](wire-notifications-of-a-bulk-write.md) |
 |  | [asyncpg could not send or read a table's row type](wire-row-types-in-asyncpg.md) |
 |  | [Promises about memory that had been narrowed, and old doubts about folds](limits-that-were-narrowed.md) |
+|  | [A second bulk commit disconnected a listener that had read everything](wire-second-bulk-commit.md) |
+|  | [pg_type had a name twice](wire-type-name-twice.md) |

@@ -16,5 +16,5 @@ In a failover an unfit standby gives the others 2 s, and a primary that fails th
 ## Cost, and what remains
 A standby connects to every storage node once a second. A switchover is refused while all holders of a shard are down. A standby that no primary has briefed knows no stores, and passes.
 
-The new traffic shifted `Standbys.MemoryNodesOfBothPoolsRestartInTurn*`. Its wait asked once more after it had ended, and found a standby's pool warm and Healthy, and a moment later not. It asks once instead.
+The new traffic shifted `Standbys.MemoryNodesOfBothPoolsRestartInTurn*`. Its wait asked once more after it had ended, and found a standby's pool warm and Healthy, and a moment later not. The wait now also demands warmth after `status` has answered, and still asks once more.
 The flicker itself was not traced. Probably a standby tells of its pool's refill only with its next briefing, up to 0.25 s late.

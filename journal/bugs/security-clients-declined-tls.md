@@ -20,3 +20,5 @@ It demands TLS of every peer beyond loopback, before the password. `--allow-clie
 ## Cost
 
 Clients that declined must use TLS, [which is slower](../tls-records.md#what-it-gains-by-itself). Nothing changes on loopback. A request to cancel is still taken without TLS, since libpq 15 sends it so.
+
+**What an independent test of the fix found:** A server on `[::]` took a client from 127.0.0.1 for a distant one. A server on loopback, which offers no TLS, demanded it of a client with another local address. Both are mended.

@@ -27,7 +27,9 @@ std::string Address::to_string() const {
 bool Address::is_loopback() const {
   in_addr ipv4{};
   if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == IN_LOOPBACKNET;
-  return host == "localhost" || host == "::1";
+  in6_addr ipv6{};
+  if (inet_pton(AF_INET6, host.c_str(), &ipv6) != 1) return host == "localhost";
+  return IN6_IS_ADDR_LOOPBACK(&ipv6) || (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr[12] == IN_LOOPBACKNET);
 }
 
 Status Socket::read_exactly(std::span<char> buffer, Deadline deadline) {

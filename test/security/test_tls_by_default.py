@@ -1,4 +1,5 @@
 """Beyond loopback, clients get TLS without anybody having asked for it (docs/guide/security.md)."""
+import socket
 import subprocess
 
 import psycopg
@@ -36,3 +37,18 @@ def test_tls_is_demanded_unless_the_operator_waives_it(tmp_path, has_certificate
         url = f"jdbc:postgresql://{HOST}:{login['port']}/spillway?sslmode=require"
         java = ["java", "-cp", "/usr/share/java/postgresql.jar", tmp_path / "Client.java", url, login["password"]]
         assert subprocess.check_output(java, text=True) == "true"
+
+
+@needs_root
+@pytest.mark.parametrize("listened, source", [("[::]", "127.0.0.1"), ("127.0.0.1", HOST)])
+def test_a_client_on_loopback_needs_no_tls(listened, source):
+    with private_network(), Cluster(memory_nodes=0, standbys=0, log_limit="64MiB") as cluster:
+        subprocess.run(["ip", "address", "add", HOST, "dev", "lo"], check=True)
+        port, command = int(cluster.login()["port"]), command_of(cluster, "database-0")
+        cluster.kill("database-0")
+        start_by_hand(cluster, "database-0", [word.replace(f"127.0.0.1:{port}", f"{listened}:{port}") for word in command])
+        eventually(lambda: psycopg.connect(**cluster.login()), tolerate=psycopg.OperationalError).close()
+        startup = b"\0\3\0\0user\0spillway\0\0"
+        with socket.create_connection(("127.0.0.1", port), source_address=(source, 0)) as client:
+            client.sendall((4 + len(startup)).to_bytes(4, "big") + startup)
+            assert client.recv(1) == b"R"  # It asks for the password.

@@ -36,7 +36,7 @@ std::optional<sql::PasswordVerifier> valid_password_of(const std::optional<sql::
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options)
-    : demands_tls_(!options.allows_plain_text),
+    : demands_tls_(!options.allows_plain_text && !options.listen.is_loopback()),
       decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
                                                  : options.decoy_secret) {
   if (options.password.empty()) return;

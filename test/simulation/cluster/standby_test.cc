@@ -54,7 +54,8 @@ class Standbys : public testing::Test {
   }
   void await_warmth() {
     await([&] {
-      return std::ranges::all_of(standbys(), is_warm) && operator_->check_status_is_healthy().ok();
+      const auto are_warm = [&] { return std::ranges::all_of(standbys(), is_warm); };
+      return are_warm() && operator_->check_status_is_healthy().ok() && are_warm();  // `status` takes time.
     });
   }
   static bool is_warm(NodeMachine* node) { return node->role() != nullptr && node->role()->status().is_warm; }
