@@ -20,8 +20,7 @@ Giving files back whenever the disk is short was rejected: another program that 
 
 `test_the_log_that_is_kept_for_a_dead_keeper_stops_no_commit`.
 
-`test/log/test_restart_on_full_disks.py` filled disks that held a burst's spares, and wrote until it was refused, which then never happened. Its pages have disks of their own, and it fills both kinds.
-The chaos fault `restart_on_full_disks` stalls the flushers until it is refused, and keeps taking the room that is given back.
+At first it gave back too much: see [the spares that another program got](log-spares-given-to-another-program.md).
 
 ## Cost
 

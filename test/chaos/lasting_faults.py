@@ -3,7 +3,6 @@
 The cluster must serve, or at least answer, while they last. They are drawn only on request."""
 import re
 import string
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -109,9 +108,8 @@ class LastingFaults(CompoundFaults):
         with self._with_a_long_log(buffer="16MiB"):
             with flushers_stalled(*nodes):  # One burst brings the log to its full size, which it keeps as spare segments.
                 self._update_until_refused()
-            with self.demand_health(), self._kept_full(nodes):
-                with flushers_stalled(*nodes):  # Or the log would give them its spare segments.
-                    self._demand_refusal(new_bytes=20_000)  # So the buffers fill before the log does.
+            with self.demand_health(), self._filled(nodes):
+                self._demand_refusal(new_bytes=20_000)  # So the buffers fill before the log does.
                 for node in nodes:
                     with killed(node):
                         pass
@@ -154,24 +152,6 @@ class LastingFaults(CompoundFaults):
         yield
         for node in nodes:
             node.disk.make_room()
-
-    @contextmanager
-    def _kept_full(self, nodes):
-        """Another program takes whatever a node gives back."""
-        def refill():
-            while not ended.wait(0.02):
-                for node in nodes:
-                    node.disk.fill()
-
-        ended = threading.Event()
-        with self._filled(nodes):
-            refilling = threading.Thread(target=refill)
-            refilling.start()
-            try:
-                yield
-            finally:
-                ended.set()
-                refilling.join()
 
     @contextmanager
     def _with_flags(self, nodes, flags):

@@ -4,7 +4,6 @@ are refused with class 53. Then the operator restarts the storage nodes, one at 
 A store keeps hot pages as images, so far more log fits its buffer than the buffer's size. It must fit in a replay too."""
 import contextlib
 import itertools
-import shutil
 import signal
 import time
 
@@ -28,21 +27,18 @@ def update_until_refused(connection):
             return turn
 
 
+def files_of_log(disks):
+    return [sum(file.name.startswith("0") for file in (disk.data / "log").iterdir()) for disk in disks]
+
+
 @needs_root
 @pytest.mark.parametrize("restarted", [(), KEEPERS], ids=["control", "restarted"])
 def test_reads_go_on(tmp_path, restarted):
     with contextlib.ExitStack() as stack:
         disks = [stack.enter_context(contextlib.closing(Volume(tmp_path / str(number), "300M"))) for number in KEEPERS]
-        # On one disk, the log would give its spare segments to the pages, and no commit would ever be refused.
-        of_pages = [stack.enter_context(contextlib.closing(Volume(tmp_path / f"pages-{number}", "170M"))) for number in KEEPERS]
         rig = stack.enter_context(Rig())
         rig.data = {number: disk.data for number, disk in zip(KEEPERS, disks)}
         rig.add_keepers(KEEPERS, "--log-limit", "128MiB", "--buffer", "16MiB")
-        for number, pages in zip(KEEPERS, of_pages):
-            rig.kill(number, signal.SIGTERM)
-            rig.data[number].joinpath("pages").mkdir(exist_ok=True)
-            rig.data[number].joinpath("pages").symlink_to(shutil.move(rig.data[number] / "pages", pages.data))
-            rig.start(number)
         rig.add_database(PRIMARY)
         rig.sql_somewhere([PRIMARY], "CREATE TABLE hot (id int PRIMARY KEY, n int, memo text);"
                                      "INSERT INTO hot SELECT id, 0, repeat('-', 100) FROM generate_series(0, 9999) id")
@@ -57,9 +53,11 @@ def test_reads_go_on(tmp_path, restarted):
             for number in KEEPERS:
                 rig.processes[number].send_signal(signal.SIGUSR2)
             time.sleep(8)
-            for disk in disks + of_pages:
+            files = files_of_log(disks)
+            for disk in disks:
                 disk.fill()
             updates += update_until_refused(connection)
+            assert files_of_log(disks) == files  # Or the program that has filled the disk could take them too.
 
         for number in restarted:
             rig.kill(number, signal.SIGTERM)

@@ -54,15 +54,29 @@ void Housekeeper::adjust_limit() {
   segment_limit_ = needed;
 }
 
-// H6. While nobody asks, it keeps the files that it has, or whoever else fills the disk would get them.
+// The spares that are found at the start count as needed, since nothing tells what they were made for.
+void Housekeeper::note_needed_files() {
+  const Segments& segments = replica_.segments();
+  const uint64_t first = segments.index_of(freeable());
+  const uint64_t files = segments.file_count();
+  if (most_needed_files_ == 0)
+    most_needed_files_ = files - std::min(files, first - segments.index_of(replica_.start()));
+  const uint64_t last = std::max(first, segments.index_of(replica_.wanted_end())) + segments_ahead;
+  most_needed_files_ = std::min(files, std::max(most_needed_files_, last - first + 1));
+}
+
+// H6. Whoever else fills the disk may get the files that it gives back. So it gives none while nobody asks,
+// and never those that commits have needed.
 void Housekeeper::adjust_to_disk() {
+  note_needed_files();
   if (are_pages_growing_.exchange(false) || feed_.progress().is_held_by_archive)
     gives_way_until_ = io::after(time_to_give_way);
   const Result<uint64_t> free_bytes = disk_.free_bytes(directory_);
   if (!free_bytes.ok()) return;
   const Segments& segments = replica_.segments();
   const uint64_t possible = segments.file_count() + *free_bytes / segments.segment_bytes();
-  const uint64_t kept = io::now() < gives_way_until_ ? segments_ahead + 2 : segments.file_count();
+  const uint64_t kept =
+      io::now() < gives_way_until_ ? std::max(most_needed_files_, segments_ahead + 2) : segments.file_count();
   disk_limit_ = std::max(possible - std::min(possible, segments_left_to_pages), kept);
 }
 

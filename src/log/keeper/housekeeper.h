@@ -7,7 +7,7 @@
 //   H3. The segments, spares included, stay within the limit, except after that has been lowered:
 //   H4. The room shrinks only as the checkpoint catches up, so commits are not refused meanwhile.
 //   H5. Log that was admitted under a higher limit is taken all the same, if no checkpoint has passed it.
-//   H6. Log that is only wanted takes none of the last of the disk. It and the spares give way when the pages
+//   H6. Log that is only wanted takes none of the last of the disk. It and its spares give way when the pages
 //       or the archive need that room, since without those the checkpoint could never move again.
 #pragma once
 
@@ -38,6 +38,7 @@ class Housekeeper {
  private:
   void tidy();
   void adjust_limit();
+  void note_needed_files();
   void adjust_to_disk();
   bool needs_more_than_limit(Lsn needed_end) const;
   Lsn wanted_from() const;
@@ -54,6 +55,7 @@ class Housekeeper {
   const Feed& feed_;
   uint64_t wanted_limit_ = 0;  // Both are in segments.
   uint64_t segment_limit_ = 0;
+  uint64_t most_needed_files_ = 0;    // At one time, without log that was only wanted.
   uint64_t disk_limit_ = UINT64_MAX;  // H6. Log that is needed may exceed it.
   std::atomic<bool> are_pages_growing_ = false;
   io::Instant gives_way_until_;
