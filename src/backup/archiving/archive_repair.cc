@@ -68,8 +68,10 @@ class ArchiveRepairer {
   bool may_have_gap_after(const ArchiveFile& file, Lsn until) const {
     const Lsn start = file.name.start;
     const std::span<const ArchiveFile> alike = others_starting_in(start, start + 1);
+    std::set<std::string> nodes;  // One may have a second copy.
+    for (const ArchiveFile& other : alike) nodes.insert(other.node);
     const bool is_stray = file.repository != archive_.repositories[repair_.server_for(start)].get() &&
-                          archive_.repositories.size() > alike.size() &&
+                          archive_.repositories.size() > nodes.size() &&
                           std::ranges::count(alike, file.repository, &ArchiveFile::repository) > 0;
     return alike.empty() || is_stray || !others_starting_in(start + 1, until).empty();
   }
