@@ -27,4 +27,4 @@ A forgotten backup keeps the archive from shrinking, and expiry names it each ti
 ## What remains
 
 A directory is unknown until 0.4.0 has taken a backup there, so it misses backups that were moved or copied by hand. No file can tell of those.
-A keeper writes the record a moment after it has answered, so killing all of them just then, or while the archive fails, loses it until the next backup there.
+See also [unmounted disks](backup-log-of-an-unmounted-disk.md) and [lost records](backup-lost-records-of-directories.md).

@@ -42,6 +42,14 @@ static_assert(stretch_bytes_for({}) == archive_file_bytes);
 
 Lsn next_multiple(Lsn position, uint64_t bytes) { return Lsn{(raw(position) / bytes + 1) * bytes}; }
 
+// AV8.
+Status repair_records(const Destination& archive, ClusterId cluster, const io::Address& node) {
+  ASSIGN_OR_RETURN(const std::set<std::string> locations, read_backup_directories(archive, cluster));
+  for (const std::string& location : locations)
+    RETURN_IF_ERROR(record_backup_directory(archive, cluster, node, location));
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
@@ -275,6 +283,8 @@ void Archiver::watching_disk(absl::FunctionRef<void()> wait) {
 // AV8.
 void Archiver::run_repairs() {
   for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest).ok();) {
+    if (const Status copied = repair_records(archive_, cluster_, self_); !copied.ok() && !io::is_cancelled())
+      spdlog::warn("cannot look after the archive's records of backups: {}", copied);
     const io::Instant began = io::now();
     const Result<size_t> made =
         repair_archive(archive_, {cluster_, self_.to_string(), lineage_, archived(), stretch_bytes_,
@@ -288,19 +298,22 @@ void Archiver::run_repairs() {
   }
 }
 
-void Archiver::add_backup_directory(const std::string& location) {
+void Archiver::add_backup_directory(const std::string& location, std::function<void()> on_recorded) {
   const std::lock_guard lock(latch_);
-  unrecorded_directories_.insert(location);
+  unrecorded_directories_[location] = std::move(on_recorded);
 }
 
 void Archiver::run_backup_directories() {
   for (io::Instant next_try; io::sleep_for(sync_interval).ok();) {
     const bool is_last_round = is_stopping_;
-    std::set<std::string> locations;
+    decltype(unrecorded_directories_) locations;
     if (const std::lock_guard lock(latch_); io::now() >= next_try) locations.swap(unrecorded_directories_);
-    for (const std::string& location : locations) {
-      if (record_backup_directory(archive_, cluster_, self_, location).ok()) continue;
-      add_backup_directory(location);
+    for (const auto& [location, on_recorded] : locations) {
+      if (record_backup_directory(archive_, cluster_, self_, location).ok()) {
+        on_recorded();
+        continue;
+      }
+      add_backup_directory(location, on_recorded);
       next_try = io::after(rest_after_failure);
     }
     if (is_last_round) return;

@@ -20,8 +20,8 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
-#include <set>
 
 #include "backup/archiving/archive_writer.h"
 #include "backup/repository/archive_files.h"
@@ -41,7 +41,7 @@ class Archiver final : public storage::LogArchive {
   ~Archiver() override;
 
   void report(const log::StoreProgress& progress) override;
-  void add_backup_directory(const std::string& location) override;
+  void add_backup_directory(const std::string& location, std::function<void()> on_recorded) override;
   std::string trouble() const override;
   Lsn archived() const override;
 
@@ -117,7 +117,7 @@ class Archiver final : public storage::LogArchive {
   log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
   Lsn synced_{};          // With all the copies that it needs.
   log::StoreProgress progress_;
-  std::set<std::string> unrecorded_directories_;
+  std::map<std::string, std::function<void()>> unrecorded_directories_;
   std::string trouble_;
   std::string trouble_with_second_copies_;
 

@@ -577,6 +577,16 @@ TEST(Archiver, ACheckTellsAFileThatIsLostFromTheGapOfANodeThatWasAway) {
   });
 }
 
+TEST(Archiver, TheRecordsOfBackupsAreMadeAgainOnAnEmptyServer) {
+  with_archive_on_servers([](BackupStory& story) {
+    story.write(20);
+    pass(5s);
+    story.wipe_server(0);
+    pass(3min);
+    EXPECT_THAT(BackupStory::paths_on(story.server(0), ".backups-"), testing::Not(testing::IsEmpty()));
+  });
+}
+
 TEST(Archiver, LogIsNotLetGoWhileOnlyOneServerHasIt) {
   with_archive_on_servers([](BackupStory& story) {
     for (const size_t server : {1, 2})

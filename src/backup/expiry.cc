@@ -76,17 +76,16 @@ std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
   return clusters;
 }
 
-// RT1. A directory that is missing may be on another machine, or on a disk that is not mounted.
-Result<std::vector<CatalogEntry>> list_other_directory(io::Environment& environment,
+// RT1. Backups that are not there may be on another machine, or on a disk that is not mounted, whose mount
+// point is a directory like any other.
+Result<std::vector<CatalogEntry>> list_other_directory(io::Environment& environment, ClusterId cluster,
                                                        const std::string& location) {
   ASSIGN_OR_RETURN(const Destination where, open_destination(environment, location, patience_of_expiry));
-  const auto lacks_it = [&](const auto& machine) {
-    return machine->list(where.path).status().is(Code::not_found);
-  };
-  if (std::ranges::all_of(where.repositories, lacks_it)) return error(Code::not_found, "it is missing");
   ASSIGN_OR_RETURN(std::vector<CatalogEntry> backups, list_backups(where, where.path, FileCheck::none));
   const auto unreadable = std::ranges::find_if(backups, &CatalogEntry::is_unreadable);
   if (unreadable != backups.end()) return unreadable->damage;
+  std::erase_if(backups, [&](const CatalogEntry& backup) { return backup.plan.cluster != cluster; });
+  if (backups.empty()) return error(Code::not_found, "none of them is there");
   return backups;
 }
 
@@ -97,11 +96,11 @@ Result<std::vector<CatalogEntry>> list_other_backups(io::Environment& environmen
   locations.erase(own_location);
   std::vector<CatalogEntry> others;
   for (const std::string& location : locations) {
-    Result<std::vector<CatalogEntry>> backups = list_other_directory(environment, location);
+    Result<std::vector<CatalogEntry>> backups = list_other_directory(environment, cluster, location);
     RETURN_IF_ERROR(backups.status().with_context(fmt::format("backups were also taken to {}", location)));
     for (CatalogEntry& backup : *backups) {
       backup.name = path_in(location, backup.name);
-      if (backup.plan.cluster == cluster) others.push_back(std::move(backup));
+      others.push_back(std::move(backup));
     }
   }
   return others;

@@ -103,8 +103,8 @@ struct Node::Parts {
     const LogSettings in_effect = settings->in_effect();
     options.log_limit_bytes = in_effect.limit_bytes;
     ASSIGN_OR_RETURN(keeper, log::Keeper::open(environment, keeper_options(options)));
-    feed = std::make_unique<ArchivingFeed>(environment, store_options(options), keeper->feed(),
-                                           *options.backup_hooks);
+    feed = std::make_unique<ArchivingFeed>(environment, options.directory, store_options(options),
+                                           keeper->feed(), *options.backup_hooks);
     // A wrong flag should show at once. A wrong setting can be changed only while the keepers run.
     const Status started = feed->start(settings->is_lost() ? std::nullopt : std::optional(in_effect.archive));
     if (settings->has_new_archive_flag()) RETURN_IF_ERROR(started);

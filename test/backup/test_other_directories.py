@@ -1,10 +1,13 @@
 """Expiry keeps the log of the backups in other directories too (K8)."""
+import contextlib
 import shutil
 
 import pytest
 
-from harness import eventually, noise, run_spillway
+from chaos.disks import Volume
+from harness import Cluster, eventually, noise, run_spillway
 from harness.machines import create_cluster
+from harness.marks import known_bug, needs_root
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
@@ -26,6 +29,20 @@ def has_first_log(tmp_path):
     return any(tmp_path.glob(f"archive/*/*/{0:016x}*"))
 
 
+def records_of(archive, directory):
+    return [record for record in archive.glob("*.backups-*") if record.read_text() == str(directory.resolve())]
+
+
+def wait_for_records(archive, directory):
+    eventually(lambda: len(records_of(archive, directory)) == 3)
+
+
+def forget(archive, directory):
+    wait_for_records(archive, directory)
+    for record in records_of(archive, directory):
+        record.unlink()
+
+
 def test_the_log_is_kept_for_as_long_as_a_backup_elsewhere(expire, tmp_path):
     kept = expire()
     done, rows = restore_and_ask("SELECT count(*) FROM entry",
@@ -33,6 +50,7 @@ def test_the_log_is_kept_for_as_long_as_a_backup_elsewhere(expire, tmp_path):
     assert rows == [(10000,)], done.stderr
     assert kept.returncode == 0 and "monthly/january" in kept.stdout
     shutil.rmtree(tmp_path / "monthly/january")
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
     assert expire().returncode == 0 and not has_first_log(tmp_path)
 
 
@@ -53,3 +71,60 @@ def test_directories_on_backup_servers_are_recorded_too(machines):
         machines.operate("backup", "--to", f"{machines.servers}/{place}")
     command = ["expire-backups", "--in", f"{machines.servers}/daily", "--keep", 1, "--archive", archive]
     eventually(lambda: "monthly/january" in machines.operate(*command, check=False).stdout)
+
+
+def test_an_empty_mount_point_keeps_the_log_until_its_records_are_removed(expire, tmp_path):
+    (tmp_path / "monthly").rename(tmp_path / "unmounted")
+    (tmp_path / "monthly").mkdir()
+    refused = expire()
+    assert refused.returncode == 1 and "monthly" in refused.stderr and has_first_log(tmp_path)
+    forget(tmp_path / "archive", tmp_path / "monthly")
+    assert expire().returncode == 0 and not has_first_log(tmp_path)
+
+
+@known_bug("disks that take turns")
+def test_another_disk_at_the_same_mount_point_keeps_the_log(expire, tmp_path):
+    (tmp_path / "monthly").rename(tmp_path / "unmounted")
+    shutil.copytree(tmp_path / "daily", tmp_path / "monthly")
+    expire()
+    assert has_first_log(tmp_path)
+
+
+def test_a_directory_is_recorded_without_the_link_that_led_to_it(start_cluster, tmp_path):
+    (tmp_path / "2026").mkdir()
+    (tmp_path / "this-year").symlink_to("2026")
+    start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive").run("backup", "--to", tmp_path / "this-year/december")
+    wait_for_records(tmp_path / "archive", tmp_path / "2026")
+
+
+def test_a_new_archive_learns_of_directories_from_before_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("configure", "--archive", tmp_path / "old")
+    cluster.run("backup", "--to", tmp_path / "monthly/january")
+    cluster.run("down")
+    cluster.up()
+    cluster.run("configure", "--archive", tmp_path / "new")
+    wait_for_records(tmp_path / "new", tmp_path / "monthly")
+
+
+@needs_root
+def test_a_backup_beside_a_full_archive_is_recorded_after_a_restart(tmp_path):
+    with contextlib.closing(Volume(tmp_path / "disk", "100M")) as disk:
+        with Cluster(memory_nodes=0, standbys=0, archive=disk.data / "archive") as cluster:
+            disk.fill()
+            cluster.run("backup", "--to", tmp_path / "monthly/january")
+            cluster.run("down")
+            disk.make_room()
+            cluster.up()
+            wait_for_records(disk.data / "archive", tmp_path / "monthly")
+
+
+def test_records_that_were_removed_stay_away(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
+    cluster.run("backup", "--to", tmp_path / "once/copy")
+    forget(archive, tmp_path / "once")
+    cluster.run("configure", "--log-limit", "512MiB")
+    cluster.run("backup", "--to", tmp_path / "weekly/first")
+    wait_for_records(archive, tmp_path / "weekly")
+    assert records_of(archive, tmp_path / "once") == []

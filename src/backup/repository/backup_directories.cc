@@ -62,7 +62,10 @@ std::string absolute_location(const std::string& location, const std::string& di
     return location.substr(0, location.find('/', location.find("//") + 2)) + directory;
   std::error_code failure;
   const std::filesystem::path absolute = std::filesystem::absolute(directory, failure);
-  return failure ? directory : (absolute / "").lexically_normal().parent_path().string();
+  if (failure) return directory;
+  // A link may lead elsewhere by the time that the record is read.
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute, failure);
+  return ((failure ? absolute : resolved) / "").lexically_normal().parent_path().string();
 }
 
 }  // namespace spillway::backup

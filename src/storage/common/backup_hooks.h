@@ -1,6 +1,7 @@
 // What a storage node needs of backups, which are a layer above it. backup/node_hooks.h supplies it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,7 +21,8 @@ class LogArchive {
   virtual void report(const log::StoreProgress& progress) = 0;
 
   // Has it recorded, soon, that there are backups in that Location. Any thread may call it.
-  virtual void add_backup_directory(const std::string& location) = 0;
+  // One of the archive's tasks then calls `on_recorded`.
+  virtual void add_backup_directory(const std::string& location, std::function<void()> on_recorded) = 0;
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
   virtual std::string trouble() const = 0;

@@ -12,6 +12,7 @@ constexpr io::Duration rest_before_reopening = std::chrono::seconds(1);
 Status ArchivingFeed::start(const std::optional<std::string>& archive) {
   archive_ = archive.value_or("");
   is_archive_known_ = archive.has_value();
+  backup_directories_.load();
   Status opened = reopen();
   task_.spawn(
       [this] {
@@ -45,17 +46,17 @@ Status ArchivingFeed::reopen() {
   must_reopen_ = false;
   Result<std::unique_ptr<LogArchive>> opened = std::unique_ptr<LogArchive>();
   // A copy, since the next change may come while this one waits.
-  if (const std::string archive = archive_; !archive.empty())
-    opened = hooks_.open_archive(environment_, options_, archive, feed_);
+  const std::string archive = archive_;
+  if (!archive.empty()) opened = hooks_.open_archive(environment_, options_, archive, feed_);
   must_reopen_ |= !opened.ok();
 
   lock.lock();
   trouble_ = opened.ok() ? "" : fmt::format("the archive cannot be written: {}", opened.status().message());
   if (opened.ok()) archiver_ = std::move(*opened);
-  for (const std::string& location : backup_directories_) {
-    if (archiver_) archiver_->add_backup_directory(location);
-  }
+  opened_archive_ = archive;
   pass_on_progress();
+  lock.unlock();
+  record_backup_directories();
   return opened.status();
 }
 
@@ -73,9 +74,20 @@ void ArchivingFeed::pass_on_progress() {
 }
 
 void ArchivingFeed::add_backup_directory(const std::string& location) {
-  const std::lock_guard lock(latch_);
-  backup_directories_.insert(location);
-  if (archiver_) archiver_->add_backup_directory(location);
+  backup_directories_.note(location, "");
+  record_backup_directories();
+}
+
+void ArchivingFeed::record_backup_directories() {
+  std::unique_lock lock(latch_);
+  const std::string archive = opened_archive_;
+  lock.unlock();
+  const std::vector<std::string> locations = backup_directories_.unrecorded_in(archive);
+  lock.lock();
+  if (!archiver_ || opened_archive_ != archive) return;  // reopen() calls this again.
+  for (const std::string& location : locations)
+    archiver_->add_backup_directory(
+        location, std::bind_front(&BackupDirectoryList::note, &backup_directories_, location, archive));
 }
 
 std::string ArchivingFeed::trouble() const {

@@ -6,22 +6,22 @@
 // It is made and destroyed in a task of the keeper's worker.
 #pragma once
 
-#include <set>
-
 #include "base/latch.h"
 #include "io/tasks/signal.h"
 #include "storage/common/backup_hooks.h"
+#include "storage/feed/backup_directory_list.h"
 
 namespace spillway::storage {
 
 class ArchivingFeed final : public log::RedoFeed {
  public:
-  ArchivingFeed(io::Environment& environment, StoreOptions options, log::RedoFeed& feed,
-                const BackupHooks& hooks)
+  ArchivingFeed(io::Environment& environment, const std::string& node_directory, StoreOptions options,
+                log::RedoFeed& feed, const BackupHooks& hooks)
       : environment_(environment),
         options_(std::move(options)),
         feed_(feed),
         hooks_(hooks),
+        backup_directories_(environment.disk(), node_directory),
         task_(environment) {}
 
   // Both are for the keeper's worker. `archive` is a Location, or empty. One that cannot be opened is tried
@@ -43,27 +43,30 @@ class ArchivingFeed final : public log::RedoFeed {
   Status check_files() override { return feed_.check_files(); }
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
-  // Any thread may call these. See LogArchive.
+  // Any task may call it.
   void add_backup_directory(const std::string& location);
+  // Any thread may call these. See LogArchive.
   std::string trouble() const;
   std::optional<Lsn> archived() const;  // None without an archive.
 
  private:
   Status reopen();
+  void record_backup_directories();
   void pass_on_progress();
 
   io::Environment& environment_;
   StoreOptions options_;
   log::RedoFeed& feed_;
   const BackupHooks& hooks_;
+  BackupDirectoryList backup_directories_;
   bool must_reopen_ = false;
   io::Signal changed_;
 
   mutable Latch latch_;
   std::string archive_;
   bool is_archive_known_ = false;
-  std::string trouble_;  // While there is no archiver.
-  std::set<std::string> backup_directories_;
+  std::string trouble_;         // While there is no archiver.
+  std::string opened_archive_;  // That of the archiver.
   log::StoreProgress progress_;
   std::unique_ptr<LogArchive> archiver_;
 
