@@ -16,6 +16,7 @@ A recorded directory without any backup of the cluster stops the removal of log.
 
 `test_an_empty_mount_point_keeps_the_log_until_its_records_are_removed` and `test_a_directory_is_recorded_without_the_link_that_led_to_it`.
 `test_the_log_is_kept_for_as_long_as_a_backup_elsewhere` expected an empty directory to free the log, which is this bug. It leaves a newer backup there instead.
+The set-up of `FileFaults` empties a directory, so it removes that one's records too.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A record was written from a set in the keeper's memory, whenever the archive was
 ## Fix
 
 A keeper saves each directory in a file before it answers, and later the archive that has recorded it. It records it only in an archive other than that one.
-Each round of repair copies the records to all servers.
+At its start and in each round of repair, it copies the records to all servers.
 
 ## Tests
 

@@ -282,9 +282,13 @@ void Archiver::watching_disk(absl::FunctionRef<void()> wait) {
 
 // AV8.
 void Archiver::run_repairs() {
-  for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest).ok();) {
+  const auto look_after_records = [this] {
     if (const Status copied = repair_records(archive_, cluster_, self_); !copied.ok() && !io::is_cancelled())
       spdlog::warn("cannot look after the archive's records of backups: {}", copied);
+  };
+  look_after_records();
+  for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest).ok();) {
+    look_after_records();
     const io::Instant began = io::now();
     const Result<size_t> made =
         repair_archive(archive_, {cluster_, self_.to_string(), lineage_, archived(), stretch_bytes_,

@@ -48,6 +48,7 @@ class FaultyRepository {
     story_.undo_end(story_.server(0), "/srv/daily/4");
     change_two_extents();
     pass(1s);
+    forget_last_weeks_directory();
     for (size_t server = 0; server < BackupStory::server_count; ++server)
       sound_.push_back(story_.server(server).disk().snapshot());
   }
@@ -129,6 +130,16 @@ class FaultyRepository {
         if (server == 0)
           last_week_[absl::StrReplaceAll(path, {{"last-week", "daily"}})] = must(disk.read_file(path));
         CHECK_OK(disk.remove(path));
+      }
+    }
+  }
+
+  // Expiry removes no log while a recorded directory is empty.
+  void forget_last_weeks_directory() {
+    for (size_t server = 0; server < BackupStory::server_count; ++server) {
+      io::SimulatedDisk& disk = story_.server(server).disk();
+      for (const std::string& path : BackupStory::paths_on(story_.server(server), ".backups-")) {
+        if (must(disk.read_file(path)).ends_with("/last-week")) CHECK_OK(disk.remove(path));
       }
     }
   }

@@ -34,7 +34,7 @@ def wait_for_first_file(machines, server, keeper="*"):
 
 def test_a_lost_file_behind_a_short_second_copy_is_made_again(machines):
     archive_rows(machines, 25000)
-    replace_disk(machines, SERVERS[0])
+    replace_disk(machines, SERVERS[0], keepers=())
     wait_for_first_file(machines, SERVERS[0], machines.address(1))
 
 
