@@ -94,7 +94,6 @@ def test_which_row_locks_exclude_each_other(story):
         first, second = story.begin(), story.begin()
         first.read(f"id = 1 FOR {held}")
         excluded = MODES.index(held) + MODES.index(wanted) >= 3
-        excluded |= story.is_spillway and (held, wanted) == ("NO KEY UPDATE", "KEY SHARE")  # A listed difference.
         assert second.read(f"id = 1 FOR {wanted} NOWAIT") == (LOCKED if excluded else {1: 10}), (held, wanted)
         first.commit()
         second.commit()
