@@ -54,3 +54,20 @@ def test_a_replaced_body_does_not_run_as_the_new_owner(start_cluster):
         admin.execute(WHO.format("'reviewed'") + "; ALTER FUNCTION who OWNER TO current_user")
         admin.execute("SELECT pg_advisory_unlock(1)")
         assert call.result().fetchone()[1] == "reviewed"
+
+
+@pytest.mark.parametrize("change", ["VIEW cards AS SELECT '****'::text pan",
+                                    "FUNCTION mask(t text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN '****'; END $$"])
+def test_a_standby_uses_no_old_definition_behind_a_definer(start_cluster, change):
+    cluster = start_cluster(standbys=1)
+    cluster.sql("""CREATE ROLE x LOGIN PASSWORD 'x'; CREATE TABLE card (pan text); INSERT INTO card VALUES ('secret');
+        CREATE VIEW cards AS SELECT pan FROM card; CREATE FUNCTION mask(t text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN t; END';
+        CREATE FUNCTION pan() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT mask(pan) FROM cards';
+        REVOKE ALL ON FUNCTION pan FROM PUBLIC""")
+    with psycopg.connect(cluster.status()["read_dsn"], user="x", password="x", autocommit=True) as reader:
+        reader.execute(SNAPSHOT)
+        cluster.sql(f"CREATE OR REPLACE {change}; GRANT EXECUTE ON FUNCTION pan TO x")
+        with pytest.raises(errors.SerializationFailure):
+            reader.execute("SELECT pan()")
+        reader.execute("ROLLBACK")
+        assert reader.execute("SELECT pan()").fetchone() == ("****",)

@@ -171,9 +171,11 @@ void SessionRights::check_and_approve(const std::vector<Requirement>& requiremen
     if (!meets(requirement, rights)) fail_permission_denied(*requirement.object);
   }
   // SR5. On the primary, a statement has locked its tables and views.
-  if (catalog_.catalog().follower() != nullptr && !authority().is_superuser) {
+  if (catalog_.catalog().follower() != nullptr) {
     for (const Requirement& requirement : requirements) {
-      if (is_older_than_rights(*requirement.object)) fail_older_than_rights(*requirement.object);
+      if (!is_older_than_rights(*requirement.object)) continue;
+      if (!authority().is_superuser || settings_.definer()) fail_older_than_rights(*requirement.object);
+      return;  // An approval would also serve those who only borrow this authority.
     }
   }
   // Others would not know that their replies must wait for a GRANT which may yet be lost (R5).

@@ -107,8 +107,8 @@ Runner::Callee Runner::admit(const Invocation& invocation) const {
     const SessionRights::RunsAs role = rights.role_for(function, invocation);
     const bool is_invoker = role == SessionRights::RunsAs::invoker;
     std::string owner = is_invoker ? std::string() : rights.owner_of(function);
-    if ((is_invoker && rights.authority().is_superuser) || !rights.is_older_than_rights(function))
-      return {function, role, std::move(owner)};
+    const bool needs_no_right = is_invoker && rights.authority().is_superuser && !session_.settings.definer();
+    if (needs_no_right || !rights.is_older_than_rights(function)) return {function, role, std::move(owner)};
     if (session_.standby) fail_older_than_rights(function);
     check_for_interrupts();
     session_.transaction.depend_on(session_.catalog.catalog().latest().position);
