@@ -277,3 +277,50 @@ def test_a_deferred_check_that_failed_beyond_a_limit_still_stops_the_commit(stor
             CREATE FUNCTION settle(n int) RETURNS int LANGUAGE plpgsql AS
               $$ BEGIN IF n = 2 THEN SET CONSTRAINTS ALL IMMEDIATE; END IF; RETURN n; END $$;
             SELECT * FROM generate_series(1, 50) n JOIN hermitage ON id = n WHERE settle(n) > 0 LIMIT 1; COMMIT""")
+
+
+@pytest.mark.parametrize("drop", ["DROP TABLE child; CREATE TABLE child ()", "ALTER TABLE child DROP kept, DROP follows"])
+@pytest.mark.parametrize("removal", ["DELETE FROM hermitage WHERE id = 1", "UPDATE hermitage SET id = 3 WHERE id = 1"])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_key_share_waits_for_a_remover_that_has_dropped_the_last_foreign_key(story, drop, removal):
+    first, second = story.begin(), story.begin()
+    first.run(drop)
+    assert first.run(removal) == 1
+    waiting = second.blocks_on(Transaction.read, "id = 1 FOR KEY SHARE")
+    assert first.commit() is None
+    assert waiting() == (CONFLICT if story.is_spillway and removal.startswith("UPDATE") else {})  # A moved row is not followed.
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_waiting_exclusive_lock_lets_a_payment_finish(story, order):
+    begins, ends = ["INSERT INTO child VALUES (1, 1)", "UPDATE hermitage SET value = 11 WHERE id = 1"][::order]
+    first, second = story.begin(), story.begin()
+    first.run(begins)
+    waiting = second.blocks_on(Transaction.run, "LOCK hermitage IN EXCLUSIVE MODE")
+    assert first.run(ends) == 1
+    assert first.commit() is None
+    assert waiting() != DEADLOCK
+    assert story.begin().run("SET lock_timeout = 50; INSERT INTO child VALUES (2, 2)") == LOCKED
+
+
+@known_bug("a savepoint among many holds", case=f"spillway_dsn-{READ_COMMITTED}")
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_savepoint_frees_a_row_among_many(story):
+    setup = story.begin()
+    setup.run("INSERT INTO hermitage SELECT generate_series(3, 50000)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.read("id > 1 FOR KEY SHARE")
+    first.run("SAVEPOINT s; INSERT INTO child VALUES (1, 1); ROLLBACK TO s")
+    assert second.read("id = 1 FOR UPDATE SKIP LOCKED") == {1: 10}
+
+
+@known_bug("a trigger before a cascade", case=f"spillway_dsn-{READ_COMMITTED}")
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_trigger_that_sorts_first_saves_children_from_a_cascade(story):
+    only = story.begin()
+    only.run("""INSERT INTO child VALUES (1, NULL, 1); CREATE FUNCTION rescue() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN UPDATE child SET follows = 2 WHERE follows = old.id; RETURN old; END';
+        CREATE TRIGGER "A" AFTER DELETE ON hermitage FOR EACH ROW EXECUTE FUNCTION rescue()""")
+    assert only.run("DELETE FROM hermitage WHERE id = 1") == 1
+    assert only.run("SELECT id, follows FROM child") == {1: 2}

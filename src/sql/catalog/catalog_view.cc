@@ -14,6 +14,19 @@
 namespace spillway::sql {
 namespace {
 
+// A sharer's plan may still know a foreign key that goes, and count on its parent's writers to leave holds
+// (LR7 in executor/operators/row_lock.h).
+void keep_parents_shared(const Schema& schema, const Object* old, const Object* now) {
+  const auto* child = old == nullptr ? nullptr : old->as<Table>();
+  if (child == nullptr) return;
+  const auto* kept = now == nullptr ? nullptr : now->as<Table>();
+  for (const ForeignKey& key : child->foreign_keys) {
+    if (kept != nullptr && std::ranges::count(kept->foreign_keys, key.parent, &ForeignKey::parent) > 0)
+      continue;
+    if (const auto* parent = schema.find<Table>(key.parent)) *parent->has_shared_rows = true;
+  }
+}
+
 // All that has to be locked for one object.
 struct LockSet {
   LockSet(const Schema& schema, const Object* found, LockMode mode, CatalogView::Sequences with_sequences) {
@@ -159,6 +172,7 @@ void CatalogView::drop_temporaries() {
 
 Status CatalogView::write_record(ObjectId id, const Object* old, const Object* now) {
   if (is_temporary(id)) return record_temporary_trees(transaction_, old, now);
+  keep_parents_shared(*schema_, old, now);
   const std::string key = record_key(RecordKind::object, id);
   return now != nullptr ? transaction_.put(first_tree, key, encode_object(*now))
                         : transaction_.erase(first_tree, key);

@@ -65,13 +65,28 @@ class RelationLocker {
       if (!may_wait_) lock_at_once(*found);
       return found;
     };
-    const std::shared_ptr<const Object> locked = session_.catalog.lock(find_and_try, mode_);
-    if (const auto* table = locked && keeps_children_out_ ? locked->as<Table>() : nullptr) {
-      or_fail(session_.transaction.lock(table->new_children, LockMode::sole_writer,
-                                        may_wait_ ? LockWait::wait : LockWait::no_wait));
-    }
+    const std::shared_ptr<const Object> locked =
+        keeps_children_out_ ? lock_with_children(find_and_try) : session_.catalog.lock(find_and_try, mode_);
     if (const auto* view = locked ? locked->as<StoredView>() : nullptr) {
       for (const RelationBinding& binding : view->bindings) pending_.emplace(view->id, binding.relation);
+    }
+  }
+
+  // It waits for either lock without the other, since whoever has one may go on to ask for the other.
+  std::shared_ptr<const Object> lock_with_children(CatalogView::Finder find) {
+    Transaction& transaction = session_.transaction;
+    const Savepoint before = or_fail(transaction.savepoint());
+    while (true) {
+      std::shared_ptr<const Object> locked = session_.catalog.lock(find, mode_);
+      const auto* table = locked ? locked->as<Table>() : nullptr;
+      if (table == nullptr || transaction.lock(table->new_children, mode_, LockWait::skip).ok()) {
+        or_fail(transaction.release(before));
+        return locked;
+      }
+      or_fail(transaction.rollback_to(before));
+      or_fail(transaction.lock(table->new_children, mode_, may_wait_ ? LockWait::wait : LockWait::no_wait));
+      if (!transaction.lock_tree(table->lock_tree(), mode_, LockWait::skip).ok())
+        or_fail(transaction.rollback_to(before));
     }
   }
 
