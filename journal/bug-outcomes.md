@@ -180,6 +180,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | streams-6 | Fixed: [pg_type had a name twice](bugs/wire-type-name-twice.md) |
 | streams-7 | Fixed: [A reused name of a publication hid a write](bugs/feed-omission-under-a-reused-name.md) |
 | defaults-1 to defaults-4 | Fixed: [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md); [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md). Open, no test: asyncpg's message for a wrong password |
+| archive-2, archive-7 | Fixed: [The archive's records of directories got lost, or came back](bugs/backup-lost-records-of-directories.md) |
+| archive-4 | Fixed: [The log gave its spares to another program that filled the disk](bugs/log-spares-given-to-another-program.md) |
+| shares-1 | Fixed: [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](bugs/security-old-definitions-behind-a-definer.md) |
+| shares-2 | Fixed: [FOR KEY SHARE returned a row that it did not hold](bugs/txn-key-share-beside-a-dropped-foreign-key.md) |
+| shares-3 | Fixed: [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](bugs/txn-exclusive-lock-deadlocks-a-payment.md) |
+| archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md). Open in part: "disks that take turns" |
+| archive-5 | Fixed: [The repair of the archive overlooked a file behind a short second copy](bugs/backup-lost-file-behind-a-second-copy.md). Open in part: "repair without a primary" |
 | election-2 | Open: "damaged control file and a power cut" |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
 | election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |
@@ -250,3 +257,6 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-63, known-67, known-68 | [The first repeats, the second does not](bugs/limits-that-were-narrowed.md), and the third is open: "a fold beside a serializable reader" |
 | known-85 to known-98 | [Most of these tests are strict again](strict-judges.md). Those of known-93 to known-95 are not |
 | cascades-4, cascades-6 | Open, no test: a `40001` that PostgreSQL does not give, for STABLE code beside a new index, and for a child whose parent gets another primary key. Fixes widened the first and brought the second |
+| archive-3, archive-6 | Open: "repair after replaced keepers" |
+| shares-4 | Open: "a savepoint among many holds" |
+| shares-5 | Open: "a trigger before a cascade" |

@@ -65,6 +65,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A dismissed newcomer that came back with an empty directory was not listed](orders-machine-of-a-dismissed-newcomer.md) |
 |  | [Shards moved to stores that the primary could not reach](orders-stores-out-of-the-primarys-reach.md) |
 |  | [`status` said Healthy once commits had been slow for five minutes](status-slow-for-over-five-minutes.md) |
+|  | [The log gave its spares to another program that filled the disk](log-spares-given-to-another-program.md) |
 
 ## Damaged and old disks
 
@@ -189,6 +190,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A lost copy of the archive was not made again](backup-lost-copy-of-the-archive.md) |
 |  | [Without one of two servers, a restore said only "Connection refused"](backup-no-time-without-a-server.md) |
 |  | [Removing both files of settings switched the archive off](backup-settings-removed.md) |
+|  | [Expiry removed the log of backups on a disk that was not mounted](backup-log-of-an-unmounted-disk.md) |
+|  | [The repair of the archive overlooked a file behind a short second copy](backup-lost-file-behind-a-second-copy.md) |
+|  | [The archive's records of directories got lost, or came back](backup-lost-records-of-directories.md) |
 
 ## The pool and the trees
 
@@ -260,6 +264,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [FOR KEY SHARE waited for, or skipped, a parent whose key stayed](txn-key-share-behind-an-update.md) |
 |  | [Beyond 32,768 shared rows, other rows were blocked](txn-many-shared-rows.md) |
 |  | [One request that closed hundreds of cycles had hundreds of victims](txn-many-victims.md) |
+|  | [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](txn-exclusive-lock-deadlocks-a-payment.md) |
+|  | [FOR KEY SHARE returned a row that it did not hold](txn-key-share-beside-a-dropped-foreign-key.md) |
 
 ## SQL
 
@@ -509,6 +515,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The monitoring port named a blocker's table and application](security-monitoring-port-showed-names.md) |
 |  | [Our TLS records broke three rules of RFC 8446](security-tls-records-and-the-rfc.md) |
 |  | [ALTER TABLE computed a function without EXECUTE](security-alter-table-without-execute.md) |
+|  | [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](security-old-definitions-behind-a-definer.md) |
 
 ## Found by checking the promises
 
