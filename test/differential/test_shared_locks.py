@@ -303,7 +303,6 @@ def test_a_waiting_exclusive_lock_lets_a_payment_finish(story, order):
     assert story.begin().run("SET lock_timeout = 50; INSERT INTO child VALUES (2, 2)") == LOCKED
 
 
-@known_bug("a savepoint among many holds", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_a_savepoint_frees_a_row_among_many(story):
     setup = story.begin()

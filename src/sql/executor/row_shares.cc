@@ -16,9 +16,10 @@ namespace {
 // So many are searched one by one, and only further ones are in the hash set.
 constexpr size_t unhashed_holds = 4;
 
-// RS4. A hash set takes five bytes for a slot, and is between half full and nearly full.
-constexpr size_t listed_row_bytes = 8;
-constexpr size_t max_listed_bytes = 48 * MiB;
+// RS4. A hash set takes five bytes for a slot, and is between half full and nearly full. A Listing takes
+// eight.
+constexpr size_t listed_row_bytes = 16;
+constexpr size_t max_listed_bytes = 96 * MiB;
 
 uint32_t listed_form(uint64_t row) { return static_cast<uint32_t>(row >> 32); }
 
@@ -78,14 +79,18 @@ void RowShares::add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room) 
   const uint64_t row = wanted.row;
   const uint64_t identity = identity_of(wanted);
   Hold* hold = wanted.is_for_many && held_.contains(identity) ? held_.at(identity) : nullptr;
-  if (hold == nullptr) {
+  const bool is_first = hold == nullptr;
+  if (is_first) {
+    wanted.place = static_cast<uint32_t>(holds_.size());
     hold = &holds_.emplace_back(std::move(wanted));
     holds.push_back(*hold);
     if (holds_.size() > unhashed_holds) held_.emplace(identity, hold);
     if (hold->is_for_many) hold->rows = std::make_unique<HashSet<uint32_t>>();
   }
   if (!has_room) hold->rows.reset();
-  if (hold->rows) hold->rows->insert(listed_form(row));
+  const bool is_new = hold->rows && hold->rows->insert(listed_form(row)).second;
+  if (hold->is_for_many && (is_first || is_new))
+    listings_.push_back({listed_form(row), hold->place, is_first});
 }
 
 uint64_t RowShares::identity_of(const Hold& hold) const {
@@ -119,7 +124,7 @@ RowShares::Holder RowShares::presence() const {
 }
 
 void RowShares::roll_back_to(size_t count) {
-  has_dropped_holds_ |= holds_.size() > count;
+  has_dropped_holds_ |= size() > count;
   keep_first(count);
   if (presence_.use_count() <= 1) has_dropped_holds_ = false;
   if (!has_dropped_holds_) return;
@@ -135,7 +140,16 @@ void RowShares::roll_back_to(size_t count) {
 }
 
 void RowShares::keep_first(size_t count) {
-  for (; holds_.size() > count; holds_.pop_back()) {
+  size_t kept = holds_.size();
+  for (; !listings_.empty() && size() > count; listings_.pop_back()) {
+    const Listing listing = listings_.back();
+    if (listing.is_first) --kept;
+    const Hold& hold = holds_[listing.hold];
+    if (count <= max_single_holds || !hold.rows) continue;
+    const std::lock_guard latched(table_.shard_of(hold.row).latch);
+    hold.rows->erase(listing.row);
+  }
+  for (; holds_.size() > std::min(kept, count); holds_.pop_back()) {
     Hold& hold = holds_.back();
     if (count > 0) held_.erase(identity_of(hold));
     RowShareTable::Shard& shard = table_.shard_of(hold.row);

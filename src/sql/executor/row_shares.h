@@ -12,6 +12,7 @@
 //        them in a few bytes each. Only at millions of rows, or without memory, does it cover others too.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <memory>
@@ -44,6 +45,7 @@ class RowShareTable {
     ObjectId table{};
     RowLockMode mode = RowLockMode::key_share;
     bool is_for_many = false;  // RS4.
+    uint32_t place = 0;        // Among its owner's.
     const RowShares* owner = nullptr;
     std::unique_ptr<HashSet<uint32_t>> rows = {};  // Of one for many. Null stands for all.
   };
@@ -80,13 +82,20 @@ class RowShares {
   }
 
   // For savepoints.
-  size_t size() const { return holds_.size(); }
+  size_t size() const { return std::min(holds_.size(), max_single_holds) + listings_.size(); }
   void roll_back_to(size_t count);
   // After the engine's transaction has ended.
   void end();
 
  private:
   using Hold = RowShareTable::Hold;
+
+  // A row that was added to a hold for many, so that a rollback can take it out.
+  struct Listing {
+    uint32_t row;
+    uint32_t hold : 31;  // Its place in holds_.
+    bool is_first : 1;
+  };
 
   void add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room);
   bool make_room_for_row();
@@ -99,6 +108,7 @@ class RowShares {
   RowShareTable& table_;
   Transaction& transaction_;
   std::deque<Hold> holds_;
+  std::deque<Listing> listings_;
   HashMap<uint64_t, Hold*> held_;
   std::unique_ptr<MemoryGrant> memory_;  // For the lists of RS4.
   Holder presence_;               // RS3. Others copy it only while they have the latch of one of our holds.
