@@ -187,6 +187,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | shares-3 | Fixed: [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](bugs/txn-exclusive-lock-deadlocks-a-payment.md) |
 | archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md). Open in part: "disks that take turns" |
 | archive-5 | Fixed: [The repair of the archive overlooked a file behind a short second copy](bugs/backup-lost-file-behind-a-second-copy.md). Open in part: "repair without a primary" |
+| shares-4 | Fixed: [Beyond 32,768 holds, ROLLBACK TO did not free a row](bugs/txn-savepoint-among-many-holds.md) |
+| fitness-1 | Fixed: [Page stores that restarted deposed a sound primary](bugs/log-restarted-stores-deposed-the-primary.md) |
+| fitness-2 | Fixed: [A store that returned from a partition copied its shards anew](bugs/orders-returning-store-copied-anew.md) |
 | election-2 | Open: "damaged control file and a power cut" |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
 | election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |
@@ -258,5 +261,6 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-85 to known-98 | [Most of these tests are strict again](strict-judges.md). Those of known-93 to known-95 are not |
 | cascades-4, cascades-6 | Open, no test: a `40001` that PostgreSQL does not give, for STABLE code beside a new index, and for a child whose parent gets another primary key. Fixes widened the first and brought the second |
 | archive-3, archive-6 | Open: "repair after replaced keepers" |
-| shares-4 | Open: "a savepoint among many holds" |
 | shares-5 | Open: "a trigger before a cascade" |
+| fitness-3 | Open: "two elections after a power cut". It came with [the wait for etcd](bugs/log-candidate-outran-etcd.md), which stays, since that prevents a loss. The wait belongs before the turn |
+| fitness-4 | Open: "copies that never ran". `RollCall::is_member_itself` compares whole ids |

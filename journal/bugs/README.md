@@ -66,6 +66,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Shards moved to stores that the primary could not reach](orders-stores-out-of-the-primarys-reach.md) |
 |  | [`status` said Healthy once commits had been slow for five minutes](status-slow-for-over-five-minutes.md) |
 |  | [The log gave its spares to another program that filled the disk](log-spares-given-to-another-program.md) |
+|  | [Page stores that restarted deposed a sound primary](log-restarted-stores-deposed-the-primary.md) |
+|  | [A store that returned from a partition copied its shards anew](orders-returning-store-copied-anew.md) |
 
 ## Damaged and old disks
 
@@ -266,6 +268,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [One request that closed hundreds of cycles had hundreds of victims](txn-many-victims.md) |
 |  | [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](txn-exclusive-lock-deadlocks-a-payment.md) |
 |  | [FOR KEY SHARE returned a row that it did not hold](txn-key-share-beside-a-dropped-foreign-key.md) |
+|  | [Beyond 32,768 holds, ROLLBACK TO did not free a row](txn-savepoint-among-many-holds.md) |
 
 ## SQL
 

@@ -151,8 +151,10 @@ def test_copies_from_before_the_first_primary_elect_nobody(rig, have_run):
     rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int)")
 
 
-def test_two_such_copies_catch_up_from_the_third_keeper(rig):
-    copy_new_keepers_and_commit(rig, have_run=True)
+@known_bug("copies that never ran", case="False")
+@pytest.mark.parametrize("have_run", [True, False])
+def test_two_such_copies_catch_up_from_the_third_keeper(rig, have_run):
+    copy_new_keepers_and_commit(rig, have_run)
     put_back(rig, 1, 2)
     start(rig, *KEEPERS, DATABASE)
     assert rows(rig, DATABASE) == 100

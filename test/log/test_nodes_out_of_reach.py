@@ -1,6 +1,7 @@
 """A switchover must go only to a standby that can take over and serve (W8), and shards only to stores that the primary reaches (D7)."""
 import contextlib
 import signal
+import time
 
 import pytest
 
@@ -79,3 +80,58 @@ def test_shards_do_not_move_to_stores_that_the_primary_cannot_reach(rig):
         rig.processes[number].send_signal(signal.SIGSTOP)
         assert rig.sql_somewhere([PRIMARY], COUNT, timeout_s=10) == [(ROWS,)]
         rig.processes[number].send_signal(signal.SIGCONT)
+
+
+def terms(rig):
+    return sum(rig.log(number).count("leading in epoch") for number in (PRIMARY, STANDBY))
+
+
+@pytest.mark.slow
+@pytest.mark.timing
+def test_stores_that_restart_depose_nobody(rig):
+    move_all_pages_to_stores(rig)
+    for outage_s in 4, 4.7, 5.4, 4.3, 5:
+        for number in STORES:
+            rig.kill(number)
+        time.sleep(outage_s)
+        for number in STORES:
+            rig.start(number)
+        wait_until_settled(rig, 8)
+    assert terms(rig) == 1
+
+
+@pytest.mark.slow
+def test_a_lost_store_keeps_its_shards_if_its_link_to_the_primary_heals_last(rig):
+    store = STORES[0]
+
+    def copied_once_settled():
+        eventually(lambda: rig.metrics(store)["spillway_store_shards"] >= 190 and not rig.status()["outstanding"],
+                   tolerate=(OSError, KeyError))
+        return rig.metrics(store)["spillway_store_copied_bytes_total"]
+
+    rig.add_storage(store, "--zone", "first", "--keepers", ",".join(map(rig.address, KEEPERS)))
+    before = copied_once_settled()
+    rig.cut(*((store, number) for number in (*KEEPERS, PRIMARY)))
+    time.sleep(62)  # Until it counts as lost.
+    eventually(lambda: rig.metrics(PRIMARY)["spillway_shard_copies_absent"] == 0)
+    rig.cut((store, PRIMARY))
+    time.sleep(4)
+    rig.cut()
+    wait_until_settled(rig, 5)
+    assert copied_once_settled() - before < before / 10
+
+
+@known_bug("two elections after a power cut", strict=False)
+@pytest.mark.slow
+def test_a_power_cut_without_etcd_elects_one_primary(rig):
+    etcd = 99
+    rig.add_database(STANDBY)
+    wait_until_settled(rig, 5)
+    rig.kill(etcd)
+    for _ in range(4):
+        for action in rig.kill, rig.start:
+            for number in PRIMARY, STANDBY, *KEEPERS:
+                action(number)
+        rig.sql_somewhere([PRIMARY, STANDBY], "SELECT 1")
+        time.sleep(3)  # Nothing shows that no rival is about to win.
+    assert terms(rig) == 5

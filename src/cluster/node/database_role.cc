@@ -171,7 +171,12 @@ class DatabaseRole final : public Role {
       misses = primary_ && !reaches_every_page(primary_->database()) ? misses + 1 : 0;
       if (misses < misses_to_give_way) continue;
       misses = 0;
-      if (const Result<std::string> outcome = hand_over(""); outcome.ok())
+      // The stores may have come back for everybody while the successor was tested.
+      const auto is_needless = [this] {
+        const bool is_cut_off = primary_ && !reaches_every_page(primary_->database());
+        return !is_cut_off || !primary_;  // That test waits.
+      };
+      if (const Result<std::string> outcome = hand_over("", is_needless); outcome.ok())
         spdlog::warn("this node reaches no copy of some pages, so {}", *outcome);
     }
   }
@@ -336,7 +341,8 @@ class DatabaseRole final : public Role {
   }
 
   // Makes sure that the successor is alive, and fit to lead, before any client is disturbed.
-  Result<std::string> hand_over(const std::string& successor) {
+  Result<std::string> hand_over(const std::string& successor,
+                                const std::function<bool()>& is_needless = nullptr) {
     if (successor == node_.self.name) return fmt::format("{} leads already", successor);
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
@@ -350,6 +356,7 @@ class DatabaseRole final : public Role {
         objections += fmt::format("; {} could not lead: {}", node.name, fit.message());
         continue;
       }
+      if (is_needless && is_needless()) return error(Code::cancelled, "there is no reason left to hand over");
       return step_down_for(node, **channel);
     }
     if (!objections.empty()) return error(Code::unavailable, "nothing was handed over{}", objections);

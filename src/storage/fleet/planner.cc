@@ -87,8 +87,8 @@ class Planner {
       listed.is_awaited |= !placement_.shards_of(listed.identity).empty();
     } else if (listed.is_awaited && state.health == Health::up) {
       // Until it has read the log up to here, the checkpoint could come to wait for it (N2).
-      listed.is_awaited = state.report.applied < placement_.version;
-      const bool may_join = !listed.is_awaited && state.is_fit();
+      listed.is_awaited = state.report.applied < placement_.version || !state.is_fit();
+      const bool may_join = !listed.is_awaited;
       for (const Shard shard : order) {
         if (state.report.kept.contains(shard)) take_back(store, shard, may_join);
       }
