@@ -610,3 +610,4 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Promises about memory that had been narrowed, and old doubts about folds](limits-that-were-narrowed.md) |
 |  | [A second bulk commit disconnected a listener that had read everything](wire-second-bulk-commit.md) |
 |  | [pg_type had a name twice](wire-type-name-twice.md) |
+|  | [Two simulated stories failed once their schedules had moved](simulation-two-schedules.md) |
