@@ -17,3 +17,19 @@ Each median of the new build lies within the range of the old, so these runs sho
 The new build also had the worst runs. In that second round its cores waited 78 s for the host's, against 4 to 25 s in the others.
 
 Payments into published tables were not timed. They now take a latch that orders the feed.
+
+## After the fixes to locks, the feed, the archive and failover
+
+8d432400 ran in turn with f4e54188 in the same way, without TLS. The books balanced in all six runs. Each then ran pgbench's own script for 6 s, with `--foreign-keys`, at scale 20, with 64 clients.
+
+| | Build | First run | Second run | Third run |
+|---|---|---|---|---|
+| The main job, transactions a second | f4e54188 | 227,802 | 346,261 | 333,527 |
+| | 8d432400 | 235,007 | 288,332 | 301,938 |
+| Its p99, ms | f4e54188 | 21.6 | 11.9 | 12.2 |
+| | 8d432400 | 20.6 | 16.8 | 18.8 |
+| pgbench with foreign keys, transactions a second | f4e54188 | 34,351 | 45,875 | 40,473 |
+| | 8d432400 | 38,076 | 42,061 | 44,896 |
+
+**In the two quiet rounds the main job was 9% and 17% slower.** In the first, both builds waited over 25 s for the host's cores. The cause was not traced.
+Every written row is now noted for the feed, and the profile that guides the compiler is still that of 0.3.0, so it fits fewer functions.
