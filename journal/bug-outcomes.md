@@ -265,3 +265,4 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | fitness-3 | Open: "two elections after a power cut". It came with [the wait for etcd](bugs/log-candidate-outran-etcd.md), which stays, since that prevents a loss. The wait belongs before the turn |
 | fitness-4 | Open: "copies that never ran". `RollCall::is_member_itself` compares whole ids |
 | [Two schedules](bugs/simulation-two-schedules.md) | Open: "pages that a replay misses", "a wiped store that lags again" |
+| Two short chaos runs | Open and unexplained, no test: in one run of the whole suite, a primary lost the lead before any fault, and another run counted no remote reads. Their logs were not kept. Each passed in two further runs |
