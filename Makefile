@@ -12,7 +12,7 @@ PYTEST = $(PYTHON) -m pytest test -q -n $(WORKERS) --junit-xml '$(RESULTS)'
 .NOTPARALLEL:
 .PHONY: all bench chaos demo demo-zones lists profile package packages all-packages simulate fuzz clean
 .PHONY: test check lint quick-lint tidy programs address-programs thread-programs
-.PHONY: unit-test address-test thread-test cluster-test timing-test unit-check cluster-check
+.PHONY: unit-test address-test thread-test cluster-test differential-test timing-test unit-check cluster-check
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -91,7 +91,11 @@ address-test thread-test: %-test: %-programs
 	$(CTEST) --test-dir build-$*
 
 cluster-test: programs
-	SPILLWAY_SEEDS=$${SPILLWAY_SEEDS:-10} $(PYTEST) -m 'not timing'
+	$(PYTEST) -m 'not timing'
+
+# Apart from the fault tests, and with one cluster for each file.
+differential-test: programs
+	SPILLWAY_SEEDS=$${SPILLWAY_SEEDS:-10} $(subst pytest test,pytest test/differential,$(PYTEST)) --dist loadfile -m 'not timing'
 
 cluster-check: programs
 	$(PYTEST) -m 'not timing and not slow'

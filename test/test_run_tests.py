@@ -6,7 +6,7 @@ import pytest
 
 from harness import ROOT
 
-STAGES = {"quick-lint", "tidy", "programs", "unit-test", "cluster-test", "timing-test",
+STAGES = {"quick-lint", "tidy", "programs", "unit-test", "cluster-test", "differential-test", "timing-test",
           "address-programs", "address-test", "thread-programs", "thread-test"}
 
 
@@ -26,7 +26,7 @@ def test_every_stage_runs_once_with_lint_first_and_timing_last(tmp_path, cores):
     assert (ran[0], ran[-1]) == ("quick-lint", "timing-test")
 
 
-@pytest.mark.parametrize("failing, left_out", [("quick-lint", set()), ("cluster-test", set()), ("timing-test", set()),
+@pytest.mark.parametrize("failing, left_out", [("quick-lint", set()), ("cluster-test", {"differential-test"}), ("timing-test", set()),
                                                ("thread-programs", {"thread-test"}), ("programs", STAGES - {"quick-lint", "programs"})])
 def test_a_failure_is_repeated_at_the_end_and_stops_only_what_needs_it(tmp_path, failing, left_out):
     done, ran = run_with_stages_that_do_nothing(tmp_path, 32, failing)

@@ -7,7 +7,8 @@ Found by [an independent test of elections](log-six-finds-in-elections.md), as a
 One unanswered question counted as having asked. After a power cut etcd must first elect its leader, and it may have the only proof that the disks are old.
 
 ## Fix
-A candidate among restarted keepers keeps asking etcd for 3 s, once in an outage.
+Among restarted keepers, a node gives etcd 3 s before it begins to wait for its turn, once in an outage.
+The first fix waited within the takeover. That outlasted the random delay between candidates, so both won, one after the other.
 
 ## Tests
 `test_a_candidate_waits_for_an_etcd_that_is_starting`.

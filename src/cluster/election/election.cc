@@ -160,6 +160,7 @@ std::vector<log::Recollection> Election::ask_database_nodes() {
 
 void Election::remember_keepers(const Database& database) {
   obstacle_.clear();
+  awaits_etcd_until_.reset();
   if (!database.holds_lease() && !watcher_.roster().keepers.voters.empty())
     return;  // A successor may know better.
   watcher_.note_keepers(database.storage_membership());
@@ -175,7 +176,18 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
   // What we remember may be the only proof that these are old copies.
   if (poll.tenancy == log::Tenancy::led && poll.is_vouched_for) watcher_.note_keepers(poll.membership);
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
-  return poll.tenancy;
+  if (poll.tenancy == log::Tenancy::led || poll.is_vouched_for || watcher_.claim()) {
+    awaits_etcd_until_.reset();
+    return poll.tenancy;
+  }
+  // After a power cut, etcd may have the only proof that the disks are old, and answers only once it has a
+  // leader. Candidates that waited for it within their turns would all win, one after the other.
+  constexpr io::Duration time_for_etcd_to_start = std::chrono::seconds(3);
+  if (!awaits_etcd_until_) {
+    awaits_etcd_until_ = io::after(time_for_etcd_to_start);
+    spdlog::info("waiting to hear what etcd remembers of the log");
+  }
+  return io::now() < *awaits_etcd_until_ ? log::Tenancy::doubtful : poll.tenancy;
 }
 
 }  // namespace spillway::cluster

@@ -74,6 +74,7 @@ class Election {
   Watcher& watcher_;
   RecordedMembership record_{environment_, registry_, [this] { return ask_database_nodes(); }};
   io::Wakeup appointed_;
+  std::optional<io::Deadline> awaits_etcd_until_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
   std::optional<ChangeOfRole> change_;  // Since the last poll.

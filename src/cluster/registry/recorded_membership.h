@@ -3,7 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "cluster/registry/registry.h"
@@ -25,29 +24,13 @@ class RecordedMembership final : public log::MembershipRecord {
     return call<Status>([&] { return registry_.write_membership(entry); });
   }
   std::vector<log::Recollection> recall() override {
-    std::vector<log::Recollection> all = recall_patiently();
+    std::vector<log::Recollection> all = MembershipRecord::recall();
     const auto others = call<Result<std::vector<log::Recollection>>>(ask_others_);
     if (others.ok()) all.insert(all.end(), others->begin(), others->end());
     return all;
   }
 
  private:
-  // After a power cut, etcd answers only once it has elected a leader, which takes it up to 2 s.
-  static constexpr io::Duration time_for_etcd_to_start = std::chrono::seconds(3);
-  // Questions that are closer together than this belong to one outage, which waits only once.
-  static constexpr io::Duration time_between_outages = std::chrono::seconds(5);
-
-  std::vector<log::Recollection> recall_patiently() {
-    if (!last_recall_ || io::now() - *last_recall_ > time_between_outages)
-      patient_until_ = io::after(time_for_etcd_to_start);
-    std::vector<log::Recollection> recorded = MembershipRecord::recall();
-    while (recorded.empty() && io::now() < patient_until_ &&
-           io::sleep_for(std::chrono::milliseconds(100)).ok())
-      recorded = MembershipRecord::recall();
-    last_recall_ = recorded.empty() ? std::optional(io::now()) : std::nullopt;
-    return recorded;
-  }
-
   // Unlike io::run_task it passes a cancellation on, so a writer that resigns does not wait for etcd.
   template <typename Outcome, typename Call>
   Outcome call(Call make_call) {
@@ -71,8 +54,6 @@ class RecordedMembership final : public log::MembershipRecord {
   Registry& registry_;
   const AskOthers ask_others_;
   const size_t worker_ = io::worker_index();
-  std::optional<io::Instant> last_recall_;  // Unless etcd answered it.
-  io::Deadline patient_until_;
 };
 
 }  // namespace spillway::cluster
