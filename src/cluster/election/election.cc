@@ -16,6 +16,7 @@ constexpr io::Duration poll_interval = 100ms;
 // in the writer's zone, asking again is quicker than waiting. A second such answer gets the whole limit.
 constexpr io::Duration patience_with_a_first_tie = 100ms;
 constexpr io::Duration longest_isolation = 1s;
+constexpr io::Duration time_for_etcd_to_start = 3s;
 constexpr io::Duration patience_with_a_change_of_role = 2s;
 // If the successor hangs, this and the takeover after it are still within the 5 s of a failover.
 constexpr int renewals_of_turn = 3;
@@ -176,18 +177,29 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
   // What we remember may be the only proof that these are old copies.
   if (poll.tenancy == log::Tenancy::led && poll.is_vouched_for) watcher_.note_keepers(poll.membership);
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
-  if (poll.tenancy == log::Tenancy::led || poll.is_vouched_for || watcher_.claim()) {
+  return awaits_etcd(poll) ? log::Tenancy::doubtful : poll.tenancy;
+}
+
+// After a power cut, etcd may have the only proof that the disks are old, and answers only once it has a
+// leader. Candidates that waited for it within their turns would all win, one after the other.
+//
+// Only a writer makes the wait begin anew. A poll ends with the first majority, so beside one restarted
+// keeper it is vouched for only now and then, and a new wait after each such poll would never let a vacancy
+// last.
+bool Election::awaits_etcd(const log::Poll& poll) {
+  if (poll.tenancy == log::Tenancy::led) {
     awaits_etcd_until_.reset();
-    return poll.tenancy;
+    return false;
   }
-  // After a power cut, etcd may have the only proof that the disks are old, and answers only once it has a
-  // leader. Candidates that waited for it within their turns would all win, one after the other.
-  constexpr io::Duration time_for_etcd_to_start = std::chrono::seconds(3);
+  if (poll.is_vouched_for || watcher_.claim()) {
+    if (awaits_etcd_until_) awaits_etcd_until_ = io::now();
+    return false;
+  }
   if (!awaits_etcd_until_) {
     awaits_etcd_until_ = io::after(time_for_etcd_to_start);
     spdlog::info("waiting to hear what etcd remembers of the log");
   }
-  return io::now() < *awaits_etcd_until_ ? log::Tenancy::doubtful : poll.tenancy;
+  return io::now() < *awaits_etcd_until_;
 }
 
 }  // namespace spillway::cluster

@@ -66,6 +66,7 @@ class Election {
   void claim_turn_for(const std::string& successor);
   Status poll_until_turn(const std::function<Candidate::Rank()>& rank);
   Result<log::Tenancy> ask_for_tenancy(io::Duration limit, bool was_led = false);
+  bool awaits_etcd(const log::Poll& poll);
   bool wins_turn(Candidate& candidate, log::Tenancy tenancy, Candidate::Rank rank);
 
   io::Environment& environment_;

@@ -97,5 +97,29 @@ TEST(StandingBy, TwoKeepersThatDisagreeForAMomentDoNotLeaveItWaitingForASilentTh
   });
 }
 
+TEST(StandingBy, ItWaitsForEtcdOnlyOnceWhicheverKeepersAnswerFirst) {
+  spdlog::set_level(spdlog::level::off);
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    log::SimulatedKeepers keepers(simulation, {});
+    log::SimulatedPrimary& primary = keepers.elect();
+    ASSERT_OK(io::sleep_for(1s));
+    primary.crash();
+    keepers.restart(0);
+    io::Machine& standby = simulation.add_machine("standby", 1);
+    simulation.network().slow_down(standby.name(), {1ms, 10ms});
+    standby.run([&] {
+      Registry registry(standby, {{"etcd", 2379}}, keepers.cluster);
+      Watcher watcher(standby, registry, "/roster.json", {});
+      Election::Options options{"standby", keepers.cluster};
+      for (size_t index = 0; index < 3; ++index) options.storage_nodes.push_back(keepers.node(index).address);
+      Election election(standby, options, registry, watcher);
+      io::TaskGroup waiting(standby);
+      waiting.spawn([&] { EXPECT_OK(election.wait_for_turn()); });
+      EXPECT_OK(waiting.join_until(io::after(6s)));
+    });
+  });
+}
+
 }  // namespace
 }  // namespace spillway::cluster
