@@ -174,6 +174,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [What `make test` costs](build-time.md)
 - [Running the tests side by side](quick-tests.md)
 - [What became of each bug of 0.3.0](bug-outcomes.md)
+- [Where the manual of 0.3.0 contradicted itself](contradictions-of-the-manual.md)
 - [Two suspected losses that did not repeat](suspected-losses.md)
 
 ## Measuring, and what it found

@@ -68,6 +68,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The log gave its spares to another program that filled the disk](log-spares-given-to-another-program.md) |
 |  | [Page stores that restarted deposed a sound primary](log-restarted-stores-deposed-the-primary.md) |
 |  | [A store that returned from a partition copied its shards anew](orders-returning-store-copied-anew.md) |
+|  | [Without etcd, a candidate beside one restarted keeper could wait for ever](log-endless-wait-for-etcd.md) |
 
 ## Damaged and old disks
 
