@@ -9,7 +9,8 @@
 **Fix:** `Binder::assign` gives each value that is no constant the present label of its rank. The reported case with another session's temporary table cannot be set up any more,
 since [that renaming is refused](sql-what-a-temporary-table-uses.md).
 
-**What remains:** A variable or a held cursor still prints the old label.
+A variable or a held cursor still printed the old label. So a frame now relabels its variables when it takes in another schema (FR5), and FETCH relabels its rows.
+`test/differential/scripts/renamed_labels.sql` shows it.
 
 **Test:** `test/sql/test_functions_beside_migrations.py` and `test/differential/scripts/row_types.sql`.
 

@@ -9,7 +9,7 @@
 **Fix:** A statement binds a row variable's present fields, and the frame moves the values that it holds by their columns' numbers (FR4). A caller finds a result's fields by their old places,
 so such a function gets `40001` if those have changed. Giving `40001` for variables too was rejected: a DO block that alters the table itself would get it at every try.
 
-**What remains:** A variable of `column%TYPE` keeps the type of the call's start. Moving the values caused [another bug](sql-held-field-became-null.md).
+A variable of `column%TYPE` keeps the type of the call's start, as in PostgreSQL (`scripts/renamed_labels.sql`). Moving the values caused [another bug](sql-held-field-became-null.md).
 
 **Test:** `test/sql/test_functions_beside_migrations.py`, and the end of `test/differential/scripts/row_types.sql`.
 

@@ -85,4 +85,28 @@ bool is_any_renamed(std::span<const EnumLiteral> literals, const Schema& later) 
   });
 }
 
+std::optional<Value> with_renamed_labels(Type type, Value value, const Schema& later, Arena& arena) {
+  if (value.is_null() || (type.id != TypeId::enumeration && type.id != TypeId::record)) return std::nullopt;
+  if (type.is(TypeId::enumeration)) {
+    const EnumLabel* label = present_label(later, {type, {.rank = EnumValue(value).rank()}});
+    if (label == nullptr || label->text == EnumValue(value).label()) return std::nullopt;
+    return EnumValue::pack(*label, arena);
+  }
+  bool is_renamed = false;
+  std::vector<Value> parts;
+  const auto add = [&](Type part_type, Value part) {
+    const std::optional<Value> renamed = with_renamed_labels(part_type, part, later, arena);
+    is_renamed |= renamed.has_value();
+    parts.push_back(renamed.value_or(part));
+  };
+  if (type.is_array) {
+    const Array array(value);
+    for (size_t i = 0; i < array.size(); ++i) add(type.element(), array[i]);
+    return is_renamed ? std::optional(Array::pack(parts, arena, array.lower_bound())) : std::nullopt;
+  }
+  const Composite row = Composite::to_recurse_into(value);
+  for (size_t i = 0; i < row.size(); ++i) add(row.type_of(i), row[i]);
+  return is_renamed ? std::optional(Composite::pack(row.shape(), parts, arena)) : std::nullopt;
+}
+
 }  // namespace spillway::sql

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/renamed_labels.h"
 #include "sql/executor/key_batch.h"
 #include "sql/executor/operation_list.h"
 #include "sql/executor/operators/tuple_store.h"
@@ -70,6 +71,7 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
     require_same_places(program.result.type, *caller->schema, present_schema());
     for (const VariableId id : program.inputs) {
       if (has_outdated_row(id, *caller->schema)) set_with_present_fields(id, values_[id], *caller->schema);
+      follow_labels(id);
     }
   }
   if (plans_->has_keys_on_entry()) fetch_keys_on_entry();
@@ -108,6 +110,20 @@ void Frame::follow_row_type(VariableId id, const std::shared_ptr<const Schema>& 
   } else if (has_outdated_row(id, *earlier)) {
     hold(id, values_[id], earlier);
   }
+}
+
+// FR5. The present step may have read the old value, whose bytes must stay (FR2).
+void Frame::follow_labels(VariableId id) {
+  const auto follow = [&](size_t place) {
+    const std::optional<Value> renamed = with_renamed_labels(parsed_.program.variables[id].declared.type,
+                                                             values_[place], present_schema(), arena_);
+    if (!renamed) return;
+    retained_.push_back(
+        std::exchange(relabelled_[place], std::make_shared<const std::string>(renamed->bytes())));
+    values_[place] = renamed->relocated(relabelled_[place]->data());
+  };
+  follow(id);
+  if (held_.contains(id)) follow(place_of_held_row(parsed_.program, id));
 }
 
 // FR4. The whole is derived from the held row each time, so a change that is undone loses nothing.
@@ -211,6 +227,7 @@ void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
                           *later_schema_);
     target.field || target.subscript ? store_part(target, outputs[i]) : set(target.variable, outputs[i]);
     if (is_outdated && !target.field) follow_row_type(target.variable, planned.plan->schema);
+    if (is_outdated) follow_labels(target.variable);
   }
 }
 
@@ -387,7 +404,10 @@ const FragmentPlan& Frame::plan_anew(FragmentId fragment, const FragmentPlan::Dy
     absl::Cleanup go_back = [&] { later_schema_ = earlier; };
     later_schema_ = session_.catalog.schema();
     require_same_places(parsed_.program.result.type, *earlier, present_schema());
-    for (VariableId id = 0; id < parsed_.program.variables.size(); ++id) follow_row_type(id, earlier);
+    for (VariableId id = 0; id < parsed_.program.variables.size(); ++id) {
+      follow_labels(id);
+      follow_row_type(id, earlier);
+    }
     std::move(go_back).Cancel();
   }
   std::unique_ptr<FragmentPlan> made =

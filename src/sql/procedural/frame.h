@@ -5,6 +5,7 @@
 //        what its caller sees, and cannot write.
 //   FR4. A variable of a table's row type has the fields that the table has for the statement that uses it
 //        as a whole. By name it keeps its own fields, until it is assigned as a whole.
+//   FR5. The enums in its variables have the labels of the schema that its latest statement was planned for.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -96,6 +97,7 @@ class Frame {
   bool has_outdated_row(VariableId id, const Schema& earlier) const;
   void set_with_present_fields(VariableId id, Value row, const Schema& earlier);
   void follow_row_type(VariableId id, const std::shared_ptr<const Schema>& earlier);
+  void follow_labels(VariableId id);
   void hold(VariableId id, Value row, std::shared_ptr<const Schema> schema);
   const FragmentPlan& with_labels_noted(FragmentId fragment, const FragmentPlan& planned);
   const FragmentPlan& plan_anew(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
@@ -127,6 +129,7 @@ class Frame {
     std::shared_ptr<const Schema> schema;  // That it was made under.
   };
   std::map<VariableId, HeldRow> held_;  // FR4. Those whose type has changed since they were assigned.
+  std::map<size_t, std::shared_ptr<const std::string>> relabelled_;  // FR5. The bytes, by place in `values_`.
   Arena arena_;
   Retained retained_;
   Execution expressions_;

@@ -1,5 +1,6 @@
 #include "sql/statements/cursors.h"
 
+#include "sql/catalog/renamed_labels.h"
 #include "sql/executor/action.h"
 #include "sql/executor/session_state.h"
 #include "sql/planner/select.h"
@@ -12,6 +13,28 @@ struct Discard final : RowSink {
   void row(std::span<const Value> /*values*/) override {}
 };
 
+// A cursor's rows may be older than a RENAME VALUE.
+class RelabellingSink final : public RowSink {
+ public:
+  RelabellingSink(const ResultColumns& columns, const Schema& schema, RowSink& next)
+      : columns_(columns), schema_(schema), next_(next) {}
+
+  void row(std::span<const Value> values) override {
+    arena_.reset();
+    row_.assign(values.begin(), values.end());
+    for (size_t i = 0; i < row_.size(); ++i)
+      row_[i] = with_renamed_labels((*columns_)[i].type, row_[i], schema_, arena_).value_or(row_[i]);
+    next_.row(row_);
+  }
+
+ private:
+  const ResultColumns& columns_;
+  const Schema& schema_;
+  RowSink& next_;
+  Arena arena_;
+  std::vector<Value> row_;
+};
+
 void reject_portal(const SessionState& session, std::string_view name) {
   reject(session.client.has_portal(name), "FETCH, MOVE or CLOSE on a portal that Bind made");
 }
@@ -21,7 +44,8 @@ class Fetch final : public Command {
   Fetch(const ast::FetchStmt& statement, ResultColumns columns)
       : Command(std::move(columns)), statement_(statement) {}
 
-  Completion run(Execution& execution, RowSink& rows) const override {
+  Completion run(Execution& execution, RowSink& sink) const override {
+    RelabellingSink rows(columns(), execution.schema(), sink);
     reject_portal(execution.session(), statement_.cursor);
     Cursors& cursors = execution.session().cursors;
     HeldCursor* const held = cursors.find_held(statement_.cursor);
