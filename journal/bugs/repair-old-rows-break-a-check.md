@@ -19,10 +19,12 @@ After the indexes, `sql/repair/rule_upgrade.h` reads each table with a rule whos
 - If a row breaks a domain or has an outdated generated value, `status` names it and stays Degraded until it is updated or deleted.
 
 The upgrade changes no row. An UPDATE would fire triggers that nobody asked for, and a rewrite would change committed amounts behind the triggers and foreign keys.
-So **until the operator acts, such a row keeps its old value.**
+So **until the operator acts, such a row keeps its old value.** PostgreSQL too keeps a stored value when its function comes to give another (`scripts/generated_columns.sql`).
 
 The first attempt passed over every check with a user's function, which a repair's session could not call. That session now can, as the table's owner
 and in a transaction that only reads. A rule that needs more, such as a writer's search path or `nextval`, cannot be judged, and the node's log says so.
+Such a check at first stayed valid, which claimed more than was known. It now becomes NOT VALID too. Letting the function write was rejected, since a rollback undoes no `setval`.
+A domain or a generated column has no such mark, and gets only the warning.
 
 ## Test
 

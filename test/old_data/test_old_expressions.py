@@ -64,7 +64,8 @@ def test_no_old_row_breaks_a_rule_of_a_healthy_cluster(tmp_path):
             shop.execute(remedy)
         wait_until_healthy(cluster)
         invalid = shop.execute("SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE NOT convalidated").fetchall()
-        assert sorted(invalid) == [("fee", "below"), ("fee_1", "below"), ("toll", "raises"), ("toll", "reads")]
+        assert sorted(invalid) == [("counted", "counted_check"), ("fee", "below"), ("fee_1", "below"), ("toll", "raises"),
+                                   ("toll", "reads"), ("visit", "visit_check")]
         assert 'constraint "counted_check": cannot execute nextval() in a read-only transaction' in cluster.logs()
         with pytest.raises(psycopg.errors.CheckViolation):
             shop.execute("INSERT INTO fee VALUES (1, 9.999)")

@@ -50,6 +50,16 @@ std::vector<Violation> scan_old_rows(const RebuildTools& tools, ObjectId table) 
                          rows.scan({}));
 }
 
+std::string describe_violation(const Violation& violation, const Table& table, std::string_view name) {
+  if (!violation.obstacle.empty()) {
+    return fmt::format(R"(the old rows of table "{}" cannot be checked against {}: {})", name,
+                       violation.constraint, violation.obstacle);
+  }
+  const std::string key = describe_key(table, violation.key, violation.value);
+  return fmt::format(R"(a row of an earlier version in table "{}"{}{} breaks {})", name,
+                     key.empty() ? "" : " with ", key, violation.constraint);
+}
+
 }  // namespace
 
 Status check_rules_again(const RebuildTools& tools, ObjectId table) {
@@ -60,21 +70,16 @@ Status check_rules_again(const RebuildTools& tools, ObjectId table) {
   Status outcome;
   const Status checked = run_guarded([&] {
     for (const Violation& violation : scan_old_rows(tools, table)) {
-      if (!violation.obstacle.empty()) {  // RU3.
-        spdlog::warn(R"(the old rows of table "{}" cannot be checked against {}: {})", name,
-                     violation.constraint, violation.obstacle);
-        continue;
-      }
-      const std::string key = describe_key(*listed, violation.key, violation.value);
-      const std::string finding = fmt::format(R"(a row of an earlier version in table "{}"{}{} breaks {})",
-                                              name, key.empty() ? "" : " with ", key, violation.constraint);
-      if (violation.check == ObjectId{}) {
-        outcome = error(Code::invalid_argument, "{}; update or delete such rows", finding);  // RU2.
-      } else {
+      const std::string finding = describe_violation(violation, *listed, name);
+      if (violation.check != ObjectId{}) {
         RepairSession session(tools, table);
         invalidate_check(session, table, violation.check);
         session.commit();
-        spdlog::warn("{}, which becomes NOT VALID", finding);
+        spdlog::warn("{}; the constraint becomes NOT VALID", finding);
+      } else if (violation.obstacle.empty()) {
+        outcome = error(Code::invalid_argument, "{}; update or delete such rows", finding);  // RU2.
+      } else {
+        spdlog::warn("{}", finding);  // RU3.
       }
     }
   });

@@ -109,7 +109,9 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
       session.execution().start(session.plan(), {}, std::nullopt);
     } catch (const SqlError& refusal) {
       if (refusal.state != sqlstate::insufficient_privilege) throw;
-      violations.push_back({.constraint = "its constraints", .obstacle = refusal.message});
+      for (const RowRule& rule : unbroken)
+        violations.push_back(
+            {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
       break;
     }
     for (const Cursor::Row& stored : batch) {

@@ -43,3 +43,6 @@ SELECT indexname FROM pg_indexes WHERE tablename IN ('bare', 'whole')
 ALTER TABLE g DROP note CASCADE
 ALTER TABLE g ALTER net DROP EXPRESSION
 UPDATE g SET net = 50, debit = 0 WHERE id = 1 RETURNING *
+-- A stored value outlasts a change in what its expression gives, until it is computed again.
+CREATE FUNCTION taxed(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + 1'; CREATE TABLE receipt (net int, gross int GENERATED ALWAYS AS (taxed(net)) STORED)
+INSERT INTO receipt VALUES (1); CREATE OR REPLACE FUNCTION taxed(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + 2'; TABLE receipt
