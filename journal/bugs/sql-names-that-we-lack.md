@@ -8,7 +8,9 @@
 
 **Fix:** That is undone for types, functions, operators and names that begin with `pg_` or `information_schema.`.
 
-**What remains:** A misspelt name of those kinds passes if no row needs it.
+Types are looked up at the start again, since we have a list of those that only PostgreSQL has.
+
+**What remains:** A misspelt name of the other kinds passes if no row needs it.
 
 **Test:** `test/differential/test_rows_and_migrations.py`.
 

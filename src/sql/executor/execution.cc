@@ -7,6 +7,20 @@
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
+namespace {
+
+// A catalog, or a pseudo-type.
+bool may_be_only_in_postgres(Type kind, std::string_view name) {
+  const auto begins_with_any = [&](std::initializer_list<std::string_view> prefixes) {
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+  };
+  if (begins_with_any({"pg_", "information_schema."})) return true;
+  return kind.is(TypeId::regtype) &&
+         (name.ends_with("_handler") ||
+          begins_with_any({"_", "any", R"("any")", "cstring", "event_trigger", "gtsvector", "internal"}));
+}
+
+}  // namespace
 
 Execution::Execution(SessionState& session)
     : session_(session), transaction_(session.transaction), host_(&session) {}
@@ -58,11 +72,14 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   }
   for (const Expression* lookup : plan.name_lookups) {
     Evaluation evaluate(*this);
-    // A catalog of PostgreSQL that we lack fails only the row that needs it.
+    // A catalog or a type of PostgreSQL that we lack fails only the row that needs it.
     const Value name = evaluate(lookup->argument(0));
-    if (!name.is_null() && !name.bytes().starts_with("pg_") &&
-        !name.bytes().starts_with("information_schema."))
+    if (name.is_null() || may_be_only_in_postgres(lookup->type, name.bytes())) continue;
+    try {
       evaluate(*lookup);
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::feature_not_supported || !lookup->type.is(TypeId::regtype)) throw;
+    }
   }
 }
 

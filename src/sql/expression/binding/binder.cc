@@ -99,8 +99,9 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
     if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
     if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
     const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
-    // Tools name types and functions of PostgreSQL that we lack, in conditions that no row reaches.
-    if (!type.is(TypeId::regclass) && !type.is(TypeId::regnamespace) && !type.is(TypeId::regrole))
+    // Tools name functions and operators of PostgreSQL that we lack, in conditions that no row reaches.
+    if (!type.is(TypeId::regclass) && !type.is(TypeId::regnamespace) && !type.is(TypeId::regrole) &&
+        !type.is(TypeId::regtype))
       return lookup;
     if (expression.kind == ExpressionKind::parameter ||
         (is_quoted && !stored_strings_.contains(expression.constant.bytes().data())))
