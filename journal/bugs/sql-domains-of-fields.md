@@ -16,7 +16,7 @@ since its key had gained the domain's scale. `test/old_data/test_old_views.py` h
 
 An independent test found three more: `view.column%TYPE`, CREATE TABLE AS from a function, and a BEFORE trigger that saw and mended a bad value.
 
-**What remains:** A BEFORE trigger may still fill a NULL that the domain forbids. An index leaves out a check that needs a session. The row type of a view of 0.3.0 knows no domains until the view is replaced.
+**What remains:** The row type of a view of 0.3.0 knows no domains until the view is replaced.
 
 **Test:** `test/differential/scripts/row_types.sql` and `test_parameters.py`.
 

@@ -8,8 +8,8 @@
 
 **Fix:** An UPDATE checks those that it sets or generates.
 
-**What remains:** All are checked under a BEFORE trigger, through a partitioned table, and by MERGE, ON CONFLICT and cascades.
+That left BEFORE triggers, partitioned tables, MERGE, ON CONFLICT and cascades. So the writer itself now skips a domain whose column is neither set nor changed.
 
-**Test:** `test/differential/test_rows_and_migrations.py`.
+**Test:** `test/differential/test_rows_and_migrations.py` and `scripts/domains.sql`.
 
 **Cost:** None.

@@ -8,7 +8,7 @@
 
 **Fix:** They carry the one that their inputs share.
 
-**What remains:** An array's element has none, since array types cannot name a domain.
+[An array's element](sql-domain-of-an-element.md) needed another fix.
 
 **Test:** `test/differential/test_rows_and_migrations.py`.
 

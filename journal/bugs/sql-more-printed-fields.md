@@ -8,7 +8,7 @@
 
 **Fix:** It finds chains without brackets, typed literals and any kind of call in FROM.
 
-**What remains:** `unnest` of several arrays, whose columns belong to more than one row type.
+For `unnest` of several arrays, it builds the list of aliases array by array, since a new field shifts the columns of the next.
 
 **Test:** `test/differential/test_rows_and_migrations.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix:** That check is undone for indexes, as in 0.3.0.
 
-**What remains:** A new row whose key breaks the domain is taken too.
+New rows are [checked apart from the index](sql-new-keys-that-break-a-domain.md).
 
 **Test:** `test/old_data/test_old_views.py`.
 

@@ -8,8 +8,9 @@
 
 **Fix:** Only CREATE INDEX searches, and with the domains.
 
-**What remains:** A new index on a function that calls an overload is refused with `0A000`.
+**What remains:** A new index on a function that calls an overload is refused with `0A000`, like any whose function calls a user's function.
+If the overload comes later, the function was not immutable. PostgreSQL then mixes keys of both meanings in one index. Ours keeps the first meaning, and no query that means the overload uses it.
 
-**Test:** `test/differential/test_rows_and_migrations.py`.
+**Test:** `test/differential/test_rows_and_migrations.py` and `scripts/indexes.sql`.
 
 **Cost:** None.

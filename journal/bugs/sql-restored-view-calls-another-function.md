@@ -18,7 +18,8 @@ so old views gain too. If the printed name has several overloads, converted argu
 The same binding showed that the names of `CREATE VIEW v(a, b)` and of `ALTER VIEW ... RENAME` were not printed. An outer query gives them.
 
 The first try broke `total(DISTINCT x ORDER BY x)`, whose key must get the cast too.
-No cast can tell `f(anyelement)` from a later `f(int)`, or `f(int, int DEFAULT 0)` from a later `f(int)`. SQL has no way to write those calls.
+No cast can tell `f(anyelement)` from a later `f(int)`, or `f(int, int DEFAULT 0)` from a later `f(int)`. SQL has no way to write those calls,
+and PostgreSQL's own restored view calls the later function too (`test/clients/test_dump.py`). A false row in `pg_depend` could make the dump create the view first, but would mislead every other reader of it.
 
 ## Tests
 

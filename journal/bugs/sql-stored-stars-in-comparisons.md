@@ -8,8 +8,9 @@
 
 **Fix:** That is undone for checks, triggers' conditions and views of 0.3.0, where such a star is one value again.
 
-**What remains:** There, NULL fields count as equal, and a star cannot be compared with listed fields. Mending that needs the stars written out when the text is stored.
+There, NULL fields counted as equal. So a second fix writes the stars out when the text is stored, as PostgreSQL does. Only text of 0.3.0 still has one, and keeps its meaning.
+A table may be wide, so equality of rows has lost its limit of 32 fields.
 
-**Test:** `test/differential/test_rows_and_migrations.py` and `test/old_data/test_old_views.py`.
+**Test:** `test/differential/test_rows_and_migrations.py`, `scripts/stored_rows.sql` and `test/old_data/test_old_views.py`.
 
 **Cost:** None.

@@ -5,8 +5,6 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from harness.marks import known_bug
-
 from .tools import psql, rows, run
 
 SCHEMA = r"""
@@ -165,16 +163,22 @@ def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn)
     pytest.param("""CREATE TABLE t (id int PRIMARY KEY, name text);
                     CREATE FUNCTION one() RETURNS t LANGUAGE sql AS $$SELECT 1, 'cash'$$;
                     CREATE VIEW v AS SELECT (one()).name; ALTER TABLE t RENAME name TO title""",
-                 id="renamed field"),
-    pytest.param("""CREATE FUNCTION fee(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1';
-                    CREATE VIEW v AS SELECT fee(100);
-                    CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'""",
-                 id="polymorphic", marks=known_bug("views that cannot be printed"))])
+                 id="renamed field")])
 def test_a_restored_view_means_what_it_meant_before_a_migration(dsn, schema):
     source, target = new_database(dsn, "migrated"), new_database(dsn, "restored")
     psql(source, schema)
     psql(target, run("pg_dump", source))
     assert rows(target, "TABLE v") == rows(source, "TABLE v")
+
+
+def test_a_view_whose_polymorphic_call_was_overloaded_is_restored_as_in_postgres(dsn, postgres_dsn):
+    """SQL cannot write that call any more, so PostgreSQL's own restored view calls the overload."""
+    for server in dsn, postgres_dsn:
+        source, target = new_database(server, "migrated"), new_database(server, "restored")
+        psql(source, """CREATE FUNCTION fee(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE VIEW v AS SELECT fee(100);
+                        CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'""")
+        psql(target, run("pg_dump", source))
+        assert rows(source, "TABLE v") + rows(target, "TABLE v") == ["1", "2"]
 
 
 def test_binary_copy_moves_an_array_of_an_enum(dsn, postgres_dsn, tmp_path):

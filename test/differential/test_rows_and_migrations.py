@@ -5,7 +5,6 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 
 from .twins import Statement, outcome_of
 
@@ -30,9 +29,6 @@ CASES = {
                 "UPDATE t SET b = 3"),
     "partition: star": ("p", "t", PARTS, "SELECT f(x.*) FROM @ x"),
     "partition: view": ("p", "t", PARTS, "CREATE VIEW v AS SELECT f(x) FROM @ x"),
-    "overload: index": ("ON t (size(c))",
-                "ON t (c)", CENTS, "CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'",
-                "CREATE INDEX @", "SELECT size(c) FROM t"),
     "overload: alter": ("lower", "other", "CREATE TABLE t (v varchar, n int)",
                 "CREATE FUNCTION k(v varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(v)'; CREATE INDEX ON t (k(v))",
                 "CREATE FUNCTION @(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT pg_catalog.lower($1)'",
@@ -71,34 +67,55 @@ CASES = {
                 "CREATE DOMAIN d AS int @; CREATE FUNCTION absent() RETURNS d LANGUAGE sql AS 'SELECT 1::d WHERE false'",
                 "CREATE TABLE c AS SELECT 1 i, absent()", "UPDATE c SET i = 2"),
 }
-OPEN = {
-    "stored star: longer row": "a compared star in a check or a trigger",
-    "stored star: check": "a compared star in a check or a trigger",
-    "stored star: null": "a compared star in a check or a trigger",
-    "overload: index": "an index on a function that calls an overload",
-    "domain: element": "the domain of an element",
-    "printed: unnest": "fields of unnest with several arrays",
-}
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=known_bug(OPEN[name]) if name in OPEN else ()) for name in CASES])
+@pytest.mark.parametrize("name", CASES)
 def test_the_answer_is_that_of_postgres(twins, name):
     for statement in CASES[name][2:]:
         assert not twins.check(statement.replace("@", CASES[name][0])).sqlstate
 
 
-@pytest.mark.parametrize("name", sorted(CASES.keys() - OPEN.keys()))
+@pytest.mark.parametrize("name", CASES)
 def test_control_answer(twins, name):
     for statement in CASES[name][2:]:
         assert not twins.check(statement.replace("@", CASES[name][1])).sqlstate
 
 
-@pytest.mark.parametrize("call", ["CAST(ROW(1, 2) AS t) q", "CAST(ROW(1, 2) AS t)", "coalesce(ROW(1, 2)::t)"])
+@pytest.mark.parametrize("call", ["CAST(ROW(1, 2) AS t) q", "CAST(ROW(1, 2) AS t)", "coalesce(ROW(1, 2)::t)",
+                                  "unnest(ARRAY[ROW(5, 6)::t], ARRAY[1]) q(x, y, a)",
+                                  "unnest(ARRAY[ROW(5, 6)::t], ARRAY[ROW(1, 2)::t]) q(x)",
+                                  "unnest(ARRAY[7], ARRAY[ROW(5, 6)::t]) WITH ORDINALITY q(n, x, y, a)"])
 def test_a_row_in_from_is_printed_with_the_names_that_the_view_knows(twins, call):
     """PostgreSQL's own text of such a view is ambiguous, so it cannot judge."""
     twins.check(f"{T}; CREATE VIEW v AS SELECT a FROM {call}; ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int")
     [[printed]] = outcome_of(twins.spillway, Statement("SELECT pg_get_viewdef('v')")).rows
     assert outcome_of(twins.spillway, Statement(printed.decode())).rows == [[b"1"]], printed
+
+
+def test_an_index_that_would_hide_an_overload_is_refused(twins):
+    twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
+    assert outcome_of(twins.spillway, Statement("CREATE INDEX ON t (size(c))")).sqlstate == "0A000"
+    twins.check("SELECT size(c) FROM t")
+
+
+def test_copy_checks_a_domain_before_the_triggers(twins):
+    twins.check("""CREATE DOMAIN given AS int NOT NULL; CREATE TABLE t (id int, g given);
+        CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.g := 9; RETURN NEW; END';
+        CREATE TRIGGER fill BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fill()""")
+    for session in twins.spillway, twins.postgres:
+        with session.transaction(), session.cursor().copy("COPY t (id) FROM STDIN") as copy:
+            copy.write_row([1])
+        with pytest.raises(psycopg.errors.NotNullViolation), session.transaction(), session.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write_row([2, None])
+    twins.check("TABLE t")
+
+
+@pytest.mark.parametrize("test", ["<>", "IS DISTINCT FROM"])
+def test_a_trigger_compares_the_stars_of_a_wide_table(twins, test):
+    twins.check(f"CREATE TABLE t ({', '.join(f'c{n} int DEFAULT 1' for n in range(500))}); INSERT INTO t DEFAULT VALUES")
+    twins.check(WHEN.format(f"ROW(NEW.*) {test} ROW(OLD.*)"))
+    assert not twins.check("""DO $$DECLARE printed text := (SELECT pg_get_triggerdef(oid) FROM pg_trigger);
+        BEGIN DROP TRIGGER noted ON t; EXECUTE printed; END$$; UPDATE t SET c499 = 2""").sqlstate
 
 
 def beside_a_migration(twins, dsns, migration):
@@ -129,8 +146,7 @@ def test_a_polymorphic_call_in_a_check_is_printed_so_that_it_restores(twins, cal
         CREATE FUNCTION listed(VARIADIC anyarray) RETURNS anyarray LANGUAGE sql IMMUTABLE AS 'SELECT $1';
         CREATE TABLE t (a int[], v text, CHECK ({call}))""").sqlstate
     printed = "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass"
-    if "listed(1" not in call:  # PostgreSQL prints those arguments as an array.
-        twins.check(printed)
+    twins.check(printed)
     assert not twins.check(f"DO $$BEGIN EXECUTE 'ALTER TABLE t ADD ' || ({printed}); END$$").sqlstate
 
 

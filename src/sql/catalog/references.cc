@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/catalog/user_type.h"
+#include "sql/parser/deparse.h"
 
 namespace spillway::sql {
 
@@ -24,7 +25,7 @@ const ast::Expr* relation_operand(const ast::Expr& node) {
 }  // namespace
 
 StoredExpression::StoredExpression(const std::string& text, ParseTree::Origin origin)
-    : tree_("SELECT " + text, origin) {
+    : tree_(std::string(prefix) + text, origin) {
   const ast::Stmt& statement = tree_.statements().front();
   if (const auto* refused = statement.as<ast::RefusedStmt>()) refused->raise();
   const auto* select = statement.as<ast::SelectStmt>();
@@ -67,6 +68,17 @@ std::optional<ObjectId> sequence_of_default(std::string_view text) {
     }
   }
   return std::nullopt;
+}
+
+std::vector<std::string_view> names_of_columns(const Table& table) {
+  std::vector<std::string_view> names;
+  names.reserve(table.columns.size());
+  for (const Column& column : table.columns) names.emplace_back(column.name);
+  return names;
+}
+
+std::string requalified(const std::string& text, const Table& table) {
+  return deparse_renamed(StoredExpression(text).node(), {table.name, names_of_columns(table)});
 }
 
 bool mentions_column(const std::string& text, std::string_view column) {

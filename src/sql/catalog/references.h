@@ -17,6 +17,8 @@ namespace spillway::sql {
 // The parse tree of a default or a check, from the text that the catalog holds.
 class StoredExpression {
  public:
+  static constexpr std::string_view prefix = "SELECT ";  // The offsets in the tree count it.
+
   explicit StoredExpression(const std::string& text, ParseTree::Origin origin = ParseTree::Origin::catalog);
 
   const ast::Expr& node() const {
@@ -41,6 +43,10 @@ std::optional<ObjectId> id_in(std::string_view text);
 // The default that makes a column serial, and the sequence of a default that is just that.
 std::string next_value_text(ObjectId sequence);
 std::optional<ObjectId> sequence_of_default(std::string_view text);
+
+std::vector<std::string_view> names_of_columns(const Table& table);
+// For text that was written for a table with the same columns and another name.
+std::string requalified(const std::string& text, const Table& table);
 
 bool mentions_column(const std::string& text, std::string_view column);
 

@@ -388,7 +388,7 @@ std::string stored_text(const ast::Expr& written, const Expression& bound, const
     respellings[call->position() - 1] = text_of(function.id);
     return true;
   });
-  return deparse_expression(written, respellings);
+  return deparse_expression(written, respellings, names_of_columns(table));
 }
 
 void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl) {

@@ -92,7 +92,8 @@ void TableDraft::rename_column(std::string_view old_name, std::string_view new_n
 
 void TableDraft::rename_in_expressions(std::string_view old_name, std::string_view new_name) {
   const auto rename = [&](std::string& text) {
-    text = deparse_renaming_column(StoredExpression(text).node(), old_name, new_name);
+    text = deparse_renamed(StoredExpression(text).node(),
+                           {table_.name, names_of_columns(table_), old_name, new_name});
   };
   std::ranges::for_each(table_.checks, rename, &Check::text);
   for (Column& column : table_.columns) {
@@ -101,8 +102,8 @@ void TableDraft::rename_in_expressions(std::string_view old_name, std::string_vi
   for (Index& index : table_.indexes) for_each_text_of(index, rename);
   for (Trigger& trigger : table_.triggers) {
     if (trigger.condition.empty()) continue;
-    trigger.condition = deparse_renaming_column(StoredExpression(trigger.condition).node(), old_name,
-                                                new_name, /*keeps_qualifiers=*/true);
+    trigger.condition = deparse_renamed(StoredExpression(trigger.condition).node(),
+                                        {.old_column = old_name, .new_column = new_name});
   }
 }
 
@@ -279,8 +280,8 @@ void TableDraft::validate_constraints() {
 
 void TableDraft::rename_table(std::string_view name) {
   claim(name);
-  rename_in_expressions({}, {});
   table_.name = name;
+  rename_in_expressions({}, {});
 }
 
 void TableDraft::rename_index(std::string_view old_name, std::string_view new_name) {

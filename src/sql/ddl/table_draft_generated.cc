@@ -26,8 +26,7 @@ void TableDraft::set_generation(size_t position, const ast::Expr& written) {
   });
   if (old_) require_right_to_call(bound, execution_.session());
   // Without the table's name, since partitions copy the text.
-  column.default_text = deparse_renaming_column(
-      StoredExpression(stored_text(written, bound, table_, execution_)).node(), {}, {});
+  column.default_text = requalified(stored_text(written, bound, table_, execution_), table_);
 }
 
 const Expression* TableDraft::generated_from_old_row(size_t position) {

@@ -48,8 +48,8 @@ void TableDraft::copy_parts_of_models() {
   for (const auto& [like, model] : models_) {
     for (const Check& check : std::span(model->checks).first(like->with_checks ? model->checks.size() : 0)) {
       if (has_constraint(check.name)) fail_duplicate_constraint(check.name);
-      table_.checks.push_back({execution_.session().catalog.new_id(table_.parent), check.name,
-                               deparse_renaming_column(StoredExpression(check.text).node(), {}, {})});
+      table_.checks.push_back(
+          {execution_.session().catalog.new_id(table_.parent), check.name, requalified(check.text, table_)});
     }
     for (Index index : std::span(model->indexes).first(like->with_indexes ? model->indexes.size() : 0)) {
       index.inherited_from = {};

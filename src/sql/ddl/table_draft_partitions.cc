@@ -16,11 +16,6 @@ namespace {
 
 constexpr size_t max_partition_columns = 32;
 
-// The text may qualify a column by the name of its table.
-void drop_qualifiers(std::string& text) {
-  text = deparse_renaming_column(StoredExpression(text).node(), {}, {});
-}
-
 template <typename Part>
 bool has_part_with_id(const std::vector<Part>& parts, ObjectId id) {
   return std::ranges::count(parts, id, &Part::id) > 0;
@@ -150,7 +145,7 @@ void TableDraft::inherit_check(const Check& check) {
   if (copy == nullptr) {
     copy = &table_.checks.emplace_back(check);
     copy->id = execution_.session().catalog.catalog().new_id();
-    drop_qualifiers(copy->text);
+    copy->text = requalified(copy->text, table_);
   }
   copy->name = check.name;
   copy->is_valid |= check.is_valid || !old_;
@@ -179,7 +174,7 @@ void TableDraft::copy_index(Index copy, const Table& original) {
   std::ranges::for_each(copy.included, move_over);
   copy.name.clear();
   copy.tree = {};
-  for_each_text_of(copy, drop_qualifiers);
+  for_each_text_of(copy, [&](std::string& text) { text = requalified(text, table_); });
   std::vector<std::string> names;
   for (const IndexColumn& part : copy.columns)
     names.push_back(part.is_computed() ? name_of_index_key(StoredExpression(part.expression).node())
@@ -247,7 +242,7 @@ bool TableDraft::can_stand_for(const Index& own, const Index& index) {
 // Either may be empty. pg_dump spells out what a user leaves unsaid, so the texts may differ.
 bool TableDraft::mean_the_same(const std::string& own_text, std::string text) {
   if (own_text.empty() || text.empty() || own_text == text) return own_text == text;
-  drop_qualifiers(text);
+  text = requalified(text, table_);
   const auto bound = [&](const std::string& stored) {
     return planner_.fold(bind_over_row(StoredExpression(stored).node(), table_, planner_));
   };

@@ -41,7 +41,10 @@ void set_trigger_condition(Trigger& trigger, const ast::Expr& written, const Tab
   forbid(trigger.is_for(TriggerEvent::insert) && reads_old, "INSERT", "OLD");
   forbid(trigger.is_for(TriggerEvent::erase) && reads_new, "DELETE", "NEW");
   trigger.condition = stored_text(written, bound, table, execution);
-  walk(written, [&](const ast::Expr& node) {
+  // With its stars written out it names more columns, and one of them may lack the operator.
+  const StoredExpression stored(trigger.condition);
+  bind_trigger_condition(stored.node(), table, scratch.planner);
+  walk(stored.node(), [&](const ast::Expr& node) {
     const auto* column = node.as<ast::ColumnRef>();
     if (column != nullptr && !column->table.empty())
       trigger.condition_columns.push_back(table.number_of_column(target_column(table, column->column)));

@@ -29,7 +29,8 @@ struct ResultColumn {
   Type type;
   uint32_t table_oid = 0;  // These two are zero unless it is a plain column of a table.
   int16_t column_number = 0;
-  uint32_t domain = 0;  // For these two, see Expression.
+  uint32_t domain = 0;  // For these three, see Expression.
+  uint32_t element_domain = 0;
   bool has_c_collation = false;
 };
 

@@ -35,12 +35,6 @@ void TableTriggers::begin_statement(Execution& execution, TriggerEvent event) co
 
 bool TableTriggers::before_row(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                                Arena& arena) const {
-  for (const auto& [column, rules] : domain_rules_) {
-    if (new_row == nullptr || new_row[column].is_null()) continue;
-    EvaluationContext context = execution.context(arena);
-    context.row = new_row;
-    rules->evaluate(context);
-  }
   for (const BoundTrigger& bound : triggers_) {
     if (!bound.trigger.is_for_rows() || !bound.trigger.is_before() ||
         !applies(bound, execution, event, old_row, new_row))

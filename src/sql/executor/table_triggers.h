@@ -41,9 +41,6 @@ class TableTriggers {
   Value fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,
              SessionState& session, Execution* caller, Arena& arena,
              const TransitionRows& transition = {}) const;
-  // While the statement is planned. No BEFORE trigger sees a value that breaks the rules of that column's
-  // domain, but one may replace a NULL.
-  void check_first(size_t column, const Expression* rules) { domain_rules_.emplace_back(column, rules); }
 
  private:
   bool applies(const BoundTrigger& bound, Execution& execution, TriggerEvent event, const Value* old_row,
@@ -52,7 +49,6 @@ class TableTriggers {
 
   const Table& table_;
   std::vector<BoundTrigger> triggers_;
-  std::vector<std::pair<size_t, const Expression*>> domain_rules_;
   std::string shape_;
 };
 

@@ -70,6 +70,14 @@ struct Dependencies {
   bool same_for_all_rows() const { return !columns && !is_volatile; }
 };
 
+// As in Expression.
+struct Domains {
+  friend bool operator==(Domains, Domains) = default;
+
+  uint32_t own = 0;
+  uint32_t of_elements = 0;
+};
+
 struct Expression;
 using Expressions = std::span<const Expression* const>;
 using Evaluator = Value (*)(const Expression&, EvaluationContext&);
@@ -89,6 +97,7 @@ struct Expression {
   bool holds(EvaluationContext& context) const { return evaluate(context).is_true(); }
 
   const Expression& argument(size_t position) const { return *arguments[position]; }
+  Domains domains() const { return {domain, element_domain}; }
 
   ExpressionKind kind = ExpressionKind::constant;
   Comparison comparison = Comparison::equal;
@@ -100,7 +109,8 @@ struct Expression {
   Dependencies depends_on = {};
   uint32_t index = 0;
   Type type = {};
-  uint32_t domain = 0;  // Over `type`, or zero. Only a table that is made from a query asks for it.
+  uint32_t domain = 0;          // Over `type`, or zero.
+  uint32_t element_domain = 0;  // Likewise, over the type of an array's elements.
   Evaluator evaluator = nullptr;
   Expressions arguments = {};
   Value constant = {};

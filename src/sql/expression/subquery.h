@@ -14,7 +14,7 @@ struct PlannedSubquery {
   std::vector<const Expression*> arguments = {};  // For Subquery::pass().
   bool is_volatile = false;
   bool is_semi_join = false;     // See Expression.
-  uint32_t domain = 0;           // Of its first column.
+  Domains domains = {};          // Of its first column.
   bool has_c_collation = false;  // Likewise.
 };
 

@@ -49,7 +49,8 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
 
 const Expression* make_column_for(uint32_t index, const Expression& value, std::string_view name,
                                   Arena& arena) {
-  const Expression* column = with_domain(make_column(index, value.type, name, arena), value.domain, arena);
+  const Expression* column =
+      with_domains(make_column(index, value.type, name, arena), value.domains(), arena);
   return with_c_collation(column, value.has_c_collation, arena);
 }
 
@@ -61,15 +62,20 @@ const Expression* with_c_collation(const Expression* value, bool has_it, Arena& 
 }
 
 const Expression* with_domain(const Expression* value, uint32_t domain, Arena& arena) {
-  if (value->domain == domain) return value;
+  return with_domains(value, {.own = domain}, arena);
+}
+
+const Expression* with_domains(const Expression* value, Domains domains, Arena& arena) {
+  if (value->domains() == domains) return value;
   Expression node = *value;
-  node.domain = domain;
+  node.domain = domains.own;
+  node.element_domain = domains.of_elements;
   return arena.make(node);
 }
 
-uint32_t common_domain(Expressions values) {
-  const auto differs = [&](const Expression* value) { return value->domain != values.front()->domain; };
-  return values.empty() || std::ranges::any_of(values, differs) ? 0 : values.front()->domain;
+Domains common_domains(Expressions values) {
+  const auto differs = [&](const Expression* value) { return value->domains() != values.front()->domains(); };
+  return values.empty() || std::ranges::any_of(values, differs) ? Domains() : values.front()->domains();
 }
 
 const Expression* make_external(const External& function, std::string_view name, Type type,

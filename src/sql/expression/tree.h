@@ -19,8 +19,9 @@ const Expression* make_column(uint32_t index, Type type, std::string_view name, 
 const Expression* make_column_for(uint32_t index, const Expression& value, std::string_view name,
                                   Arena& arena);
 const Expression* with_domain(const Expression* value, uint32_t domain, Arena& arena);
-// Zero unless all have the same.
-uint32_t common_domain(Expressions values);
+const Expression* with_domains(const Expression* value, Domains domains, Arena& arena);
+// Zeros unless all have the same.
+Domains common_domains(Expressions values);
 const Expression* with_c_collation(const Expression* value, bool has_it, Arena& arena);
 // The call counts as volatile.
 const Expression* make_external(const External& function, std::string_view name, Type type,

@@ -43,14 +43,9 @@ constexpr SqlSyntax sql_syntaxes[] = {
 
 class Deparser {
  public:
-  struct Renaming {
-    std::string_view old_name;
-    std::string_view new_name;
-    bool keeps_qualifiers;
-  };
-
-  explicit Deparser(const Respellings& respellings, std::optional<Renaming> renaming = {})
-      : respellings_(respellings), renaming_(std::move(renaming)) {}
+  Deparser(const Respellings& respellings, std::span<const std::string_view> columns,
+           std::optional<Renaming> renaming = {})
+      : respellings_(respellings), columns_(columns), renaming_(renaming) {}
 
   std::string text_of(const ast::Expr& expression) && {
     put(&expression);
@@ -75,8 +70,11 @@ class Deparser {
 
   void operator()(const ast::ColumnRef& node) {
     if (!renaming_) return put_name({node.schema, node.table, node.column});
-    put_name({renaming_->keeps_qualifiers ? node.table : "",
-              node.column == renaming_->old_name ? renaming_->new_name : node.column});
+    const auto& [table, columns, old_column, new_column] = *renaming_;
+    if (!table.empty() && std::ranges::count(columns, node.column) == 0) return put_name({table});
+    const bool is_row_of_trigger = table.empty() && node.table.empty();
+    put_name({table.empty() ? node.table : "",
+              node.column == old_column && !is_row_of_trigger ? new_column : node.column});
   }
 
   void operator()(const ast::TypeCast& node) {
@@ -89,13 +87,38 @@ class Deparser {
 
   void operator()(const ast::Collate& node) { write("(", node.operand, " COLLATE ", node.collation, ")"); }
   void operator()(const ast::ArrayExpr& node) { write("ARRAY[", node.elements, "]"); }
-  void operator()(const ast::RowExpr& node) { write("ROW(", node.fields, ")"); }
+
+  void operator()(const ast::RowExpr& node) {
+    put("ROW(");
+    std::string_view separator;
+    for (const ast::Expr& field : node.fields) {
+      const auto* star = field.as<ast::Star>();
+      if (star == nullptr || columns_.empty()) {
+        write(std::exchange(separator, ", "), &field);
+        continue;
+      }
+      for (const std::string_view name : columns_) {
+        const ast::ColumnRef column{.table = star->table, .column = name};
+        const ast::Expr listed{{&column}};
+        write(std::exchange(separator, ", "), &listed);
+      }
+    }
+    put(")");
+  }
 
   void operator()(const ast::Subscript& node) {
     write("(", node.array, ")[", node.index, node.is_slice ? ":" : "", node.upper, "]");
   }
 
-  void operator()(const ast::FieldSelect& node) { write("(", node.row, ").", quote_identifier(node.field)); }
+  void operator()(const ast::FieldSelect& node) {
+    // (t).a is stored as t.a, which a rename and a drop of the column can find.
+    const auto* star = node.row->as<ast::Star>();
+    const auto* name = node.row->as<ast::ColumnRef>();
+    const auto is_column = [&](std::string_view each) { return std::ranges::count(columns_, each) > 0; };
+    if (is_column(node.field) && (star != nullptr || (name != nullptr && !is_column(name->column))))
+      return put_name({star != nullptr ? star->table : name->column, node.field});
+    write("(", node.row, ").", quote_identifier(node.field));
+  }
 
   void operator()(const ast::Connective& node) {
     put(node.kind == ast::Connective::Kind::negation ? "(NOT " : "(");
@@ -156,8 +179,11 @@ class Deparser {
     if (node.precision >= 0) put(fmt::format("({})", node.precision));
   }
 
+  void operator()(const ast::Star& node) {
+    write(quote_identifier(renaming_ && !renaming_->table.empty() ? renaming_->table : node.table), ".*");
+  }
+
   void operator()(const ast::ParameterRef&) { cannot_store(); }
-  void operator()(const ast::Star& node) { write(quote_identifier(node.table), ".*"); }
   void operator()(const ast::DefaultValue&) { cannot_store(); }
   void operator()(const ast::SubqueryExpr&) { cannot_store(); }
 
@@ -222,6 +248,7 @@ class Deparser {
   }
 
   const Respellings& respellings_;
+  const std::span<const std::string_view> columns_;
   const std::optional<Renaming> renaming_;
   std::string text_;
   size_t parts_ = 0;
@@ -229,16 +256,16 @@ class Deparser {
 
 }  // namespace
 
-std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings) {
-  std::string text = Deparser(respellings).text_of(expression);
+std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings,
+                               std::span<const std::string_view> columns) {
+  std::string text = Deparser(respellings, columns).text_of(expression);
   // The brackets may make it too deep for the parser, and then nothing could ever be written to the table.
   const ParseTree readable("SELECT " + text);
   return text;
 }
 
-std::string deparse_renaming_column(const ast::Expr& expression, std::string_view old_name,
-                                    std::string_view new_name, bool keeps_qualifiers) {
-  return Deparser({}, Deparser::Renaming{old_name, new_name, keeps_qualifiers}).text_of(expression);
+std::string deparse_renamed(const ast::Expr& expression, const Renaming& renaming) {
+  return Deparser({}, {}, renaming).text_of(expression);
 }
 
 }  // namespace spillway::sql

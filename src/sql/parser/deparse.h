@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 
 #include "sql/parser/ast/expressions.h"
@@ -12,11 +13,20 @@ namespace spillway::sql {
 using Respellings = std::map<uint32_t, std::string>;
 
 // The text parses back to the same tree when it follows "SELECT ". Fails with 0A000 on what no definition
-// may hold: subqueries, parameters, aggregates and the like.
-std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings = {});
+// may hold: subqueries, parameters, aggregates and the like. A star in a ROW is written out as `columns`, if
+// there are any, so that it takes in no later ones.
+std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings = {},
+                               std::span<const std::string_view> columns = {});
 
-// The same, for after a column or its table has been renamed. Only OLD and NEW need their qualifiers kept.
-std::string deparse_renaming_column(const ast::Expr& expression, std::string_view old_name,
-                                    std::string_view new_name, bool keeps_qualifiers = false);
+struct Renaming {
+  std::string_view table = {};  // Its present name. Empty for a trigger, whose OLD and NEW stay as they are.
+  std::span<const std::string_view> columns =
+      {};  // As the text knows them. Any other name is the whole row's.
+  std::string_view old_column = {};
+  std::string_view new_column = {};
+};
+
+// The same, for after a column or its table has been renamed, or for a copy in another table.
+std::string deparse_renamed(const ast::Expr& expression, const Renaming& renaming);
 
 }  // namespace spillway::sql

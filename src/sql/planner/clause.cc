@@ -378,7 +378,7 @@ PlannedSubquery Clause::bind_subquery(
   planner_.plan().subqueries.push_back(std::move(inner));
   for (const ResultColumn& column : query->columns) planned.column_types.push_back(column.type);
   if (!query->columns.empty()) {
-    planned.domain = query->columns.front().domain;
+    planned.domains = {query->columns.front().domain, query->columns.front().element_domain};
     planned.has_c_collation = query->columns.front().has_c_collation;
   }
   return planned;

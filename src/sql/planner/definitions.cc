@@ -12,6 +12,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/expression/definition/analyzer.h"
 #include "sql/parser/identifiers.h"
+#include "sql/parser/splice.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -158,21 +159,40 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
                                       bool keeps_qualifiers) const {
   const Schema& schema = execution_.schema();
   const SearchPath& path = execution_.session().search_path();
+  const auto shown = [&](const DeclaredType& declared) {
+    return DefinitionContext::Declared{
+        declared.type, declared.domain == ObjectId{} ? "" : name_of_type(schema, path, declared)};
+  };
   DefinitionContext context{
       .type_of_column =
-          [&](std::string_view name) { return table_.columns[target_column(table_, name)].type; },
+          [&](std::string_view name) {
+            const Column& column = table_.columns[target_column(table_, name)];
+            return shown({column.type, column.domain});
+          },
+      .name_of_row = table_.find_column(table_.name) ? std::string_view() : table_.name,
       .name_of_sequence = [&](std::string_view text) { return relation_name(text); },
       .find_type =
           [&](const ast::TypeName& written) {
-            const DeclaredType found = type_written_as(written, find_user_type(schema, path, written.name));
-            return std::pair(found.type, found.domain == ObjectId{} ? "" : name_of_type(schema, path, found));
+            return shown(type_written_as(written, find_user_type(schema, path, written.name)));
           },
       .name_of_type = [&](Type named) { return name_of_type(schema, path, {named}); },
       .find_function = [&](const ast::FunctionCall& call) -> std::optional<DefinitionContext::Callee> {
         const auto* function = schema.find<StoredFunction>(stored_type_id(call.name).value_or(ObjectId{}));
         const auto match = function == nullptr ? std::nullopt : ArgumentMatch::of(*function, call);
         if (!match) return std::nullopt;
-        return {{name_of_function(schema, path, *function), match->types, function->type_of_call()}};
+        DefinitionContext::Callee callee{name_of_function(schema, path, *function),
+                                         {},
+                                         0,
+                                         shown({function->type_of_call(), function->result.domain})};
+        const std::vector<const FunctionParameter*> parameters = function->arguments();
+        for (size_t i = 0; i < match->types.size(); ++i) {
+          const FunctionParameter& parameter = *parameters[match->places[i]];
+          const bool is_spread = match->is_spread && parameter.mode == ParameterMode::variadic;
+          callee.arguments.push_back(
+              shown({match->types[i], is_spread ? ObjectId{} : parameter.declared.domain}));
+          callee.spread += is_spread ? 1 : 0;
+        }
+        return callee;
       },
       .time = execution_.time(),
       .keeps_qualifiers = keeps_qualifiers};
@@ -181,8 +201,36 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
     return Analyzer(context).analyze_as(StoredExpression(stored_text).node(), type);
   } catch (const SqlError& error) {
     if (if_unreadable_ == IfUnreadable::fail || error.state == sqlstate::out_of_memory) throw;
-    return std::make_shared<Term>(Term{TermKind::word, type, stored_text});
+    return std::make_shared<Term>(Term{TermKind::word, type, with_names(stored_text)});
   }
+}
+
+std::string DefinitionWriter::with_names(const std::string& stored_text) const try {
+  const Schema& schema = execution_.schema();
+  const SearchPath& path = execution_.session().search_path();
+  const std::string query = std::string(StoredExpression::prefix) + stored_text;
+  Splicer splicer(query);
+  const auto spell = [&](const ast::ObjectName& name) {
+    const Object* named = schema.holder_of(stored_type_id(name).value_or(ObjectId{}));
+    if (named == nullptr) return;
+    const auto* function = named->as<StoredFunction>();
+    splicer.replace(name.position - 1, splicer.end_of_name(name.position - 1),
+                    function != nullptr ? name_of_function(schema, path, *function)
+                                        : name_of_user_type(schema, path, *named));
+  };
+  const StoredExpression stored(stored_text);
+  walk(stored.node(), [&](const ast::Expr& node) {
+    if (const auto* call = node.as<ast::FunctionCall>()) spell(call->name);
+    if (const auto* cast = node.as<ast::TypeCast>()) spell(cast->type.name);
+    return true;
+  });
+  for_each_relation_literal(stored.node(), [&](const ast::Literal& literal) {
+    splicer.replace_string(literal.offset, relation_name(literal.text));
+  });
+  return splicer.result().substr(StoredExpression::prefix.size());
+} catch (const SqlError& error) {
+  if (error.state == sqlstate::out_of_memory) throw;
+  return stored_text;
 }
 
 std::string DefinitionWriter::key_of(const Index& index) const {

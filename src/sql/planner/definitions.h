@@ -48,6 +48,8 @@ class DefinitionWriter {
   std::string table_name() const;
   // For a literal that holds an id (catalog/references.h). With its schema, if the search path would not find
   // it otherwise.
+  // For text that cannot be analyzed: as it is stored, but with names in place of ids.
+  std::string with_names(const std::string& stored_text) const;
   std::string relation_name(std::string_view literal) const;
 
   const Execution& execution_;

@@ -27,6 +27,7 @@ class ForeignKeyPlanner {
       auto [next, its_writes] = std::move(unplanned_.back());
       unplanned_.pop_back();
       add_generated_columns(*next, its_writes.updated_columns);
+      next->set_assigned_columns(its_writes.updated_columns);
       add_triggers(*next, its_writes);
       next->set_references(references_of(next->table(), its_writes));
       if (next->is_partitioned()) add_partitions_of(*next, its_writes);
@@ -124,10 +125,12 @@ class ForeignKeyPlanner {
     const TableSlots slots{&child, planner_.add_slots(TableSlots::count(child))};
     auto change = std::make_unique<ChildChange>(reference, lock_for_write(slots, deletes, planner_),
                                                 writer_for(reference, is_update, deletes));
+    const DomainGuard guard(change->writer->table(), TriggerEvent::update, planner_);
     const std::vector<uint16_t>& named = reference.key.set_on_delete;
     for (uint32_t place = 0; !deletes && place < reference.child_columns.size(); ++place)
       change->values.push_back(is_update || named.empty() || std::ranges::count(named, place) > 0
-                                   ? new_value(reference, change->writer->table(), rule, place)
+                                   ? guard.checked(reference.child_columns[place],
+                                                   new_value(reference, change->writer->table(), rule, place))
                                    : nullptr);
     planner_.plan().calls_functions |= !child.rules.empty();  // Like a trigger, a rule may leave an orphan.
     return planner_.plan().referential_actions.emplace_back(std::move(change)).get();

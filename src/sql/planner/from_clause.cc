@@ -244,6 +244,9 @@ FromClause::Part FromClause::read(const ast::FunctionRef& function) {
     TableFunction planned = plan_table_function(function, planner_);
     is_scalar = planned.is_scalar;
     row_type = planned.row_type;
+    if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && function.position != 0)
+      uses->calls_in_from[function.position - 1] = {!function.alias.name.empty(), planned.call_types,
+                                                    ast::column_name({function.call})};
     return add_lateral(std::move(planned.query), ast::column_name({function.call}), function.alias);
   });
   if (row_type.has_named_rows()) name_fields(part.names, function, row_type);
@@ -254,9 +257,6 @@ FromClause::Part FromClause::read(const ast::FunctionRef& function) {
 
 // The function gives the present fields of its rows, of which a view may know fewer, or by other names.
 void FromClause::name_fields(Names& names, const ast::FunctionRef& function, Type row_type) {
-  if (ViewUses* uses = planner_.view_context().uses; uses != nullptr && function.position != 0)
-    uses->calls_in_from[function.position - 1] = {!function.alias.name.empty(), row_type,
-                                                  ast::column_name({function.call})};
   const auto named_as = [&](const std::vector<CompositeField>& fields) {
     NamedValues columns(names.columns().begin(), names.columns().begin() + std::ssize(fields));
     for (size_t i = 0; i < fields.size(); ++i) columns[i].name = fields[i].name;
@@ -398,7 +398,7 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
     planner_.mark_used(*equalities.back());
     if (join.kind == ast::JoinRef::Kind::full) {
       const Expression* either = make_coalesce(type, unified, planner_.arena());
-      columns.push_back({std::string(name), with_domain(either, common_domain(unified), planner_.arena())});
+      columns.push_back({std::string(name), with_domains(either, common_domains(unified), planner_.arena())});
       continue;
     }
     // An inner join shows the side that needs no conversion: of 1 and 1.00, the numeric.
@@ -407,7 +407,7 @@ NamedValues FromClause::merge_columns(const ast::JoinRef& join, const Names& lef
                                  : join.kind == ast::JoinRef::Kind::right;
     const NamedValue& shown = using_column(shows_right ? right : left, name);
     const Expression* const value =
-        with_domain(unified[shows_right ? 1 : 0], common_domain(unified), planner_.arena());
+        with_domains(unified[shows_right ? 1 : 0], common_domains(unified), planner_.arena());
     columns.push_back(value == shown.value ? shown : NamedValue{std::string(name), value});
   }
   for (const Names* side : {&left, &right}) {

@@ -111,9 +111,7 @@ bool condition_implies(const Expression& condition, const Expression& predicate,
          implies_test(*known, *wanted);
 }
 
-}  // namespace
-
-const Expression* plan_index_expression(const std::string& text, const Table& table, Plan& plan) {
+const Expression* plan_with_checks(const std::string& text, const Table& table, Plan& plan) {
   // What the index reads is no part of the query, nor of a view that the query is in.
   ParameterTypes none{.may_grow = false};
   Planner planner(plan, none);
@@ -121,8 +119,39 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
   const bool called_functions = plan.calls_functions;
   const Expression* inlined = inline_calls(*bind_over_row(StoredExpression(text).node(), table, planner),
                                            planner, [](const StoredFunction&) { return true; });
-  const Expression* value = without_checks(*planner.fold(inlined), planner.arena());
+  const Expression* value = planner.fold(inlined);
   plan.calls_functions = called_functions;
+  return value;
+}
+
+}  // namespace
+
+const Expression* plan_index_checks(const Table& table, const Index& index, Plan& plan) {
+  std::set<ObjectDependency> uses;
+  for_each_text_of(index, [&](const std::string& text) { add_dependencies({index.id}, text, uses); });
+  if (uses.empty() || !index.is_built()) return nullptr;  // No built-in type has a domain.
+
+  bool has_checks = false;
+  const auto planned = [&](const std::string& text) {
+    const Expression* value = plan_with_checks(text, table, plan);
+    has_checks |= without_checks(*value, plan.arena) != value;
+    return value;
+  };
+  const Expression* passes = make_constant(TypeId::boolean, Value::of_bool(true), plan.arena);
+  std::vector<const Expression*> keys;
+  for (const IndexColumn& part : index.columns) {
+    if (!part.is_computed()) continue;
+    const Expression* key = make_null_test(ExpressionKind::is_null, planned(part.expression), plan.arena);
+    keys.push_back(make_case(TypeId::boolean, std::array{key, passes, passes}, plan.arena));
+  }
+  const Expression* all = make_connective(ExpressionKind::logical_and, keys, plan.arena);
+  if (!index.predicate.empty())
+    all = make_case(TypeId::boolean, std::array{planned(index.predicate), all, passes}, plan.arena);
+  return has_checks ? all : nullptr;
+}
+
+const Expression* plan_index_expression(const std::string& text, const Table& table, Plan& plan) {
+  const Expression* value = without_checks(*plan_with_checks(text, table, plan), plan.arena);
   if (!value->depends_on.statement && !value->depends_on.is_volatile) return value;
   sql::visit(*value, [](const Expression& node) {
     const StoredCall* call = StoredCall::of(node);

@@ -10,6 +10,9 @@ struct RowWrites;
 
 // Folded, over a frame that is just the table's row. Fails with 42P17 unless it is immutable (I4).
 const Expression* plan_index_expression(const std::string& text, const Table& table, Plan& plan);
+// An index's format leaves out the checks of domains, so that an old row can always be deleted. This
+// condition has them, for a new entry. It is true or fails. Null if there are none.
+const Expression* plan_index_checks(const Table& table, const Index& index, Plan& plan);
 
 IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan);
 // The same for an index of the plan's schema. The plan keeps it.

@@ -188,7 +188,8 @@ class InsertPlanner {
     std::vector<const Expression*> values;
     for (const ResultColumn& column : query.columns) {
       query_slots_.push_back(query.first + static_cast<Slot>(values.size()));
-      values.push_back(make_column(query_slots_.back(), column.type, column.name, planner_.arena()));
+      const Expression* value = make_column(query_slots_.back(), column.type, column.name, planner_.arena());
+      values.push_back(as_output(value, column, planner_.arena()));
     }
     parts_.rows.push_back(rows_.plan(values));
     parts_.query = std::move(query.root);

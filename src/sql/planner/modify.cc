@@ -10,6 +10,7 @@
 #include "sql/planner/joins.h"
 #include "sql/planner/random_keys.h"
 #include "sql/planner/table_rules.h"
+#include "sql/planner/triggers.h"
 #include "sql/planner/where_clause.h"
 #include "sql/planner/with.h"
 
@@ -271,6 +272,7 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
   RowChange change{.old_row = target.slots.first,
                    .new_row = planner.add_slots(target.table.columns.size()),
                    .subqueries = std::move(subqueries)};
+  const DomainGuard guard(target.table, TriggerEvent::update, planner);
   for (size_t i = 0; i < targets.size(); ++i) {
     const size_t position = target_column(target.table, targets[i].column);
     planner.require_column(updating, target.table.number_of_column(position));
@@ -288,7 +290,7 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     if ((column.identity == Identity::always || column.is_generated) && values[i] != nullptr) {
       fail(sqlstate::generated_always, R"(column "{}" can only be updated to DEFAULT)", column.name);
     }
-    change.assignments.push_back({slot, value});
+    change.assignments.push_back({slot, guard.checked(position, value, values[i])});
   }
   std::ranges::sort(change.assignments, {}, &Assignment::slot);
   for (Assignment& assignment : change.assignments) assignment.value = planner.fold(assignment.value);

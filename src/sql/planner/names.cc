@@ -9,7 +9,8 @@
 namespace spillway::sql {
 
 const Expression* as_output(const Expression* value, const ResultColumn& output, Arena& arena) {
-  return with_c_collation(with_domain(value, output.domain, arena), output.has_c_collation, arena);
+  return with_c_collation(with_domains(value, {output.domain, output.element_domain}, arena),
+                          output.has_c_collation, arena);
 }
 
 NamedValues columns_of(const Table& table, Slot first, Arena& arena, RequirementId reading) {

@@ -21,7 +21,13 @@ enum class RequirementId : uint32_t { none };
 // An input or output column of a query.
 struct NamedValue {
   ResultColumn describe() const {
-    return {name, value->type, table_oid, column_number, value->domain, value->has_c_collation};
+    return {name,
+            value->type,
+            table_oid,
+            column_number,
+            value->domain,
+            value->element_domain,
+            value->has_c_collation};
   }
 
   std::string name;

@@ -76,8 +76,9 @@ std::vector<Assignment> NewRows::plan(Expressions values) {
   for (size_t i = 0; i < values.size(); ++i) {
     const Column& column = table_.columns[columns_[i]];
     if (values[i] != nullptr) {
-      row[columns_[i]].value = planner_.binder().assign(
+      const Expression* converted = planner_.binder().assign(
           values[i], NamedType{column.type, static_cast<uint32_t>(column.domain)}, column.name);
+      row[columns_[i]].value = guard_.checked(columns_[i], converted, values[i]);
     }
   }
   for (Slot position = 0; position < row.size(); ++position) {
@@ -101,7 +102,7 @@ bool NewRows::takes_given_value(const Column& column) const {
 
 const Expression* NewRows::default_of(size_t position) {
   if (defaults_[position] == nullptr) {
-    defaults_[position] = plan_default(table_.columns[position], planner_);
+    defaults_[position] = guard_.checked(position, plan_default(table_.columns[position], planner_));
   }
   return defaults_[position];
 }

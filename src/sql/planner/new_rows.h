@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/planner/clause.h"
+#include "sql/planner/triggers.h"
 
 namespace spillway::sql {
 
@@ -32,6 +33,7 @@ class NewRows {
   const size_t named_columns_;
   const ast::InsertStmt::Overriding overriding_;
   Planner& planner_;
+  const DomainGuard guard_{table_, TriggerEvent::insert, planner_};
   std::vector<size_t> columns_;
   size_t given_columns_ = 0;  // The first so many of those have a value, or DEFAULT.
   std::vector<const Expression*> defaults_;

@@ -26,6 +26,7 @@ class RowInserter {
   TableWriter writer_;
   Slot row_;
   std::vector<size_t> columns_;
+  std::vector<const Expression*> checks_;  // See DomainGuard.
   std::vector<Assignment> defaults_;
 };
 

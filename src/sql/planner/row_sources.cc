@@ -120,11 +120,12 @@ std::array<BoundPointer, 2> with_common_outputs(const std::array<BoundPointer, 2
       return side.untyped[i] != nullptr ? side.untyped[i] : side.column(i);
     };
     std::array values{value_in(*sides[0]), value_in(*sides[1])};
-    const uint32_t domain = common_domain(values);
+    const Domains domains = common_domains(values);
     const bool has_c_collation = std::ranges::any_of(values, &Expression::has_c_collation);
     columns.push_back({.name = sides[0]->columns[i].name,
                        .type = planner.binder().unify(values, "UNION"),
-                       .domain = domain,
+                       .domain = domains.own,
+                       .element_domain = domains.of_elements,
                        .has_c_collation = has_c_collation});
     for (const size_t side : {0, 1}) outputs[side].push_back({first + i, planner.fold(values[side])});
   }
@@ -260,11 +261,12 @@ PlannedQuery plan_values(ast::List<ast::Exprs> rows, Planner& planner) {
   auto values = std::make_unique<Values>();
   values->rows.resize(rows.size());
   for (Slot i = 0; i < columns.size(); ++i) {
-    const uint32_t domain = common_domain(columns[i]);
+    const Domains domains = common_domains(columns[i]);
     const bool has_c_collation = std::ranges::any_of(columns[i], &Expression::has_c_collation);
     query.columns.push_back({.name = fmt::format("column{}", i + 1),
                              .type = planner.binder().unify(columns[i], "VALUES"),
-                             .domain = domain,
+                             .domain = domains.own,
+                             .element_domain = domains.of_elements,
                              .has_c_collation = has_c_collation});
     for (size_t row = 0; row < rows.size(); ++row) {
       values->rows[row].push_back({query.first + i, planner.fold(columns[i][row])});
@@ -312,7 +314,9 @@ TableFunction plan_table_function(const ast::FunctionRef& function, Planner& pla
   std::vector<Assignment> assignments;
   bool has_fields = is_defined;
   Type row_type;
+  std::vector<Type> call_types;
   for (const Expression* value : values) {
+    call_types.push_back(value->type);
     if (!sets.empty() && value->kind != ExpressionKind::column) {
       fail(sqlstate::feature_not_supported, "set-returning functions must appear at top level of FROM");
     }
@@ -362,7 +366,8 @@ TableFunction plan_table_function(const ast::FunctionRef& function, Planner& pla
   query.estimate = [&planner, calls = sets.calls()] {
     return listed_rows(calls.empty() ? 1 : planner.estimator().set_size(*calls.front()));
   };
-  return {std::move(query), outputs.size() == 1 && !has_fields, has_fields ? row_type : Type()};
+  return {std::move(query), outputs.size() == 1 && !has_fields, has_fields ? row_type : Type(),
+          std::move(call_types)};
 }
 
 }  // namespace spillway::sql

@@ -25,8 +25,9 @@ UnionSides align_for_union(const BoundPointer& left, const BoundPointer& right, 
 
 struct TableFunction {
   PlannedQuery query;
-  bool is_scalar;  // Its name then stands for its one column, and not for a row.
-  Type row_type;   // If it is named, the first columns are its present fields.
+  bool is_scalar;                // Its name then stands for its one column, and not for a row.
+  Type row_type;                 // If it is named, the first columns are its present fields.
+  std::vector<Type> call_types;  // Several for unnest of several arrays.
 };
 
 // A function that returns no set gives one row, and one that returns records a column for each field.

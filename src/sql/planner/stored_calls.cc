@@ -90,15 +90,8 @@ StoredFunction instance_for_call(const StoredFunction& function, const ast::Func
                                  Expressions arguments) {
   if (!function.is_polymorphic()) return function;
   const std::vector<Type> parameters = ArgumentMatch::of(function, call).value().types;
-  std::vector<const Expression*> deciding;
-  for (size_t i = 0; i < parameters.size(); ++i) {
-    if (parameters[i].id == TypeId::unknown && !arguments[i]->type.is(TypeId::unknown))
-      deciding.push_back(arguments[i]);
-  }
-  // The elements of an array have no domain.
-  const bool has_array = std::ranges::count(parameters, any_array) > 0;
   return function.instance_for(
-      {element_among(parameters, arguments).value(), ObjectId{has_array ? 0 : common_domain(deciding)}});
+      {element_among(parameters, arguments).value(), ObjectId{deduce_domain(parameters, arguments)}});
 }
 
 std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& call, Planner& planner) {

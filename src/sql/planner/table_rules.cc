@@ -22,8 +22,8 @@ class CheckClause : public Clause {
   using Clause::Clause;
 
   Variables* variables() const override { return nullptr; }
-  // The text is bound anew for each statement, and must still bind when the table has other columns.
-  bool expands_when_compared(const ast::Star& /*star*/) override { return false; }
+  // Only 0.3.0 stored such a star, and it was one value there. See deparse_expression().
+  bool expands_when_compared(const ast::Star& star) override { return !star.is_stored; }
 
   PlannedSubquery subquery(const ast::SubqueryExpr& /*link*/) override {
     fail(sqlstate::feature_not_supported,
@@ -93,7 +93,14 @@ std::vector<const Expression*> checks_of_partition(const Table& partition, const
 TableWriter writer_with(const Table& table, std::vector<const Expression*> checks, Planner& planner) {
   std::vector<IndexFormat> indexes;
   indexes.reserve(table.indexes.size());
-  for (const Index& index : table.indexes) indexes.push_back(use_index_format(table, index, planner.plan()));
+  for (const Index& index : table.indexes) {
+    indexes.push_back(use_index_format(table, index, planner.plan()));
+    const Expression* check =
+        table.is_partitioned() ? nullptr : plan_index_checks(table, index, planner.plan());
+    if (check == nullptr) continue;
+    checks.push_back(check);
+    planner.plan().calls_functions |= check->depends_on.statement;
+  }
   TableWriter writer(table, std::move(checks), std::move(indexes));
   for (Slot position = 0; position < table.columns.size(); ++position) {
     if (!table.columns[position].is_generated) continue;

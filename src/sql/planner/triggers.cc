@@ -6,6 +6,8 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/references.h"
 #include "sql/catalog/schema.h"
+#include "sql/expression/records.h"
+#include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
 
 namespace spillway::sql {
@@ -60,16 +62,7 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
     planner.plan().used_by_stored_code.insert(&each.function);
     planner.plan().needs_view |= each.function.volatility == Volatility::stable;
   }
-  const auto sees_new_rows = [](const BoundTrigger& each) {
-    return each.trigger.is_before() && each.trigger.is_for_rows();
-  };
-  const bool is_checked_first = std::ranges::any_of(bound, sees_new_rows);
-  auto triggers = std::make_shared<TableTriggers>(table, std::move(bound));
-  for (size_t column = 0; is_checked_first && column < table.columns.size(); ++column) {
-    if (const Expression* rules = plan_domain_rules(table, column, planner))
-      triggers->check_first(column, rules);
-  }
-  return triggers;
+  return std::make_shared<TableTriggers>(table, std::move(bound));
 }
 
 bool may_change_updated_rows(const Schema& schema, const Table& table) {
@@ -77,6 +70,41 @@ bool may_change_updated_rows(const Schema& schema, const Table& table) {
     return each.trigger->is_before() && each.trigger->is_for_rows() &&
            each.trigger->is_for(TriggerEvent::update);
   });
+}
+
+DomainGuard::DomainGuard(const Table& table, TriggerEvent event, Planner& planner)
+    : table_(table), arena_(planner.arena()) {
+  const auto needs_check = [](const Column& column) {
+    return column.domain != ObjectId{} && !column.is_generated;
+  };
+  const auto sees_new_rows = [&](const DefinedTrigger& each) {
+    const Trigger& trigger = *each.trigger;
+    // An update may move a row to another partition.
+    return trigger.is_before() && trigger.is_for_rows() &&
+           (trigger.is_for(event) || (table.is_partitioned() && trigger.is_for(TriggerEvent::insert)));
+  };
+  const auto has_triggers = [&](const Table* each) {
+    return std::ranges::any_of(triggers_of(planner.schema(), *each), sees_new_rows);
+  };
+  if (std::ranges::none_of(table.columns, needs_check)) return;
+  if (!has_triggers(&table) && std::ranges::none_of(partitions_of(planner.schema(), table), has_triggers))
+    return;
+  planner.without_marking([&] {
+    for (const Column& column : table.columns) {
+      rules_.push_back(
+          needs_check(column)
+              ? plan_domain_rules(column.domain, make_column(0, column.type, column.name, arena_), planner)
+              : nullptr);
+      rules_.back() = planner.fold(rules_.back());
+    }
+  });
+}
+
+const Expression* DomainGuard::checked(size_t column, const Expression* value,
+                                       const Expression* given) const {
+  const bool fits = rules_.empty() || rules_[column] == nullptr ||
+                    (given != nullptr && ObjectId{given->domain} == table_.columns[column].domain);
+  return fits ? value : make_checked(value, rules_[column], arena_);
 }
 
 }  // namespace spillway::sql

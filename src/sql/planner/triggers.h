@@ -18,4 +18,19 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
 // Whether an UPDATE may change columns that it does not set.
 bool may_change_updated_rows(const Schema& schema, const Table& table);
 
+// A writer checks domains after the BEFORE triggers. Those must not see, and mend or skip, a value that
+// breaks one, so where there are any it is checked as it is assigned too.
+class DomainGuard {
+ public:
+  DomainGuard(const Table& table, TriggerEvent event, Planner& planner);
+
+  // `given` is the value before its conversion. If it has the domain, it may be the NULL of an outer join.
+  const Expression* checked(size_t column, const Expression* value, const Expression* given = nullptr) const;
+
+ private:
+  const Table& table_;
+  Arena& arena_;
+  std::vector<const Expression*> rules_;  // By column, and over its value alone. Empty without such triggers.
+};
+
 }  // namespace spillway::sql

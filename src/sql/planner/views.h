@@ -58,7 +58,7 @@ struct ViewUses {
 
   struct CallInFrom {
     bool has_alias = false;
-    Type row_type;
+    std::vector<Type> types;  // As in TableFunction.
     std::string name;
   };
 
@@ -82,7 +82,7 @@ struct ViewUses {
   // These are by offset.
   std::map<uint32_t, Star> stars;
   std::map<uint32_t, Call> stored_calls;
-  std::map<uint32_t, CallInFrom> calls_in_from;   // Those that return the rows of a named type.
+  std::map<uint32_t, CallInFrom> calls_in_from;
   std::map<uint32_t, std::string> builtin_calls;  // Those without a schema.
   std::map<uint32_t, Type> expanded_rows;         // The entries of select lists that are (value).*
   std::map<uint32_t, size_t> short_rows;          // How many fields each ROW lacks.

@@ -249,27 +249,40 @@ class ViewWriter {
 
   // A function in FROM that returns a relation's rows has that relation's columns.
   void keep_field_names(size_t offset, const ViewUses::CallInFrom& call) {
-    const RowBinding* row = binding_of(call.row_type);
-    if (row == nullptr) return;
+    const auto is_row = [&](Type type) { return type.is(TypeId::record) && binding_of(type) != nullptr; };
+    if (std::ranges::none_of(call.types, is_row)) return;
     const Token* next = token_at(splicer_.end_of_name(offset));
-    std::vector<RelationBinding::Column> known;
-    for (int16_t number = 0; const ViewColumn& field : row->fields) known.push_back({++number, field.name});
-    std::map<int16_t, std::string_view> present;
-    const std::vector<CompositeField> fields = row_fields_in(*session_.catalog.schema(), call.row_type);
-    for (int16_t number = 0; const CompositeField& field : fields) present[++number] = field.name;
-
     while (!next->is(')')) next = end_of_argument(next + 1);
     next += next[1].is("with") && next[2].is("ordinality") ? 3 : 1;
     Mention mention{.begin = end_of(next[-1]), .end = end_of(next[-1]), .alias = call.name};
     if (call.has_alias) read_alias(next, mention);
-    Columns columns = compare_columns(std::move(present), known, mention);
-    if (mention.columns.size() > known.size()) {  // The last names the ordinality.
-      columns.needs_aliases |= fields.size() > known.size();
-      columns.aliases.push_back(quote_identifier(mention.columns.back()));
+    Columns columns;
+    for (const Type type : call.types) {
+      const std::vector<ViewColumn> sole{{call.name, type}};
+      const Columns own = is_row(type) ? compare_fields(row_fields_in(*session_.catalog.schema(), type),
+                                                        binding_of(type)->fields, mention)
+                                       : compare_fields({{{call.name, type}}}, sole, mention);
+      mention.columns.erase(
+          mention.columns.begin(),
+          mention.columns.begin() + static_cast<ptrdiff_t>(std::min(own.known, mention.columns.size())));
+      // A new field would take the alias of the next array's column, or that of the ordinality.
+      columns.needs_aliases |=
+          own.needs_aliases || (own.aliases.size() > own.known && !mention.columns.empty());
+      std::ranges::copy(own.aliases, std::back_inserter(columns.aliases));
     }
+    if (!mention.columns.empty()) columns.aliases.push_back(quote_identifier(mention.columns.back()));
     if (columns.needs_aliases)
       replace(mention.begin, mention.end,
               fmt::format(" {}({})", quote_identifier(mention.alias), fmt::join(columns.aliases, ", ")));
+  }
+
+  Columns compare_fields(std::span<const CompositeField> fields, std::span<const ViewColumn> bound,
+                         const Mention& mention) {
+    std::vector<RelationBinding::Column> known;
+    for (int16_t number = 0; const ViewColumn& field : bound) known.push_back({++number, field.name});
+    std::map<int16_t, std::string_view> present;
+    for (int16_t number = 0; const CompositeField& field : fields) present[++number] = field.name;
+    return compare_columns(std::move(present), known, mention);
   }
 
   // Arguments of just the parameters' types fit no overload better.

@@ -67,3 +67,9 @@ SELECT ctid FROM d -- 0A000
 SELECT a FROM d ORDER BY ctid -- 0A000
 SELECT xmin FROM d -- 0A000
 DELETE FROM d WHERE ctid NOT IN (SELECT max(ctid) FROM d WHERE b < 3 GROUP BY a) RETURNING *
+-- An index keeps its entries when a name in its function's body gets an overload.
+CREATE TABLE login (name varchar); CREATE FUNCTION folded(v varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(v)'
+CREATE UNIQUE INDEX ON login (folded(name)); INSERT INTO login VALUES ('Ann')
+CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1::text'
+INSERT INTO login VALUES ('ann')
+SELECT folded(name), folded(name) = 'Ann' FROM login

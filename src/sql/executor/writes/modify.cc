@@ -108,7 +108,8 @@ bool Modification::would_succeed(const TableWriter& writer, const RowLock& lock,
   lock.reader().read(execution.buffers().locked_key, value, execution.frame() + parts_.change->old_row);
   try {
     parts_.change->make_new_row(execution, evaluation, writer.table());
-    writer.check_constraints(execution, execution.frame() + parts_.change->new_row);
+    writer.check_constraints(execution, execution.frame() + parts_.change->new_row,
+                             execution.frame() + parts_.change->old_row);
     writer.row_format().encode_value(execution.frame() + parts_.change->new_row, execution.buffers().value);
     return true;
   } catch (const SqlError&) {

@@ -102,7 +102,9 @@ bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value
   if (!source.admits(entries.execution(), TriggerEvent::erase, old_row, nullptr, arena)) return false;
   source.erase(entries, key, old_row);
   if (!admits(entries.execution(), TriggerEvent::insert, nullptr, new_row, arena)) return false;
-  insert(entries, new_row);
+  const TableWriter& destination = partition_for(entries, new_row);
+  destination.encode_new(entries.execution(), new_row, old_row);
+  destination.insert_encoded(entries, new_row);
   entries.flush();  // The row that is locked next may be the one in its way.
   return true;
 }

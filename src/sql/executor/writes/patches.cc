@@ -20,7 +20,7 @@ std::optional<RowPatch> TableWriter::patch_for(std::span<const uint16_t> columns
 
 void TableWriter::patch(Execution& execution, Bytes key, std::string& value, const RowPatch& patch,
                         const Value* old_row, const Value* new_row) const {
-  check_updated_row(execution, key, new_row);
+  check_updated_row(execution, key, old_row, new_row);
   patch.apply(new_row, value);
   or_fail(execution.transaction().put(table_.tree, key, value, &format_,
                                       parts_left_out(execution, unchanged_parts_)));

@@ -33,7 +33,15 @@ void TableWriter::fill_generated(Execution& execution, Value* row, Arena& arena)
   for (const auto& [position, value] : generated_) row[position] = value->evaluate(context);
 }
 
-void TableWriter::check_constraints(Execution& execution, const Value* row) const {
+bool TableWriter::leaves_alone(const Expression& check, const Value* old_row, const Value* row) const {
+  const auto is_touched = [&](uint32_t column) {
+    return std::ranges::count(assigned_columns_, column) > 0 ||
+           !identical(table_.columns[column].type, old_row[column], row[column]);
+  };
+  return !reads_column(check, is_touched) && check.depends_on.columns;
+}
+
+void TableWriter::check_constraints(Execution& execution, const Value* row, const Value* old_row) const {
   for (const uint16_t column : required_columns_) {
     if (row[column].is_null()) fail_not_null(execution, table_, table_.columns[column], row);
   }
@@ -42,16 +50,20 @@ void TableWriter::check_constraints(Execution& execution, const Value* row) cons
   Evaluation evaluate(execution);
   evaluate.context().row = row;
   for (size_t position = 0; position < checks_.size(); ++position) {
+    if (position >= table_.checks.size() && old_row != nullptr &&
+        leaves_alone(*checks_[position], old_row, row))
+      continue;
     const Value verdict = evaluate(*checks_[position]);
     if (!verdict.is_true() && !verdict.is_null()) fail_check(execution, table_, table_.checks[position], row);
   }
 }
 
 // The error shows the whole row, so for that the columns that were left out are read after all.
-void TableWriter::check_updated_row(Execution& execution, Bytes key, const Value* row) const {
+void TableWriter::check_updated_row(Execution& execution, Bytes key, const Value* old_row,
+                                    const Value* row) const {
   std::unique_ptr<SqlError> violation;
   try {
-    return check_constraints(execution, row);
+    return check_constraints(execution, row, old_row);
   } catch (SqlError& error) {
     const bool shows_row =
         error.state == sqlstate::check_violation || error.state == sqlstate::not_null_violation;
@@ -65,7 +77,7 @@ void TableWriter::check_updated_row(Execution& execution, Bytes key, const Value
   for (size_t column = 0; column < whole.size(); ++column) {
     if (touched_columns_[column]) whole[column] = row[column];
   }
-  check_constraints(execution, whole.data());
+  check_constraints(execution, whole.data(), old_row);
   throw SqlError(std::move(*violation));
 }
 
@@ -103,8 +115,8 @@ std::vector<uint16_t> TableWriter::columns_in_rules() const {
   return columns;
 }
 
-void TableWriter::encode_new(Execution& execution, const Value* row) const {
-  check_constraints(execution, row);
+void TableWriter::encode_new(Execution& execution, const Value* row, const Value* old_row) const {
+  check_constraints(execution, row, old_row);
   RowBuffers& buffers = execution.buffers();
   if (table_.row_ids) {
     encode_row_id(static_cast<int64_t>(table_.row_ids->take()), buffers.key);
@@ -158,7 +170,7 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
 bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, const Value* new_row) const {
   CHECK(!is_partitioned_);
   Execution& execution = entries.execution();
-  check_updated_row(execution, key, new_row);
+  check_updated_row(execution, key, old_row, new_row);
   if (execution.has_nested_writes()) require_unchanged(execution, key, old_row);
   RowBuffers& buffers = execution.buffers();
   if (table_.row_ids || keeps_entry(*table_.primary_key(), old_row, new_row)) {

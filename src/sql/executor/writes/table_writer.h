@@ -35,7 +35,7 @@ class PartitionMap;
 class TableWriter {
  public:
   // There is a check for each of the table's, over a frame that is just the row. Any further ones raise their
-  // own errors.
+  // own errors, and an update is spared those whose columns it leaves alone.
   TableWriter(const Table& table, std::vector<const Expression*> checks, std::vector<IndexFormat> indexes);
 
   const Table& table() const { return table_; }
@@ -45,6 +45,8 @@ class TableWriter {
   // While the statement is planned.
   void set_references(TableReferences references) { references_ = std::move(references); }
   void set_triggers(std::shared_ptr<const TableTriggers> triggers) { triggers_ = std::move(triggers); }
+  // Likewise. An update that sets such a column to its old value does not leave it alone.
+  void set_assigned_columns(std::vector<uint16_t> columns) { assigned_columns_ = std::move(columns); }
   // Likewise. The rows that update() gets may then lack the long values of the other columns.
   void leave_unchanged_all_but(std::vector<bool> touched_columns);
   // Likewise. Each new row of such a change gets a random UUID of its own in that column.
@@ -79,9 +81,10 @@ class TableWriter {
     return true;
   }
 
-  void check_constraints(Execution& execution, const Value* row) const;
-  // Leaves the key and value of a new row in the execution's buffers.
-  void encode_new(Execution& execution, const Value* row) const;
+  void check_constraints(Execution& execution, const Value* row, const Value* old_row = nullptr) const;
+  // Leaves the key and value of a new row in the execution's buffers. It has an old one if it has left
+  // another partition.
+  void encode_new(Execution& execution, const Value* row, const Value* old_row = nullptr) const;
 
   void insert(EntryQueue& entries, const Value* row) const;
   // For ON CONFLICT. If the row's key is taken in one of the arbiters, gives that index and has no
@@ -130,7 +133,8 @@ class TableWriter {
                         Arena& arena) const;
   std::pair<Bytes, Bytes> entry_in(const Index& index, const Value* row, RowBuffers& buffers) const;
   bool keeps_entry(const Index& index, const Value* old_row, const Value* new_row) const;
-  void check_updated_row(Execution& execution, Bytes key, const Value* row) const;
+  void check_updated_row(Execution& execution, Bytes key, const Value* old_row, const Value* row) const;
+  bool leaves_alone(const Expression& check, const Value* old_row, const Value* row) const;
   bool can_conflict(const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, TriggerEvent event, const Index& index, Bytes key, Bytes value,
                  const Value* row) const;
@@ -160,6 +164,7 @@ class TableWriter {
   std::span<const Index> secondary_indexes_;
   std::vector<TableWriter> partitions_;
   std::vector<Assignment> generated_;
+  std::vector<uint16_t> assigned_columns_;
 };
 
 }  // namespace spillway::sql

@@ -201,7 +201,8 @@ const Expression* NodeBinder::call_routine(std::string_view name, std::span<cons
   const Expression* call = make_call(ExpressionKind::function, *chosen, arguments, binder_);
   if (chosen->generator == nullptr) return call;
   ++set_calls_;
-  return scope_.set_call({call, chosen->generator, chosen->successor});
+  return with_domains(scope_.set_call({call, chosen->generator, chosen->successor}), chosen->result_domains,
+                      arena_);
 }
 
 void NodeBinder::forbid_sets_since(size_t earlier_set_calls, std::string_view construct) const {
@@ -245,7 +246,16 @@ const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::F
   aggregate.filter = filter;
   aggregate.distinct = call.distinct;
   if (aggregate.distinct) aggregate.argument = binder_.resolve(aggregate.argument);
-  return scope_.aggregate(aggregate);
+  const Expressions inputs = call.is_within_group ? Expressions(&order.front().value, 1) : arguments;
+  return with_domains(scope_.aggregate(aggregate), domains_of_aggregate(name, inputs), arena_);
+}
+
+// Only those that are polymorphic in PostgreSQL pass a domain on.
+Domains NodeBinder::domains_of_aggregate(std::string_view name, Expressions inputs) {
+  const Domains given = common_domains(inputs);
+  if (name == "array_agg") return {.of_elements = given.own};
+  if (name == "min" || name == "max") return {.of_elements = given.of_elements};
+  return name == "mode" ? given : Domains();
 }
 
 const Expression* NodeBinder::bind(const ast::KeywordFunction& function) {

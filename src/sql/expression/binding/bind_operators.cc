@@ -192,12 +192,14 @@ const Expression* NodeBinder::compare_rows(std::string_view symbol, const Operan
   if (lefts.size() != rights.size()) {
     fail(sqlstate::syntax_error, "unequal number of entries in row expressions");
   }
-  if (lefts.empty() || lefts.size() > max_row_fields) unsupported("comparing rows of this many fields");
+  const bool orders = symbol != "=" && symbol != "<>";
+  if (lefts.empty() || (orders && lefts.size() > max_row_fields))
+    unsupported("comparing rows of this many fields");
   Operands fields;
   for (size_t index = 0; index < lefts.size(); ++index) {
     fields.push_back(binder_.apply_operator(symbol, lefts[index], rights[index]));
   }
-  if (symbol == "=" || symbol == "<>") {
+  if (!orders) {
     return make_connective(symbol == "=" ? logical_and : logical_or, fields, arena_);
   }
 
@@ -369,9 +371,10 @@ const Expression* NodeBinder::bind(const ast::SubqueryExpr& link) {
   if (link.left != nullptr && link.left->is<ast::RowExpr>()) return bind_row_membership(link, planned);
   const Expression* left = link.left == nullptr ? nullptr : bind(*link.left);
   if (planned.column_types.size() != 1) fail(sqlstate::syntax_error, "subquery must return only one column");
-  if (link.kind == Kind::array) return make_array_subquery(planned, arena_);
+  if (link.kind == Kind::array)
+    return with_domains(make_array_subquery(planned, arena_), {.of_elements = planned.domains.own}, arena_);
   if (left == nullptr) {
-    const Expression* value = with_domain(make_scalar_subquery(planned, arena_), planned.domain, arena_);
+    const Expression* value = with_domains(make_scalar_subquery(planned, arena_), planned.domains, arena_);
     return with_c_collation(value, planned.has_c_collation, arena_);
   }
 

@@ -176,8 +176,10 @@ const Expression* NodeBinder::bind(const ast::Subscript& subscript) {
                               : binder_.require(bind(*written), int4, "a subscript");
   };
   const Expression* first = bound(subscript.index, INT32_MIN);
-  return subscript.is_slice ? make_slice(array, first, bound(subscript.upper, INT32_MAX), arena_)
-                            : make_subscript(array, first, arena_);
+  if (!subscript.is_slice)
+    return with_domain(make_subscript(array, first, arena_), array->element_domain, arena_);
+  return with_domains(make_slice(array, first, bound(subscript.upper, INT32_MAX), arena_),
+                      {.of_elements = array->element_domain}, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::FieldSelect& selection) {
@@ -238,7 +240,9 @@ const Expression* NodeBinder::bind(const ast::ArrayExpr& array, std::optional<Ty
   if (!element && elements.empty()) {
     fail(sqlstate::indeterminate_datatype, "cannot determine type of empty array");
   }
-  return make_array(element ? *element : binder_.unify(elements, "ARRAY"), elements, arena_);
+  if (element) return make_array(*element, elements, arena_);
+  const Domains domains{.of_elements = common_domains(elements).own};
+  return with_domains(make_array(binder_.unify(elements, "ARRAY"), elements, arena_), domains, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::Collate& clause) {
@@ -291,7 +295,7 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
   results[0] =
       choice.otherwise != nullptr ? bind(*choice.otherwise) : make_constant(unknown, Value::null(), arena_);
   forbid_sets_since(earlier_set_calls, "CASE");
-  const uint32_t domain = common_domain(results);
+  const Domains domains = common_domains(results);
   const Type type = binder_.unify(results, "CASE");
 
   Operands branches;
@@ -299,21 +303,21 @@ const Expression* NodeBinder::bind(const ast::CaseExpr& choice) {
     branches.insert(branches.end(), {conditions[index], results[index + 1]});
   }
   branches.push_back(results[0]);
-  return with_domain(make_case(type, branches, arena_), domain, arena_);
+  return with_domains(make_case(type, branches, arena_), domains, arena_);
 }
 
 const Expression* NodeBinder::bind(const ast::FirstOf& first) {
   using Kind = ast::FirstOf::Kind;
   const size_t earlier_set_calls = set_calls_;
   Operands choices = bind_all(first.arguments);
-  const uint32_t domain = common_domain(choices);
+  const Domains domains = common_domains(choices);
   const Type type = binder_.unify(choices, first.keyword());
   if (first.kind == Kind::coalesce) {
     forbid_sets_since(earlier_set_calls, "COALESCE");
-    return with_domain(make_coalesce(type, choices, arena_), domain, arena_);
+    return with_domains(make_coalesce(type, choices, arena_), domains, arena_);
   }
   const Extreme extreme = first.kind == Kind::greatest ? Extreme::greatest : Extreme::least;
-  return with_domain(make_extreme(extreme, type, choices, arena_), domain, arena_);
+  return with_domains(make_extreme(extreme, type, choices, arena_), domains, arena_);
 }
 
 }  // namespace spillway::sql

@@ -38,9 +38,11 @@ const Expression* NodeBinder::bind_window_call(std::string_view name, const ast:
   inner.forbid_sets_since(0, "window function calls");
   ++window_calls_;
   const Expression* result = scope_.window_call(window);
-  if (window.function <= WindowFunction::ntile || window.function == WindowFunction::aggregate) return result;
+  if (window.function == WindowFunction::aggregate)
+    return with_domains(result, window.aggregate_domains, arena_);
+  if (window.function <= WindowFunction::ntile) return result;
   const std::array values{window.arguments[0], window.arguments[window.arguments.size() == 3 ? 2 : 0]};
-  return with_domain(result, common_domain(values), arena_);
+  return with_domains(result, common_domains(values), arena_);
 }
 
 void NodeBinder::bind_window_arguments(const ast::FunctionCall& call, WindowCall& window) {
@@ -59,6 +61,7 @@ void NodeBinder::bind_window_arguments(const ast::FunctionCall& call, WindowCall
                            ? resolve_collecting_aggregate(name, arguments, {}, false, binder_)
                            : resolve_aggregate(name, arguments, binder_);
     window.type = window.aggregate.type;
+    window.aggregate_domains = domains_of_aggregate(name, arguments);
     arguments = {window.aggregate.argument};
     if (call.filter != nullptr)
       arguments.push_back(binder_.require(bind(*call.filter), TypeId::boolean, "FILTER"));

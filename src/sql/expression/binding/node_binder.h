@@ -63,6 +63,7 @@ class NodeBinder {
   const Expression* bind(const ast::FunctionCall& call);
   const Expression* bind(const ast::KeywordFunction& function);
   const Expression* bind_aggregate(std::string_view name, const ast::FunctionCall& call);
+  static Domains domains_of_aggregate(std::string_view name, Expressions inputs);
   std::vector<OrderKey> bind_order(ast::List<ast::SortItem> items);
   Operands bind_arguments(std::string_view function, ast::Exprs list);
   bool has_closer_overload(const ast::FunctionCall& call);

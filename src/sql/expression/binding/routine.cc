@@ -112,6 +112,11 @@ std::optional<Routine> instantiate(ExpressionKind kind, const Routine& declared,
     std::ranges::for_each(routine.parameters, settle);
     std::ranges::for_each(routine.outputs, settle, &CompositeField::type);
     settle(routine.result);
+    // Nothing has checked the literal in array_append(amounts, '-1') against the domain.
+    if (is_polymorphic(declared.result) && std::ranges::none_of(arguments, is_unknown)) {
+      (declared.result.is_array ? routine.result_domains.of_elements : routine.result_domains.own) =
+          deduce_domain(declared.parameters, arguments);
+    }
   }
   if (!accepts(routine, arguments)) return std::nullopt;
   if (!routine.outputs.empty()) routine.result = composite_type(routine.outputs);
@@ -119,6 +124,17 @@ std::optional<Routine> instantiate(ExpressionKind kind, const Routine& declared,
 }
 
 }  // namespace
+
+uint32_t deduce_domain(std::span<const Type> parameters, Expressions arguments) {
+  std::optional<uint32_t> domain;
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    if (!is_polymorphic(parameters[i]) || is_unknown(arguments[i])) continue;
+    const uint32_t given = parameters[i].is_array ? arguments[i]->element_domain : arguments[i]->domain;
+    if (domain.value_or(given) != given) return 0;
+    domain = given;
+  }
+  return domain.value_or(0);
+}
 
 Routines builtin_routines() {
   Routines all;
@@ -234,6 +250,8 @@ const Expression* make_call(ExpressionKind kind, const Routine& routine, Express
                     .stability = routine.stability,
                     .is_strict = routine.stability != Stability::volatile_call && !routine.accepts_nulls,
                     .type = routine.result,
+                    .domain = routine.result_domains.own,
+                    .element_domain = routine.result_domains.of_elements,
                     .evaluator = evaluator,
                     .name = routine.name},
                    passed, binder.arena());

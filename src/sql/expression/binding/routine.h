@@ -42,6 +42,7 @@ struct Routine {
   Evaluator unicode_evaluator = nullptr;     // In place of the evaluator, under CaseRules::unicode.
   uint32_t stored_function = 0;              // The OID of the one that it stands for in a choice.
   bool is_stand_in = false;                  // For a built-in function that is bound by code of its own.
+  Domains result_domains = {};               // Of a polymorphic one that has been chosen for a call.
 };
 
 using Routines = std::vector<Routine>;
@@ -76,6 +77,9 @@ std::span<const Routine> routines_named(std::string_view name);
 
 // Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
 bool is_postgres_function(std::string_view name);
+
+// The domain that any_element stands for. Zero unless all the arguments that have a type agree on one.
+uint32_t deduce_domain(std::span<const Type> parameters, Expressions arguments);
 
 // `kind` is operation or function. Nothing if no candidate fits; 42725 if no single one fits best. The result
 // has real types in place of any_element and any_array.

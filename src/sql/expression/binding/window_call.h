@@ -42,6 +42,7 @@ struct WindowCall {
   Type type = TypeId::int8;
   std::vector<const Expression*> arguments;  // Of an aggregate: its argument, and then any filter.
   AggregateCall aggregate;
+  Domains aggregate_domains = {};
   std::vector<OrderKey> partition;
   std::vector<OrderKey> order;
   ast::WindowFrame frame;

@@ -52,6 +52,21 @@ bool reads_a_column(const ast::Expr& root) {
   return found;
 }
 
+bool names_whole_row(const ast::ColumnRef& reference, const DefinitionContext& context) {
+  return context.keeps_qualifiers ? reference.table.empty() : reference.column == context.name_of_row;
+}
+
+// With the names that they have in the call, and with VARIADIC.
+Terms with_labels(const ast::FunctionCall& written, Terms arguments) {
+  const size_t positional = arguments.size() - written.argument_names.size();
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    std::string label = written.is_variadic && i + 1 == arguments.size() ? "VARIADIC " : "";
+    if (i >= positional) label += quote_identifier(written.argument_names[i - positional]) + " => ";
+    if (!label.empty()) arguments[i] = make({labelled, arguments[i]->type, label, {arguments[i]}});
+  }
+  return arguments;
+}
+
 // PostgreSQL has operators between unlike types of some families, where we convert one side.
 bool has_mixed_operator(std::string_view symbol, Type left, Type right) {
   const bool compares = comparison_with_symbol(symbol).has_value();
@@ -123,16 +138,26 @@ TermPointer Analyzer::analyze(const ast::Star& star) {
 }
 
 TermPointer Analyzer::analyze(const ast::ColumnRef& reference) {
-  if (context_.keeps_qualifiers) {
-    if (reference.table.empty()) return analyze(ast::Star{reference.column});
-    return make({word, context_.type_of_column(reference.column),
-                 fmt::format("{}.{}", reference.table, quote_identifier(reference.column))});
-  }
-  return make({TermKind::column, context_.type_of_column(reference.column), std::string(reference.column)});
+  if (names_whole_row(reference, context_)) return analyze(ast::Star{reference.column});
+  const auto [type, domain] = context_.type_of_column(reference.column);
+  if (!context_.keeps_qualifiers)
+    return make(
+        {.kind = TermKind::column, .type = type, .text = std::string(reference.column), .domain = domain});
+  return make({.kind = word,
+               .type = type,
+               .text = fmt::format("{}.{}", reference.table, quote_identifier(reference.column)),
+               .domain = domain});
 }
 
 TermPointer Analyzer::analyze(const ast::RowExpr& row) {
-  return make({call, record, "ROW", analyze_all(row.fields)});
+  Terms fields = analyze_all(row.fields);
+  for (size_t i = 0; i < fields.size(); ++i) {
+    // The bare name of a row is shown with a star, which here would stand for its columns.
+    const auto* bare = row.fields[i].as<ast::ColumnRef>();
+    if (bare != nullptr && names_whole_row(*bare, context_))
+      fields[i] = make({word, record, quote_identifier(bare->column)});
+  }
+  return make({call, record, "ROW", std::move(fields)});
 }
 
 TermPointer Analyzer::analyze(const ast::FieldSelect& selection) {
@@ -170,7 +195,11 @@ TermPointer Analyzer::analyze(const ast::FirstOf& first) {
 TermPointer Analyzer::analyze(const ast::TypeCast& cast) {
   const auto [type, domain] = context_.find_type(cast.type);
   if (!domain.empty())
-    return make({domain_cast, type, domain, {coerced(analyze(*cast.operand), type, true)}});
+    return make({.kind = domain_cast,
+                 .type = type,
+                 .text = domain,
+                 .arguments = {coerced(analyze(*cast.operand), type, true)},
+                 .domain = domain});
   const auto* array = cast.operand->as<ast::ArrayExpr>();
   if (!type.is_array || array == nullptr) return coerced(analyze(*cast.operand), type, false);
   Terms elements = analyze_all(array->elements);
@@ -223,18 +252,18 @@ TermPointer Analyzer::analyze(const ast::AnyOrAll& written) {
 }
 
 TermPointer Analyzer::analyze(const ast::NullIf& written) {
-  const Terms sides = analyze_binary("=", *written.left, *written.right)->arguments;
+  const Terms sides = apply_operator("=", {analyze(*written.left), analyze(*written.right)})->arguments;
   return make({call, sides[0]->type, "NULLIF", sides});
 }
 
 TermPointer Analyzer::analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right) {
   const auto* row = left.as<ast::RowExpr>();
-  if (row == nullptr) return apply_operator(symbol, {analyze(left), analyze(right)});
   const auto* other = right.as<ast::RowExpr>();
-  require_valid(other != nullptr && other->fields.size() == row->fields.size() && !row->fields.empty());
+  if (row == nullptr || other == nullptr) return apply_operator(symbol, {analyze(left), analyze(right)});
+  require_valid(other->fields.size() == row->fields.size() && !row->fields.empty());
   Terms fields;
   for (size_t i = 0; i < row->fields.size(); ++i) {
-    fields.push_back(analyze_binary(symbol, row->fields[i], other->fields[i]));
+    fields.push_back(apply_operator(symbol, {analyze(row->fields[i]), analyze(other->fields[i])}));
   }
   if (symbol == "=" || symbol == "<>" || fields.size() == 1) {
     return connect(symbol == "=" ? conjunction : disjunction, std::move(fields));
@@ -250,12 +279,38 @@ TermPointer Analyzer::analyze(const ast::IsDistinct& written) {
   const bool is_negated = written.negated;
   for (const auto& [one, other] : {std::pair(written.right, written.left), {written.left, written.right}}) {
     if (is_null_literal(*one)) {
-      return make({null_test, boolean, is_negated ? "IS NULL" : "IS NOT NULL", {analyze(*other)}});
+      const TermPointer tested = analyze(*other);
+      // IS NULL would ask about a row's fields.
+      if (tested->type.is(record))
+        return make({null_test,
+                     boolean,
+                     is_negated ? "IS NOT DISTINCT FROM NULL" : "IS DISTINCT FROM NULL",
+                     {tested}});
+      return make({null_test, boolean, is_negated ? "IS NULL" : "IS NOT NULL", {tested}});
     }
   }
-  const TermPointer test = make({distinction, boolean, "IS DISTINCT FROM",
-                                 analyze_binary("=", *written.left, *written.right)->arguments});
+  const TermPointer test = analyze_distinction(*written.left, *written.right);
   return is_negated ? make({negation, boolean, "", {test}}) : test;
+}
+
+// Two rows are distinct if any pair of their fields is.
+TermPointer Analyzer::analyze_distinction(const ast::Expr& left, const ast::Expr& right) {
+  const auto* row = left.as<ast::RowExpr>();
+  const auto* other = right.as<ast::RowExpr>();
+  const auto of_values = [&](const ast::Expr& one, const ast::Expr& another) {
+    return make({distinction, boolean, "IS DISTINCT FROM",
+                 apply_operator("=", {analyze(one), analyze(another)})->arguments});
+  };
+  if (row == nullptr || other == nullptr) return of_values(left, right);
+  require_valid(other->fields.size() == row->fields.size() && !row->fields.empty());
+  // PostgreSQL nests them, but a wide table's would be too deep to be read back.
+  constexpr size_t max_nested = 32;
+  Terms tests;
+  for (size_t i = 0; i < row->fields.size(); ++i) {
+    if (i > 1 && i < max_nested) tests = {connect(disjunction, std::move(tests))};
+    tests.push_back(of_values(row->fields[i], other->fields[i]));
+  }
+  return connect(disjunction, std::move(tests));
 }
 
 TermPointer Analyzer::analyze(const ast::Between& between) {
@@ -327,6 +382,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   if (function == "nextval" || function == "currval" || function == "setval" || function == "lastval") {
     return sequence_call(function, std::move(arguments));
   }
+  if (function == "make_interval") return interval_call(written, std::move(arguments));
   Term term{call, text, quote_identifier(function), std::move(arguments)};
   if (written.has_sql_syntax) {
     term.kind = sql_call;
@@ -341,7 +397,9 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   } else if (converts_to_json(function) || function.find("_extract_path") != std::string_view::npos) {
     if (!function.ends_with("_text"))
       term.type = function.find("jsonb") != std::string_view::npos ? jsonb : json;
-  } else if (function == "concat_ws") {
+  } else if (function == "num_nulls" || function == "num_nonnulls") {
+    term.type = int4;
+  } else if (function == "concat_ws" || function == "format") {
     require_valid(!term.arguments.empty());
     term.arguments[0] = converted(term.arguments[0], text);
   } else if (function == "pg_get_serial_sequence" || function == "pg_sleep") {
@@ -359,24 +417,59 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
 
 TermPointer Analyzer::stored_call(const ast::FunctionCall& written, const DefinitionContext::Callee& callee,
                                   Terms arguments) {
-  const size_t positional = arguments.size() - written.argument_names.size();
   Type element;  // What anyelement stands for.
+  std::optional<std::string> domain;
   for (size_t i = 0; i < arguments.size(); ++i) {
     const Type given = arguments[i]->type.unmodified();
-    if (callee.arguments[i].id == unknown && !given.is(unknown))
-      element = callee.arguments[i].is_array ? given.element() : given;
+    if (callee.arguments[i].type.id != unknown || given.is(unknown)) continue;
+    element = callee.arguments[i].type.is_array ? given.element() : given;
+    domain = domain.value_or(arguments[i]->domain) == arguments[i]->domain && element == given
+                 ? arguments[i]->domain
+                 : "";
   }
   const auto settled = [&](Type type) {
     return type == any_array ? element.array() : type == any_element ? element : type;
   };
   for (size_t i = 0; i < arguments.size(); ++i) {
-    arguments[i] = converted(arguments[i], settled(callee.arguments[i]));
-    std::string prefix = written.is_variadic && i + 1 == arguments.size() ? "VARIADIC " : "";
-    if (i >= positional) prefix += quote_identifier(written.argument_names[i - positional]) + " => ";
-    if (!prefix.empty())
-      arguments[i] = make({word, arguments[i]->type, prefix + print_term(*arguments[i], Brackets::all)});
+    const DefinitionContext::Declared& parameter = callee.arguments[i];
+    arguments[i] = parameter.type.id == unknown ? converted(arguments[i], settled(parameter.type))
+                                                : passed_as(arguments[i], parameter);
   }
-  return make({call, settled(callee.result), callee.name, std::move(arguments)});
+  if (callee.spread > 0) {
+    const Type array = arguments.back()->type.array();
+    const Terms elements(arguments.end() - static_cast<ptrdiff_t>(callee.spread), arguments.end());
+    arguments.resize(arguments.size() - callee.spread);
+    arguments.push_back(make({labelled, array, "VARIADIC ", {make({list, array, "", elements})}}));
+  }
+  return make({.kind = call,
+               .type = settled(callee.result.type),
+               .text = callee.name,
+               .arguments = with_labels(written, std::move(arguments)),
+               .domain = callee.result.type == any_element ? domain.value_or("") : callee.result.domain});
+}
+
+// An argument of just the parameter's type and domain fits no later overload better.
+TermPointer Analyzer::passed_as(TermPointer argument, const DefinitionContext::Declared& parameter) {
+  const auto& [type, domain] = parameter;
+  if (argument->kind == word && argument->type == record) return argument;  // The whole row.
+  argument = converted(std::move(argument), type);
+  if (argument->domain == domain) return argument;
+  return make({.kind = domain_cast,
+               .type = type,
+               .text = domain.empty() ? context_.name_of_type(type) : domain,
+               .arguments = {argument},
+               .domain = domain});
+}
+
+TermPointer Analyzer::interval_call(const ast::FunctionCall& written, Terms arguments) {
+  constexpr size_t place_of_seconds = 6;
+  const size_t positional = arguments.size() - written.argument_names.size();
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const bool is_seconds =
+        i < positional ? i == place_of_seconds : written.argument_names[i - positional] == "secs";
+    arguments[i] = converted(arguments[i], is_seconds ? float8 : int4);
+  }
+  return make({call, interval, "make_interval", with_labels(written, std::move(arguments))});
 }
 
 TermPointer Analyzer::sequence_call(std::string_view function, Terms arguments) {
@@ -432,7 +525,14 @@ Term Analyzer::unified(TermKind kind, std::string name, Terms arguments) {
   const Type first = arguments.at(0)->type;
   const bool agree =
       std::ranges::all_of(arguments, [&](const TermPointer& each) { return each->type == first; });
-  return {kind, agree ? first : type, std::move(name), std::move(arguments)};
+  std::string domain = arguments.at(0)->domain;
+  if (std::ranges::count(arguments, domain, &Term::domain) < std::ssize(arguments) || kind == list)
+    domain.clear();
+  return {.kind = kind,
+          .type = agree ? first : type,
+          .text = std::move(name),
+          .arguments = std::move(arguments),
+          .domain = std::move(domain)};
 }
 
 TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
@@ -461,7 +561,7 @@ TermPointer Analyzer::coerced(TermPointer term, Type type, bool is_implicit) {
     return make({collation, type, term->text, {std::move(operand)}});
   }
   // Of a conversion and then a modifier, only the second shows.
-  const bool has_modifier = type.modifier != Type::no_modifier;
+  const bool has_modifier = type != type.unmodified();
   term = converted(std::move(term), type, is_implicit || has_modifier);
   if (term->type == type) return term;
   const TermKind kind = has_modifier && !type.is_array ? function_cast : other_cast;

@@ -18,17 +18,23 @@ namespace spillway::sql {
 
 // What the text of a definition depends on, besides the definition.
 struct DefinitionContext {
-  struct Callee {
-    std::string name;
-    std::vector<Type> arguments;
-    Type result;
+  struct Declared {
+    Type type;
+    std::string domain;  // Its name, if it is one.
   };
 
-  std::function<Type(std::string_view column)> type_of_column;
+  struct Callee {
+    std::string name;
+    std::vector<Declared> arguments;
+    size_t spread;  // How many of the last ones make up a variadic parameter.
+    Declared result;
+  };
+
+  std::function<Declared(std::string_view column)> type_of_column;
+  std::string_view name_of_row = {};  // That of the table, unless a column has it too.
   // How a sequence is to be named, given how the definition names it.
   std::function<std::string(std::string_view written)> name_of_sequence;
-  // For a domain, also its name.
-  std::function<std::pair<Type, std::string>(const ast::TypeName&)> find_type;
+  std::function<Declared(const ast::TypeName&)> find_type;
   std::function<std::string(Type)> name_of_type;
   // Nothing for a built-in function.
   std::function<std::optional<Callee>(const ast::FunctionCall&)> find_function;
@@ -72,9 +78,12 @@ class Analyzer {
   }
 
   Terms analyze_all(ast::Exprs list);
+  TermPointer analyze_distinction(const ast::Expr& left, const ast::Expr& right);
   TermPointer analyze_binary(std::string_view symbol, const ast::Expr& left, const ast::Expr& right);
   TermPointer stored_call(const ast::FunctionCall& written, const DefinitionContext::Callee& callee,
                           Terms arguments);
+  TermPointer passed_as(TermPointer argument, const DefinitionContext::Declared& parameter);
+  TermPointer interval_call(const ast::FunctionCall& written, Terms arguments);
   TermPointer sequence_call(std::string_view name, Terms arguments);
 
   TermPointer apply_operator(std::string_view symbol, Terms operands);

@@ -83,6 +83,8 @@ class Printer {
         return;
       case call:
         return print_list(term.text + "(", term.arguments, ")");
+      case labelled:
+        return print_list(term.text, term.arguments, "");
       case sql_call:
         return print_sql_call(term);
       case list:

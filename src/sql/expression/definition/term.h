@@ -27,6 +27,7 @@ enum class TermKind : uint8_t {
   truth_test,  // `text` is IS TRUE or the like.
   call,        // `text` is the name as it is printed, also for COALESCE and its kin.
   sql_call,    // A call with a syntax of its own, such as EXTRACT. `text` is the function's name.
+  labelled,    // An argument, after `text`: its name or VARIADIC.
   list,        // ARRAY[...].
   subscript,   // An array and a position in it, or the two ends of a slice.
   choice,      // CASE: condition, result, ..., and the result of ELSE. With an even count, a subject leads.
@@ -52,6 +53,7 @@ struct Term {
   // Of the AND or OR that stands for an IN list: it prints as ((a OR b) OR c), but a long list adds no depth.
   bool nests_to_the_left = false;
   std::string type_name = {};  // Of a literal or a list of an enum, which the printer cannot look up.
+  std::string domain = {};     // Its name, if the value has one.
 };
 
 }  // namespace spillway::sql

@@ -45,7 +45,8 @@ struct ColumnRef {
 // * or table.*
 struct Star {
   std::string_view table;
-  int32_t position = 0;  // Counted from 1. Zero if it was not written, as in TABLE t.
+  int32_t position = 0;    // Counted from 1. Zero if it was not written, as in TABLE t.
+  bool is_stored = false;  // In a text from the catalog.
 };
 
 // The word DEFAULT in VALUES or SET.

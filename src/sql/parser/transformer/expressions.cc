@@ -105,7 +105,7 @@ Expr Transformer::column(const PgQuery__ColumnRef& reference) {
     return make<Expr>(ast::ColumnRef{from_end(2), from_end(1), from_end(0), reference.location + 1});
   }
   reject(parts.size() > 2, "a star qualified by a schema");
-  return make<Expr>(ast::Star{from_end(1), reference.location + 1});
+  return make<Expr>(ast::Star{from_end(1), reference.location + 1, is_stored_text_});
 }
 
 Expr Transformer::indirection(const PgQuery__AIndirection& path) {

@@ -1,0 +1,67 @@
+-- The elements of an array keep their domain.
+CREATE DOMAIN cents AS int CHECK (VALUE > 0); CREATE TABLE t (c cents); INSERT INTO t VALUES (5)
+CREATE FUNCTION abs(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 77'
+SELECT abs((ARRAY[c])[1]), abs((ARRAY[c, 1])[1]), abs((ARRAY[c, NULL])[1]), abs(unnest((ARRAY[c, c])[1:1])), abs((ARRAY[c]::int[])[1]) FROM t
+SELECT abs(a[1]), abs((a::int[])[1]), abs((a || c)[1]), abs((a || 1)[1]), abs((a || a)[1]), abs((array_append(a, c))[1]), abs((coalesce(a, a))[1]) FROM (SELECT ARRAY[c] a, c FROM t) q
+SELECT abs((array_agg(c))[1]), abs((array_agg(c ORDER BY c))[1]), abs(min(c)), abs(mode() WITHIN GROUP (ORDER BY c)) FROM t
+SELECT abs((array_agg(c) OVER ())[1]), abs((ARRAY(TABLE t))[1]), abs((SELECT ARRAY[c])[1]), abs(unnest(ARRAY[c])) FROM t
+SELECT abs(u) FROM (SELECT array_agg(c) a FROM t GROUP BY c) q, unnest(a) u
+WITH q AS MATERIALIZED (SELECT ARRAY[c] a FROM t UNION SELECT ARRAY[c] FROM t) SELECT abs(a[1]) FROM q GROUP BY a
+CREATE VIEW lists AS SELECT array_agg(c) a FROM t
+SELECT abs(a[1]) FROM lists
+CREATE FUNCTION negated_first(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT -$1[1]'
+SELECT negated_first(ARRAY[c]) FROM t
+SELECT negated_first(ARRAY[c + 0]) FROM t
+CREATE FUNCTION total(VARIADIC anyarray) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN $1[1] + $1[2]; END'
+SELECT abs(total(c, c)), abs(total(VARIADIC ARRAY[c, c])) FROM t
+CREATE TABLE firsts AS SELECT a[1] FROM lists
+INSERT INTO firsts VALUES (0)
+-- So does the key of an index.
+CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'
+CREATE INDEX ON t (tens(c))
+CREATE INDEX ON t (c) WHERE tens(c) > 3
+CREATE UNIQUE INDEX ON t (tens(c)) WHERE c <> 5
+INSERT INTO t VALUES (5), (50)
+INSERT INTO t VALUES (6)
+INSERT INTO t VALUES (6) ON CONFLICT DO NOTHING
+UPDATE t SET c = 7 WHERE c = 50
+CREATE FUNCTION is_odd(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 % 2 = 1; END'; CREATE DOMAIN odd AS int CHECK (is_odd(VALUE))
+CREATE TABLE odds (k int, o odd) PARTITION BY LIST (k); CREATE TABLE odds_1 PARTITION OF odds DEFAULT; INSERT INTO odds VALUES (1, 11)
+CREATE INDEX ON odds (tens(o))
+INSERT INTO odds VALUES (1, 21)
+INSERT INTO odds VALUES (1, 31)
+-- A BEFORE trigger comes too late to fill a NULL.
+CREATE DOMAIN given AS int NOT NULL; CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (9)
+CREATE TABLE filled (id int PRIMARY KEY, g given REFERENCES parent ON DELETE SET NULL) PARTITION BY LIST (id); CREATE TABLE filled_1 PARTITION OF filled DEFAULT
+CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.g := coalesce(NEW.g, 9); RETURN NEW; END'
+CREATE TRIGGER fill BEFORE INSERT OR UPDATE ON filled_1 FOR EACH ROW EXECUTE FUNCTION fill()
+INSERT INTO filled VALUES (1, 1)
+INSERT INTO filled VALUES (2, NULL)
+INSERT INTO filled_1 VALUES (2, 1), (3, 1), (4, NULL)
+INSERT INTO filled VALUES (2)
+INSERT INTO filled SELECT 2, NULL WHERE false
+INSERT INTO filled SELECT 2, f.g FROM (SELECT) one LEFT JOIN filled f ON false
+INSERT INTO filled VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET g = NULL
+UPDATE filled SET g = NULL WHERE id = 1
+UPDATE filled SET g = NULL WHERE id = 7
+UPDATE filled SET g = DEFAULT
+MERGE INTO filled USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT VALUES (5)
+DELETE FROM parent WHERE id = 1
+TABLE filled
+-- No update checks the domain of a column that it leaves alone.
+CREATE DOMAIN recent AS int CHECK (VALUE >= current_setting('app.today')::int); SET app.today = 1
+CREATE TABLE plan (id int PRIMARY KEY, day recent, n int, p int REFERENCES parent ON UPDATE CASCADE ON DELETE SET NULL) PARTITION BY LIST (id)
+CREATE TABLE plan_1 PARTITION OF plan FOR VALUES IN (1); CREATE TABLE plan_2 PARTITION OF plan DEFAULT
+INSERT INTO parent VALUES (3); INSERT INTO plan VALUES (1, 1, 0, 3); SET app.today = 2
+UPDATE plan SET n = 1
+INSERT INTO plan VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = 2
+MERGE INTO plan USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET n = 3
+UPDATE parent SET id = 4 WHERE id = 3
+UPDATE plan SET id = 2
+CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := NEW.n + 1; RETURN NEW; END'
+CREATE TRIGGER touch BEFORE INSERT OR UPDATE ON plan FOR EACH ROW EXECUTE FUNCTION touch()
+UPDATE plan SET id = 1
+DELETE FROM parent WHERE id = 4
+UPDATE plan SET day = 1
+UPDATE plan_1 SET day = day + 0
+TABLE plan

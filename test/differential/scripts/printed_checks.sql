@@ -1,0 +1,32 @@
+-- A dump and ALTER TYPE both read these texts back, so each must keep its meaning.
+CREATE TYPE e AS ENUM ('x','y')
+CREATE DOMAIN d AS int
+CREATE TYPE p AS (x int,y int)
+CREATE FUNCTION f(x int) RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION g(d) RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION h(x int, y int default 1, z bigint default 2) RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION vs(VARIADIC int[]) RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION poly(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1'
+CREATE TABLE t (a int,b int,c int,s text,n numeric,o bool,j jsonb,l int[],ts timestamptz,en e,dm d,v varchar)
+ALTER TABLE t ADD CONSTRAINT k4 CHECK (ROW(a) IS DISTINCT FROM ROW(b)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k4'
+ALTER TABLE t ADD CONSTRAINT k5 CHECK ((a,b,c,s) IS NOT DISTINCT FROM (1,2,3,'x')); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k5'
+ALTER TABLE t ADD CONSTRAINT k7 CHECK ((a,b) IS DISTINCT FROM NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k7'
+ALTER TABLE t ADD CONSTRAINT k10 CHECK (t IS NOT NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k10'
+ALTER TABLE t ADD CONSTRAINT k11 CHECK ((t).a > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k11'
+ALTER TABLE t ADD CONSTRAINT k15 CHECK ((ROW(a,b)).f1 > f(a)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k15'
+ALTER TABLE t ADD CONSTRAINT k56 CHECK (f(dm) > 0 AND g(dm) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k56'
+ALTER TABLE t ADD CONSTRAINT k57 CHECK (g(a) > 0 AND g('1'::d) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k57'
+ALTER TABLE t ADD CONSTRAINT k59 CHECK (h(a, z => 2) > 0 AND h(z => a, x => b) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k59'
+ALTER TABLE t ADD CONSTRAINT k60 CHECK (vs(a,b) > 0 AND vs(VARIADIC l) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k60'
+ALTER TABLE t ADD CONSTRAINT k62 CHECK (concat(a,s,'x') <> format('%s', a)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k62'
+ALTER TABLE t ADD CONSTRAINT k76 CHECK (make_interval(days => a) > '1 day' AND f(a) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k76'
+ALTER TABLE t ADD CONSTRAINT k79 CHECK (s::e::text <> ''); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k79'
+ALTER TABLE t ADD CONSTRAINT k80 CHECK (s::e[]::text <> ''); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k80'
+ALTER TABLE t ADD CONSTRAINT k86 CHECK (num_nulls(a) + n > '1'); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k86'
+ALTER TABLE t ADD CONSTRAINT k87 CHECK (make_interval(1, 2, secs => a) > '1 day'); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k87'
+ALTER TABLE t ADD CONSTRAINT k110 CHECK (NULLIF(ROW(a,b), ROW(1,2)) IS NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k110'
+ALTER TABLE t ADD CONSTRAINT k114 CHECK (g(NULL) > vs(dm,1)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k114'
+CREATE TABLE loan (days int CHECK (make_interval(days => days) < '1 year'), grace interval DEFAULT make_interval(mins => 5))
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+ALTER TABLE loan ALTER days TYPE smallint
+INSERT INTO loan VALUES (30) RETURNING grace
