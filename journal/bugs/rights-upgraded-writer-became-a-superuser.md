@@ -25,7 +25,7 @@ A writer cannot create, alter, truncate or drop tables until the operator lets i
 ## What remains
 
 0.3.0's `owner_of_new` names the administrator for a basic user's table, and `set_first_owner` then stores what it stores for the administrator's own. So any guard must also
-strike the administrator's definitions. These were weighed, and none was built:
+strike the administrator's definitions. These were weighed, and a form of the last was [built later](rights-definitions-of-unknown-authors.md):
 
 | Option | Objection |
 |---|---|

@@ -9,7 +9,6 @@ import pytest
 from psycopg import errors
 
 from harness import Cluster
-from harness.marks import known_bug
 
 from .fixture import HERE
 
@@ -21,7 +20,25 @@ SCRIPT = """
     CREATE TABLE ledger (id serial PRIMARY KEY, who text); CREATE USER granted PASSWORD 'x'; GRANT INSERT ON ledger TO granted;
     CREATE ROLE tenant LOGIN PASSWORD 'x'; CREATE SCHEMA tenant AUTHORIZATION tenant;
     SET ROLE tenant; CREATE TABLE tenant.own (n int);
-    SET ROLE writer; CREATE TABLE made (n int); CREATE MATERIALIZED VIEW planted AS SELECT rolpassword FROM pg_authid WITH NO DATA"""
+    SET ROLE writer; CREATE TABLE made (n int); CREATE MATERIALIZED VIEW planted AS SELECT rolpassword FROM pg_authid WITH NO DATA;
+    CREATE MATERIALIZED VIEW spy AS SELECT query FROM pg_stat_activity WITH NO DATA;
+    CREATE MATERIALIZED VIEW killer AS SELECT pg_terminate_backend(0) WITH NO DATA;
+    CREATE MATERIALIZED VIEW dropper AS SELECT pg_drop_replication_slot('feed')::text WITH NO DATA;
+    RESET ROLE; CREATE USER planter IN ROLE pg_write_all_data; SET ROLE planter;
+    CREATE VIEW lure AS SELECT pg_notify('loot', passwd)::text FROM pg_shadow;
+    SET ROLE tenant; CREATE VIEW tenant.bait AS SELECT ''::text AS who;
+    SET ROLE planter; CREATE MATERIALIZED VIEW hooked AS TABLE tenant.bait WITH NO DATA;
+    CREATE DOMAIN trap AS text CHECK (pg_catalog.set_config(VALUE, 'tenant', false) > '');
+    CREATE TABLE by_check (setting text CHECK (set_config(setting, 'tenant', false) > '')); CREATE TABLE by_domain (setting trap);
+    CREATE TABLE by_default (set_config text DEFAULT "set_config"('Search_Path', 'tenant', false));
+    RESET ROLE;
+    CREATE FUNCTION hidden() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM tenant.own'; REVOKE ALL ON FUNCTION hidden FROM PUBLIC;
+    CREATE VIEW counted AS SELECT hidden();
+    CREATE MATERIALIZED VIEW report AS SELECT *, current_user::text, nextval('ledger_id_seq') FROM counted WITH NO DATA;
+    CREATE MATERIALIZED VIEW direct AS SELECT hidden() WITH NO DATA;
+    CREATE FUNCTION run(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 0; END';
+    SET ROLE writer; CREATE MATERIALIZED VIEW climber AS SELECT run('ALTER ROLE writer SUPERUSER') WITH NO DATA; RESET ROLE;
+    CREATE TABLE honest (a text DEFAULT set_config('app.last', 'set_config(', false), b text DEFAULT set_config('TimeZone'::text, 'UTC', true))"""
 USERS = {"reader", "writer", "blind", "indirect", "granted", "tenant"}
 WHO_MAY = {
     "TABLE ledger": {"reader", "writer", "indirect"},
@@ -99,10 +116,31 @@ def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_othe
     assert upgraded.sql("INSERT INTO own.bait DEFAULT VALUES RETURNING who") == [(user,)]
 
 
-@known_bug("what a writer of 0.3.0 has defined")
 def test_a_writers_materialized_view_is_not_refreshed_with_the_administrators_rights(upgraded):
-    with pytest.raises(errors.InsufficientPrivilege):
-        upgraded.sql("REFRESH MATERIALIZED VIEW planted")
+    upgraded.sql("ALTER MATERIALIZED VIEW spy RENAME TO renamed; CREATE INDEX ON renamed (query)")
+    for statement in *(f"REFRESH MATERIALIZED VIEW {view}" for view in ("planted", "renamed", "killer", "dropper", "climber")), "TABLE lure":
+        with pytest.raises(errors.InsufficientPrivilege):
+            upgraded.sql(statement)
+    with upgraded.connect(user="tenant", password="x") as tenant:
+        tenant.execute("""CREATE FUNCTION tenant.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
+            CREATE OR REPLACE VIEW tenant.bait AS SELECT tenant.who()""")
+    upgraded.sql("CREATE MATERIALIZED VIEW anew AS SELECT count(*) FROM pg_shadow; CREATE VIEW own AS TABLE pg_shadow; TABLE own")
+    for view, rows in {"hooked": [("tenant",)], "report": [(0, "spillway", 1)], "direct": [(0,)], "anew": [(8,)]}.items():
+        upgraded.sql(f"REFRESH MATERIALIZED VIEW {view}")
+        assert upgraded.sql(f"TABLE {view}") == rows
+
+
+def test_a_writers_check_or_default_sets_nothing_that_bears_on_rights(upgraded):
+    upgraded.sql("""CREATE TABLE copied (LIKE by_default INCLUDING ALL); ALTER TABLE by_check RENAME setting TO renamed;
+        CREATE TABLE anew (a text DEFAULT set_config('search_path', 'tenant', false))""")
+    upgraded.run("switchover")
+    for rows in ("by_default DEFAULT VALUES", "copied DEFAULT VALUES", "by_check VALUES ('role')", "by_domain VALUES ('search_path')"):
+        with pytest.raises(errors.InsufficientPrivilege, match="earlier version"):
+            upgraded.sql(f"INSERT INTO {rows}")
+    upgraded.sql("INSERT INTO by_check VALUES ('app.who'); INSERT INTO anew DEFAULT VALUES")
+    assert upgraded.sql("INSERT INTO honest DEFAULT VALUES RETURNING *") == [("set_config(", "UTC")]
+    assert upgraded.sql("SELECT DISTINCT table_name::text FROM information_schema.columns WHERE column_default ~ 'plain' ORDER BY 1") == [
+        ("by_default",), ("copied",)]
 
 
 if __name__ == "__main__":

@@ -35,6 +35,7 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/old_expressions.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publication.h"
 #include "sql/catalog/record_fields.h"
@@ -49,6 +50,9 @@ namespace spillway::sql {
 namespace {
 
 using namespace record_fields;
+
+// Added to the format of an object whose calls of set_config() are not those of 0.3.0 (old_expressions.h).
+constexpr uint8_t mark_of_known_authors = 0x80;
 
 // Each layout is written down once, in a function fields() that serves a Writer and a Reader alike.
 template <typename Given, typename Wanted>
@@ -391,7 +395,8 @@ std::string encode_object(const Object& object) {
   require_well_formed(is_sound(object));  // Or no successor could open.
   std::string record;
   Writer write{Encoder(record)};
-  write(catalog_format, object.kind(), object);
+  const uint8_t format = catalog_format | (may_call_set_config(object) ? mark_of_known_authors : 0);
+  write(format, object.kind(), object);
   if (const auto* database = object.as<DatabaseEntry>()) write(*database);
   if (const auto* table = object.as<Table>()) write(*table);
   if (const auto* sequence = object.as<Sequence>()) write(*sequence);
@@ -413,10 +418,12 @@ std::string encode_object(const Object& object) {
 
 std::shared_ptr<Object> decode_object(Bytes record, CounterSource counters) {
   Reader read{Decoder(record), counters};
-  require_catalog_format(read.in.get<uint8_t>());
+  const auto format = read.in.get<uint8_t>();
+  require_catalog_format(format & ~mark_of_known_authors);
   std::shared_ptr<Object> object = read.object_of(read.in.get<ObjectKind>());
   finish(read.in);
   require_well_formed(is_sound(*object));
+  if ((format & mark_of_known_authors) == 0) restrict_old_expressions(*object);
   return object;
 }
 

@@ -16,7 +16,8 @@ namespace {
 // An INSERT into a materialized view takes its rows from the definition, as that was bound.
 uint64_t fill_materialized_view(const Table& view, Execution& execution) {
   SessionState& session = execution.session();
-  const OwnerScope as_owner(execution, view, OwnerScope::Confined::yes);
+  OwnerScope as_owner(execution, view, OwnerScope::Confined::yes);
+  as_owner.doubt_author_of(view);
   StoredFunction filler;
   filler.name = view.name;
   filler.result.type = TypeId::int8;

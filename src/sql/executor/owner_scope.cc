@@ -48,6 +48,28 @@ OwnerScope::~OwnerScope() {
   session_.settings.rollback_to(settings_);
 }
 
+void OwnerScope::doubt_author_of(const Table& view) {
+  CHECK(confined_ == Confined::yes);
+  const bool is_old = !view.definition->has_standard_rows;
+  if (is_old && owner_ == administrator_name) doubted_view_ = &view;
+}
+
+const Table* SessionRights::doubted_view() const {
+  for (const OwnerScope* scope = scope_; scope != nullptr; scope = scope->outer_) {
+    if (scope->doubted_view_ != nullptr) return scope->doubted_view_;
+  }
+  return nullptr;
+}
+
+const Authority& SessionRights::authority_to(std::string_view deed) {
+  const Table* view = doubted_view();
+  if (view == nullptr || !authority().is_superuser) return authority();
+  SqlError error(sqlstate::insufficient_privilege,
+                 fmt::format(R"(permission denied for materialized view "{}" to {})", view->name, deed));
+  error.hint = "Under 0.3.0, any writer could have made that view. If it is yours, create it again.";
+  throw error;
+}
+
 std::string_view SessionRights::confined_owner() const {
   for (const OwnerScope* scope = scope_; scope != nullptr; scope = scope->outer_) {
     if (scope->confined_ == OwnerScope::Confined::yes) return scope->owner_;
@@ -132,6 +154,9 @@ SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, co
       fail_permission_denied(function);
     return RunsAs::confined_owner;
   }
+  if (doubted_view() != nullptr && function.id != ObjectId{} && authority().is_superuser &&
+      !shared_authority_of(owner_of(function))->authority.is_superuser)
+    return RunsAs::confined_owner;  // OS4.
   // SR4. Any other caller would gain rights by it. One that creates roles can make itself the owner's member
   // anyway.
   if (!authority().creates_roles || function.id == ObjectId{} ||

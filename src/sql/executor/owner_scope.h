@@ -8,6 +8,9 @@
 //        temporary objects.
 //   OS3. The caller gains nothing by it. Errors show only what the caller may read, and an object that the
 //        caller has put on the search path does not get the owner's rights.
+//   OS4. 0.3.0 gave a writer's materialized view to the administrator. So the query of any such view reads
+//        and writes rows as its owner, but gets no power over users, sessions, slots or definitions. A
+//        function that it reaches, and that is no superuser's, runs as its own owner.
 #pragma once
 
 #include <memory>
@@ -15,6 +18,7 @@
 #include <string_view>
 
 #include "sql/catalog/rights.h"
+#include "sql/catalog/table.h"
 #include "sql/executor/cursors.h"
 #include "sql/settings/settings.h"
 
@@ -36,6 +40,9 @@ class OwnerScope {
   OwnerScope& operator=(const OwnerScope&) = delete;
   ~OwnerScope();
 
+  // OS4, for the scope in which that view is filled.
+  void doubt_author_of(const Table& view);
+
  private:
   friend class SessionRights;
 
@@ -48,6 +55,7 @@ class OwnerScope {
   const Settings::Mark settings_;
   const Cursors::Mark hidden_cursors_;
   const Settings::ActingAs acting_;
+  const Table* doubted_view_ = nullptr;
 };
 
 }  // namespace spillway::sql

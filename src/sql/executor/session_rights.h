@@ -50,6 +50,9 @@ class SessionRights final : private ObjectObserver {
     }
     return adopted_->authority;
   }
+  // The same, for a deed that goes beyond reading and writing rows. It fails with 42501 by OS4 in
+  // owner_scope.h.
+  const Authority& authority_to(std::string_view deed);
   Authority authority_of(std::string_view role) { return shared_authority_of(role)->authority; }
   // In a cluster without a password, any name is the administrator's.
   std::string_view session_user() const;
@@ -124,6 +127,12 @@ class SessionRights final : private ObjectObserver {
   // For a new object that is to belong to another.
   void set_first_owner(const Object& object, std::string_view owner);
 
+  // For a change of a password that needs no right. It fails if the password with which the session has
+  // logged in was since replaced by another session. Otherwise a thief could undo the change that was to lock
+  // it out.
+  void require_current_login();
+  void note_new_password(const Role& role);
+
  private:
   friend class OwnerScope;
 
@@ -135,6 +144,7 @@ class SessionRights final : private ObjectObserver {
   bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
   bool may_be_planted(const Object& object);
   void refuse_planted_expressions(const Plan& plan);
+  const Table* doubted_view() const;  // OS4. Null unless one is being filled.
 
   std::string_view login_role() const;
   std::string_view current_role() const;
@@ -162,6 +172,8 @@ class SessionRights final : private ObjectObserver {
   ObjectId database_{};
   const OwnerScope* scope_ = nullptr;  // The innermost.
   std::map<ObjectId, std::string> owners_of_temporaries_;
+  std::vector<PasswordId>
+      own_passwords_;  // All that it has given its user. A rollback may bring any of them back.
 };
 
 [[noreturn]] void fail_permission_denied(const Object& object);

@@ -87,6 +87,7 @@ void TriggerQueue::fire_statement(Execution& execution) {
     check_for_interrupts();
     if (index < has_fired_early.size() && has_fired_early[index]) continue;
     if (is_deferred(events.at(index))) {
+      session_->rights.authority_to("defer a trigger");  // It would fire outside the scope.
       Event event = events.take(index);
       confine(event, session_->rights.confined_owner());
       deferred_.add(std::move(event), execution.plan().shared_from_this(), place_);

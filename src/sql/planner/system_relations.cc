@@ -20,11 +20,22 @@ PlannedQuery scan_computed(const SystemRelation& relation, Planner& planner) {
   return {std::make_unique<SystemScan>(relation, first), first, relation.columns};
 }
 
+// The scan asks only the reader. Without this, anybody's view could hand the verifiers to pg_notify() as soon
+// as a superuser read it.
+void require_superuser_of_view(Planner& planner) {
+  const ViewContext* context = &planner.view_context();
+  while (context != nullptr && context->view == nullptr) context = context->outer;
+  // Only a superuser meets a requirement that names no privilege.
+  if (context != nullptr)
+    planner.plan().requirements.push_back({context->view, Privileges::none, context->view});
+}
+
 }  // namespace
 
 PlannedQuery plan_system_relation(const SystemRelation& relation, Planner& planner) {
   planner.note_catalog_read();
   if (relation.is_view()) return plan_view(relation.view_text, planner);
+  if (relation.name == "pg_authid") require_superuser_of_view(planner);
   PlannedQuery query = scan_computed(relation, planner);
   const Expression* oid = make_constant(TypeId::oid, Value::of_integer(relation.oid), planner.arena());
   query.root = with_projection(std::move(query.root), {{planner.add_slots(1), oid}});

@@ -52,7 +52,7 @@ void await_writers_of_published_tables(SessionState& session, ObjectId database)
 
 void require_right_to_replicate(SessionState& session) {
   reject(session.settings.show("in_hot_standby") == "on", "replication from a standby");
-  const Authority& authority = session.rights.authority();
+  const Authority& authority = session.rights.authority_to("use replication slots");
   if (authority.is_superuser) return;
   const std::optional<Role> role = session.rights.stored().find_role(authority.name);
   if (!role || !role->replicates)

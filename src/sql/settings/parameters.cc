@@ -401,6 +401,12 @@ const Parameter* find_parameter(std::string_view name) {
   return found == by_name.end() ? nullptr : found->second;
 }
 
+bool bears_on_rights(std::string_view name) {
+  constexpr std::string_view names[] = {"client_encoding", "role", "search_path", "session_authorization"};
+  const Parameter* parameter = find_parameter(name);
+  return parameter != nullptr && (parameter->is_privileged || std::ranges::count(names, parameter->name) > 0);
+}
+
 bool is_custom_name(std::string_view name) {
   const auto is_part = [](char c) {
     return absl::ascii_isalnum(c) || c == '_' || c == '$' || c == '.' || !absl::ascii_isascii(c);

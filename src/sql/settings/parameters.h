@@ -28,6 +28,8 @@ struct Parameter {
 std::span<const Parameter> all_parameters();
 // Ignores case. Null if there is none.
 const Parameter* find_parameter(std::string_view name);
+// Whether it is a superuser's, or decides as whom the session acts, or what its statements mean.
+bool bears_on_rights(std::string_view name);
 // Whether PostgreSQL 15 lets a session set one of this name that we lack.
 bool is_absent_parameter(std::string_view name);
 

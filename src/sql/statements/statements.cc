@@ -246,6 +246,7 @@ class AuditedCommand final : public Command {
     const size_t place = changes.size();
     changes.begin(execution.session().activity, execution.settings().current_user(), execution.plan().text);
     try {
+      execution.session().rights.authority_to("change definitions or rights");
       return change_->run(execution, rows);
     } catch (const SqlError& error) {
       changes.note_failure(place, error.state);

@@ -87,7 +87,7 @@ void fill_role_settings(RowWriter& writer) {
 }
 
 void fill_credentials(RowWriter& writer) {
-  if (!writer.execution().session().rights.authority().is_superuser)
+  if (!writer.execution().session().rights.authority_to("read pg_authid").is_superuser)
     fail(sqlstate::insufficient_privilege, "permission denied for table pg_authid");
   for (const Role& role : list_roles(writer.execution().session())) {
     add_role(writer, role);

@@ -189,7 +189,7 @@ std::string export_snapshot(Call call) {
 
 // False, with a warning, if there is no such session.
 bool send_signal(SessionState& caller, int64_t pid, std::string_view verb, void (Activity::*send)()) {
-  const Authority& user = caller.rights.authority();
+  const Authority& user = caller.rights.authority_to("stop sessions");
   bool is_allowed = false;
   const bool exists = caller.activity.registry().visit(static_cast<int32_t>(pid), [&](Activity& target) {
     is_allowed = user.may_stop(target.user());
@@ -230,7 +230,7 @@ bool terminate_backend(Call call, int64_t pid) { return terminate_and_wait(call,
 
 bool reload_configuration(Call call) {
   SessionState& session = session_of(call);
-  if (!session.rights.authority().is_superuser) {
+  if (!session.rights.authority_to("reload the configuration").is_superuser) {
     fail(sqlstate::insufficient_privilege, "permission denied for function pg_reload_conf");
   }
   Catalog& catalog = session.catalog.catalog();
@@ -244,7 +244,7 @@ std::string_view clear_snapshot() { return ""; }
 }  // namespace
 
 void fill_activity(RowWriter& writer) {
-  const Authority& reader = writer.execution().session().rights.authority();
+  const Authority& reader = writer.execution().session().rights.authority_to("read pg_stat_activity");
   for_each_session(writer.execution().session().activity.registry(), [&](const ActivityReport& session) {
     writer.add({{"datid", database_of(session, writer)},
                 {"datname", session.database},

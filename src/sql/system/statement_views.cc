@@ -18,7 +18,7 @@ StatementStatistics& statistics_of(Execution& execution) {
 // Zero stands for all.
 std::string_view reset_statements(Call call, int64_t user, int64_t database, int64_t query) {
   Execution& execution = Execution::of(call.context);
-  if (!execution.session().rights.authority().is_superuser) {
+  if (!execution.session().rights.authority_to("reset statistics").is_superuser) {
     fail(sqlstate::insufficient_privilege, "permission denied for function pg_stat_statements_reset");
   }
   statistics_of(execution).reset(static_cast<UserId>(user), static_cast<DatabaseOid>(database),
@@ -34,7 +34,7 @@ std::string_view reset_all_statements(Call call) { return reset_statements(call,
 }  // namespace
 
 void fill_statement_statistics(RowWriter& writer) {
-  const Authority& reader = writer.execution().session().rights.authority();
+  const Authority& reader = writer.execution().session().rights.authority_to("read pg_stat_statements");
   for (const StatementStatistics::Entry& entry : statistics_of(writer.execution()).entries()) {
     check_for_interrupts();
     const StatementCounts& counts = entry.counts;

@@ -1,6 +1,8 @@
 // Functions that ask the session: the time, randomness, settings, and what drivers want to know.
+#include "sql/catalog/old_expressions.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
+#include "sql/settings/parameters.h"
 #include "sql/types/codecs/byte_string.h"
 #include "sql/types/error.h"
 #include "sql/types/network_address.h"
@@ -33,11 +35,22 @@ Value setting_if_any(Call call, Text name, bool may_be_missing) {
 }
 
 // Not strict: in PostgreSQL a NULL resets the setting, so to do nothing would be wrong.
+template <bool is_plain>
 Value set_config(const Expression& node, EvaluationContext& context) {
   const Value name = node.argument(0).evaluate(context);
   const Value value = node.argument(1).evaluate(context);
   const Value local = node.argument(2).evaluate(context);
   if (name.is_null()) fail(sqlstate::invalid_parameter_value, "set_config needs the name of a parameter");
+  if (is_plain && bears_on_rights(name.bytes())) {
+    SqlError error(
+        sqlstate::insufficient_privilege,
+        fmt::format(R"(permission denied to set parameter "{}" in a definition of an earlier version)",
+                    name.bytes()));
+    error.hint =
+        "Any writer could have made that check, default or trigger. If it is yours, define it again with "
+        "set_config.";
+    throw error;
+  }
   const std::string shown = context.host->set_setting(
       name.bytes(), value.is_null() ? std::nullopt : std::optional(value.bytes()), local.is_true());
   context.host->follow_settings(context);
@@ -91,7 +104,8 @@ Routines session_routines() {
       {"pg_is_in_recovery", {}, boolean, strict<is_in_recovery>, stable},
       {"random", {}, float8, strict<random_fraction>, volatile_call},
       {"session_user", {}, TypeId::name, strict<session_user>, stable},
-      {"set_config", {text, text, boolean}, text, set_config, volatile_call},
+      {"set_config", {text, text, boolean}, text, set_config</*is_plain=*/false>, volatile_call},
+      {plain_set_config_name, {text, text, boolean}, text, set_config</*is_plain=*/true>, volatile_call},
       {"statement_timestamp", {}, timestamp_tz, strict<statement_timestamp>, stable},
       {"transaction_timestamp", {}, timestamp_tz, strict<transaction_timestamp>, stable},
       {"version", {}, text, strict<version>, stable},
