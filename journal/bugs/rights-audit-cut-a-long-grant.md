@@ -10,7 +10,7 @@ The log had the fingerprint of the statistics, which ends after 2 KiB.
 
 ## Fix
 
-A change gets a whole fingerprint of its own. It is written in lines of 32 KiB, since the log drops a message that its queue cannot hold. A refusal, which changes nothing, is still cut.
+A change gets a whole fingerprint of its own. It is written in lines of 32 KiB, since the log drops a message that its queue cannot hold. A refusal [followed later](rights-audit-cut-a-long-refusal.md).
 
 ## Tests
 

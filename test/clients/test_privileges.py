@@ -238,6 +238,19 @@ def test_the_log_has_all_of_a_long_grant_and_the_true_role_of_a_refusal(cluster,
         ("continued", "climber"), ("continued", "climber"), ("change", "summit"), ("committed", "summit")]
 
 
+def test_the_log_has_all_of_a_long_refusal(cluster, dsn, connection):
+    connection.execute("CREATE USER prowler PASSWORD 'x'; CREATE TABLE vault (n int); GRANT SELECT ON vault TO prowler")
+    statement = f"/* {'x' * 2000} */ SELECT {'n, ' * 1000} n FROM vault AS "
+    with log_in(dsn, "prowler", "x") as prowler:
+        prowler.execute(statement + "prepared", prepare=True)
+        connection.execute("REVOKE SELECT ON vault FROM prowler")
+        for text, prepare in (statement + "prepared", True), ("SELECT 1; " * 200 + statement + "simple; SELECT 2", False):
+            with pytest.raises(errors.InsufficientPrivilege):
+                prowler.execute(text, prepare=prepare)
+    path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
+    eventually(lambda: re.findall(r"audit: refusal 42501, .* FROM vault AS (\w+)", path.read_text()) == ["prepared", "simple"])
+
+
 def test_each_change_is_logged_with_its_outcome(cluster, connection):
     connection.execute("BEGIN; CREATE TABLE o_kept (); SAVEPOINT s; CREATE TABLE o_undone (); ROLLBACK TO s; COMMIT")
     with pytest.raises(errors.UndefinedTable):

@@ -59,6 +59,12 @@ Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Setting
 
 Activity::~Activity() { registry_.remove(*this); }
 
+std::string_view Activity::whole_statement() const {
+  if (!statement_.empty()) return statement_;
+  const std::string* const lent = lent_query_.load(std::memory_order_relaxed);
+  return lent != nullptr ? *lent : query_;
+}
+
 void Activity::show_query(std::string_view text) {
   text = clip_text(text, max_query_bytes);
   const std::lock_guard guard(latch_);

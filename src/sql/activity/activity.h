@@ -83,6 +83,10 @@ class Activity {
   // Its owner must take it back before it goes.
   void lend_query(const std::string& text) { lent_query_.store(&text, std::memory_order_release); }
   void take_back_query(const std::string& text);
+  // For the audit log, which needs more than is shown: the one statement of the query that is being planned
+  // or run. The caller must set it to nothing before the text goes.
+  void set_statement(std::string_view text) { statement_ = text; }
+  std::string_view whole_statement() const;
   void show_settings();
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
@@ -168,6 +172,7 @@ class Activity {
   io::Socket* const socket_;
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
   std::string query_;
+  std::string_view statement_;
   std::string application_name_;
   const User user_;
   const std::string database_;

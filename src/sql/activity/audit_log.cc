@@ -15,12 +15,10 @@ namespace {
 
 std::string escaped(std::string_view name) { return absl::Utf8SafeCHexEscape(std::string(name)); }
 
-// Without a fingerprint, it shows that of the statement which the client has sent.
-std::string describe_act(const Activity& activity, std::string_view role, std::string_view fingerprint) {
+std::string describe_act(const Activity& activity, std::string_view role, std::string statement) {
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
   const ActivityReport session = activity.report();
-  std::string statement(fingerprint.empty() ? Fingerprint::of(session.query).text : fingerprint);
   // A quoted name may hold a line break, and what follows would pass for a line of ours.
   std::ranges::replace_if(statement, absl::ascii_iscntrl, '?');
   return fmt::format(R"(user "{}", role "{}", database "{}", address {}, session {}: {})",
@@ -53,8 +51,9 @@ AuditedChanges::~AuditedChanges() {
 }
 
 void AuditedChanges::begin(const Activity& session, std::string_view role, std::string_view statement) {
-  const std::string fingerprint = Fingerprint::of(statement, SIZE_MAX).text;
-  write_audit_line("change", open_.emplace_back(describe_act(session, role, fingerprint)).description);
+  std::string fingerprint = Fingerprint::of(statement, SIZE_MAX).text;
+  write_audit_line("change",
+                   open_.emplace_back(describe_act(session, role, std::move(fingerprint))).description);
 }
 
 void AuditedChanges::note_failure(size_t place, SqlState state) {
@@ -80,7 +79,10 @@ void AuditedChanges::confirm() {
 }
 
 void log_refusal(const Activity& session, std::string_view role, SqlState state) {
-  write_audit_line(fmt::format("refusal {}", state.code), describe_act(session, role, {}));
+  const auto finish = io::InterruptScope::uninterruptible();
+  const auto refusal = MemoryRefusal::forbidden();
+  write_audit_line(fmt::format("refusal {}", state.code),
+                   describe_act(session, role, Fingerprint::of(session.whole_statement(), SIZE_MAX).text));
 }
 
 void log_refused_login(const io::Address& client, std::string_view user, SqlState state,

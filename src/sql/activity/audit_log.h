@@ -1,6 +1,6 @@
 // The lines of the node's log that say who has changed a definition or a right, and who was refused.
 //   AU1. No line holds the value of a parameter or of a constant: statements appear as their Fingerprints.
-//        That of a change is never cut.
+//        None is cut.
 //   AU2. Their number is not limited, or a user could hide one statement behind a burst of others.
 //   AU3. A change is logged before it is made, so no crash can hide it. Unless the process dies, it is logged
 //   once

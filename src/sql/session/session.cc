@@ -144,6 +144,7 @@ Failure Session::query(std::string_view text) {
   Failure failure = guarded([&] {
     if (!replication_ || !replication_->try_run(text)) simple_query_->run(text);
   });
+  state_->activity.set_statement({});
   statements_.forget_newest();
   end_request();
   return failure;
@@ -153,6 +154,8 @@ Failure Session::prepare(std::string_view text, std::span<const Type> parameter_
                          std::shared_ptr<Statement>& statement) {
   if (replication_) replication_->end_export();
   const bool has_done_nothing_else = !is_in_transaction() || has_only_prepared_;
+  state_->activity.set_statement(text);
+  const absl::Cleanup forget_text = [this] { state_->activity.set_statement({}); };
   return guarded([&] {
     has_only_prepared_ = has_done_nothing_else;
     const MemoryWaiver waiver(*state_, parameter_types.empty() && MemoryWaiver::is_for(text));

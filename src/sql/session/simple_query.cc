@@ -95,6 +95,7 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
 
 void SimpleQuery::run_statement(std::string_view text, size_t index) {
   const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
+  session_.activity.set_statement(text);
   session_.begin_statement(text, index == 0 ? SessionState::Message::next : SessionState::Message::same);
   if (pieces_.size() > 1) session_.block.make_implicit_block();
   const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });
