@@ -130,6 +130,23 @@ def test_a_user_cannot_hold_up_a_new_password_by_locking_its_account(start_clust
         assert can_write(session), "a new password closes no session unless the account is locked"
 
 
+def test_a_session_that_has_outlived_its_password_cannot_set_another(start_cluster):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    login = prepare(cluster)
+    with psycopg.connect(**login) as thief, psycopg.connect(**login) as owner:
+        for statement in "ALTER USER till PASSWORD 'a'", "BEGIN; ALTER USER till PASSWORD 'b'; ROLLBACK", "ALTER USER till PASSWORD 'c'":
+            owner.execute(statement)
+            cluster.sql("ALTER USER till CONNECTION LIMIT 10")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            thief.execute("ALTER USER till PASSWORD 'old'")
+        cluster.sql("ALTER USER till PASSWORD 'new'")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            owner.execute("ALTER USER CURRENT_USER PASSWORD 'old'")
+        assert can_write(owner)
+    with psycopg.connect(**login | {"password": "new"}) as session:
+        session.execute("ALTER USER till PASSWORD 'newer'")
+
+
 @pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
 def test_a_drop_does_not_pass_over_a_user_who_is_younger_than_its_snapshot(start_cluster, level):
     cluster = start_cluster(memory_nodes=0, standbys=0)

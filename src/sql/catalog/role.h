@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "sql/settings/user.h"
 
 namespace spillway::sql {
 
@@ -39,6 +40,7 @@ struct Role {
 
   bool operator==(const Role&) const = default;
   bool is_direct_member_of(std::string_view role) const;
+  PasswordId password_id() const { return PasswordId{std::hash<std::string>()(password) | 1}; }
 
   std::string name;
   bool is_superuser = false;

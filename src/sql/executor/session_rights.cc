@@ -282,6 +282,22 @@ std::string SessionRights::owner_of_new(const Object& object) {
   return authority().name;
 }
 
+void SessionRights::require_current_login() {
+  const User& user = settings_.user();
+  if (user.password == PasswordId::none || user.is_superuser) return;
+  const PasswordId current = stored().find_role(user.name).value_or(Role()).password_id();
+  if (current == user.password || std::ranges::count(own_passwords_, current) > 0) return;
+  SqlError error(
+      sqlstate::insufficient_privilege,
+      fmt::format(R"(the password of user "{}" has been changed since this session logged in)", user.name));
+  error.hint = "Log in with the new password, and change it there.";
+  throw error;
+}
+
+void SessionRights::note_new_password(const Role& role) {
+  if (role.name == settings_.user().name) own_passwords_.push_back(role.password_id());
+}
+
 void SessionRights::on_created(const Object& object) {
   if (!is_temporary(object.id)) return set_first_owner(object, owner_of_new(object));
   // Only now can no rollback bring a dropped one back.

@@ -105,7 +105,7 @@ void Engine::upgrade_roles() const {
 User Engine::user_of(const Role& role) const {
   const bool may_write = catalog_->authorities().may_write_anything(seal(), role.name);
   return {role.name, may_write ? Access::read_write : Access::read_only, role.is_superuser,
-          role.is_superuser ? -1 : role.connection_limit};
+          role.is_superuser ? -1 : role.connection_limit, role.password_id()};
 }
 
 bool Engine::may_connect(const User& user, std::string_view database) const {

@@ -17,6 +17,9 @@ enum class Access : uint8_t { read_only, read_write, administrator };
 // Two names can give the same number, so it must not decide what a user may do.
 enum class UserId : uint32_t {};
 
+// Tells the passwords of one role apart. It is a hash of the salted verifier.
+enum class PasswordId : size_t { none };
+
 // Who has logged in. What it may do is decided by its role (catalog/rights.h).
 struct User {
   UserId id() const {
@@ -32,7 +35,8 @@ struct User {
   std::string name;
   Access access = Access::read_only;
   bool is_superuser = is_administrator();
-  int32_t connection_limit = -1;  // None.
+  int32_t connection_limit = -1;           // None.
+  PasswordId password = PasswordId::none;  // That with which it has logged in, if that is stored.
 };
 
 }  // namespace spillway::sql

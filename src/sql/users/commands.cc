@@ -66,7 +66,8 @@ bool has_option(ast::List<ast::Option> options, std::string_view name) {
 void require_right_to_set(ast::List<ast::Option> options, const Role& role, SessionState& session) {
   const Authority& user = session.rights.authority();
   const bool is_own = user.name == role.name && user.has(role.name);
-  if (is_own && options.size() == 1 && has_option(options, "password")) return;
+  if (is_own && options.size() == 1 && has_option(options, "password"))
+    return session.rights.require_current_login();
   require_manager_of(role, session);
   const auto is_for_superusers = [](const ast::Option& option) {
     return (option.name == "superuser" || option.name == "isreplication" || option.name == "bypassrls") &&
@@ -122,6 +123,7 @@ void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
   Role role = *before;
   set_attributes(role, statement.options, execution.time());
   put_account(session, role, Revokes::yes);
+  if (role.password != before->password) session.rights.note_new_password(role);
   if (ends_sessions(*before, role)) session.block.note_revocation(role.name);
 }
 
