@@ -1,7 +1,9 @@
 """Beyond loopback, clients get TLS without anybody having asked for it (docs/guide/security.md)."""
+import asyncio
 import socket
 import subprocess
 
+import asyncpg
 import psycopg
 import pytest
 
@@ -31,6 +33,8 @@ def test_tls_is_demanded_unless_the_operator_waives_it(tmp_path, has_certificate
         if not flags:
             with pytest.raises(psycopg.OperationalError, match="requires TLS"):
                 psycopg.connect(**login, sslmode="disable")
+            with pytest.raises(asyncpg.InvalidPasswordError):  # It tries again without TLS, and reports only that attempt.
+                asyncio.run(asyncpg.connect(host=HOST, port=login["port"], user="spillway", password="wrong"))
             return
         psycopg.connect(**login, sslmode="disable").close()
         (tmp_path / "Client.java").write_text(JAVA)

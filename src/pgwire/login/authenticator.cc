@@ -50,6 +50,11 @@ Authenticator::Authenticator(const ServerOptions& options)
 sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, const std::string& name,
                                          io::Deadline deadline, sql::User& user) {
   if (demands_tls_ && !link.is_encrypted() && !link.socket().peer().is_loopback()) {
+    if (wrong_passwords_.take(link.socket().peer().host, name)) {
+      return failure(sqlstate::invalid_password,
+                     R"(password authentication failed for user "{}" over TLS, and this server requires TLS)",
+                     name);
+    }
     return failure(sqlstate::invalid_authorization_specification, "this server requires TLS");
   }
   if (administrator_password_ && name != sql::administrator_name && !engine.seal().is_settled()) {
@@ -78,6 +83,8 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
     return failure(sqlstate::too_many_connections,
                    "too many wrong passwords from this address; try again later");
   if (!signature.ok()) {
+    // Only after its turn, or a guesser could learn the outcome sooner on another connection (GL1).
+    if (demands_tls_) wrong_passwords_.add(link.socket().peer().host, name);
     return failure(sqlstate::invalid_password, R"(password authentication failed for user "{}")", name);
   }
   link.replies().authentication(Authentication::sasl_final, *signature);

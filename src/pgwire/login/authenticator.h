@@ -9,6 +9,7 @@
 #include <string>
 
 #include "pgwire/login/guess_limiter.h"
+#include "pgwire/login/recent_refusals.h"
 #include "pgwire/wire/link.h"
 #include "sql/session/engine.h"
 #include "sql/settings/user.h"
@@ -35,6 +36,7 @@ class Authenticator {
   std::optional<sql::PasswordVerifier> quick_administrator_password_;
   std::string decoy_secret_;
   GuessLimiter guesses_;
+  RecentRefusals wrong_passwords_;
 };
 
 }  // namespace spillway::pgwire
