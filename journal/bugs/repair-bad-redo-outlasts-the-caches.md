@@ -11,22 +11,29 @@ The record names a wrong old value, so the stores skip it, although its new valu
 
 ## Fix
 
-If the old value is off by a single bit, and the page has missed nothing before, the store applies the edit. It still quarantines the page, and the repair still asks for consent, since this is a likely reading and no proof.
-With that, both reported faults lose nothing.
+If the page has missed nothing before, the store applies an edit whose old bytes are wrong, however many they are. It still quarantines the page, and the repair still asks for consent, since this is a likely reading and no proof.
+
+The first fix allowed a single bit, for fear of records with a wrong key or offset. But the primary applies each record to its own copy, and stops if that fails. So a committed edit was made from bytes that lay in the primary's page.
+After damage to a key or a slot, those are another row's, and the store finds them in its leaf. If they are nowhere in the leaf, the value itself was damaged, and the new bytes are what was committed.
+
+Old rights do not come back with a leaf of the catalog. The witnesses hold the newer signed head, so the rows that miss it are ignored.
 
 ## What is left
 
-Bad redo is noticed no sooner than before, so the reported case that waits 30 s for that still fails. Any other record that does not fit is still skipped. These ways were weighed, and not built:
+An edit is still skipped if its old bytes are another row's, if its key is missing, or if the page is quarantined already. The first cannot be decided: two bits that turn a value into its neighbour's, and damage
+that turns the neighbour's key into this one, give the same record. These ways were weighed, and not built:
 
 | Option | Why not |
 |---|---|
-| Apply every edit by force | A record with a wrong offset or key looks the same, and would put bytes into a row that never held them |
+| Force those edits too | They would give a row a balance that was computed from another's, or mix two versions of a number |
+| Note that a quarantined page has missed nothing yet | The page's header has no bit left |
 | Apply redo on arrival, to notice sooner | It takes a read of a page for each record, and the cache may still be gone before an operator acts |
 | Take `--without-proof` away | A database without a backup could never open again |
 
 ## Tests
 
-The last two of `test/operations/test_faults_in_memory.py`. With two flipped bits, both are expected to fail.
+The last three of `test/operations/test_faults_in_memory.py`, and `PageTest.AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers`. The cases with a twin are expected to fail.
+The test of a row that mixes two versions now has that twin too, since two flipped bits alone no longer cost a change.
 
 ## Cost
 

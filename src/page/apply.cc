@@ -26,9 +26,12 @@ bool erase_at(size_t index, const Edit& edit, Page& page) {
   return true;
 }
 
+bool has_old_bytes(Bytes value, const Edit& edit) {
+  return edit.offset <= value.size() && value.substr(edit.offset).starts_with(edit.before);
+}
+
 bool patch_at(size_t index, const Edit& edit, Page& page) {
-  const Bytes value = page.value(index);
-  return edit.offset <= value.size() && value.substr(edit.offset).starts_with(edit.before) &&
+  return has_old_bytes(page.value(index), edit) &&
          PageEditor(page).splice(index, edit.offset, edit.before.size(), edit.after);
 }
 
@@ -103,17 +106,30 @@ int count_differing_bits(Bytes one, Bytes other) {
   return count;
 }
 
-// After a bit has flipped in the primary's memory, the next edit of that byte names a wrong old value. Its
-// new value is still what was committed. So the page takes over the flip, and the edit then applies.
-void follow_flipped_bits(const Record& record, Page& page) {
-  Decoder in(record.payload);
-  while (const std::optional<Edit> edit = read_edit(in)) {
-    if (!page.fences().contains(edit->key)) continue;
-    const auto [index, found] = search_for(*edit, page).value();
-    if (!found || edit->offset + edit->before.size() > page.value(index).size()) continue;
-    if (count_differing_bits(edit->before, page.value(index).substr(edit->offset)) != 1) continue;
-    if (!PageEditor(page).splice(index, edit->offset, edit->before.size(), edit->before)) return;
+// Whether the edit may have been made from other bytes than it names, as after damage to a key or a slot.
+bool may_be_misdirected(const Edit& edit, const Page& page) {
+  constexpr size_t fewest_telling_bytes = 4;  // Fewer are somewhere in any page.
+  for (size_t index = 0; index < page.size(); ++index) {
+    const Bytes value = page.value(index);
+    if (edit.before.size() >= fewest_telling_bytes ? value.find(edit.before) != Bytes::npos
+                                                   : has_old_bytes(value, edit))
+      return true;
   }
+  return false;
+}
+
+// After damage to a value in the primary's memory, the next edit of it names wrong old bytes. The primary has
+// applied that very edit to its own copy, so the new bytes are what was committed. The page therefore takes
+// over the damage, which the edit then overwrites.
+std::optional<Page::Position> search_and_follow_damage(const Edit& edit, Page& page) {
+  const Page::Position position = search_for(edit, page).value();
+  if (!position.found || edit.offset + edit.before.size() > page.value(position.index).size())
+    return position;
+  const int bits = count_differing_bits(edit.before, page.value(position.index).substr(edit.offset));
+  const bool is_damage = bits == 1 || (bits > 1 && page.is_leaf() && !may_be_misdirected(edit, page));
+  if (is_damage && !PageEditor(page).splice(position.index, edit.offset, edit.before.size(), edit.before))
+    return std::nullopt;
+  return position;
 }
 
 }  // namespace
@@ -140,9 +156,14 @@ Status apply_or_quarantine(const Record& record, Page& page) {
   } else {
     // After a gap the record itself may be good. Its edits name what they overwrite, so that is safe to try.
     page = before;
-    if (holds_edits(record.kind) && page.lsn() == record.previous && !page.is_quarantined())
-      follow_flipped_bits(record, page);
-    if (!apply_payload(record, page, search_for)) page = before;
+    // If the page has missed a change, that may be why an edit does not fit, and to force it would mix two
+    // values.
+    const bool has_missed_nothing = page.lsn() == record.previous && !page.is_quarantined();
+    const auto search = [&](const Edit& edit, const Page& /*same*/) {
+      return has_missed_nothing && page.fences().contains(edit.key) ? search_and_follow_damage(edit, page)
+                                                                    : search_for(edit, page);
+    };
+    if (!apply_payload(record, page, search)) page = before;
   }
   editor.set_lsn(record.lsn);
   editor.quarantine();

@@ -184,6 +184,24 @@ TEST_F(PageTest, HalfOfARecordIsNeverVisible) {
   EXPECT_EQ(page.kind(), Kind::blank);
 }
 
+TEST_F(PageTest, AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers) {
+  const auto takes = [&](Page copy, Bytes damage) {
+    redo.begin_change(copy);
+    redo.update("keya", std::string(400, 'a').replace(9, damage.size(), damage), std::string(400, '!'));
+    EXPECT_FALSE(apply_or_quarantine(story.next_record(), copy).ok());
+    EXPECT_TRUE(copy.is_quarantined());
+    return copy.value(0) == std::string(400, '!');
+  };
+  EXPECT_TRUE(takes(page, "?"));
+  EXPECT_TRUE(takes(page, std::string(64, '?')));
+
+  redo.begin_change(page);
+  redo.erase("keya", std::string(400, 'b'));  // The damage was to a key.
+  EXPECT_FALSE(apply_or_quarantine(story.next_record(), page).ok());
+  EXPECT_EQ(page.key(0), "keya");
+  EXPECT_FALSE(takes(page, "?"));  // It has missed a change.
+}
+
 TEST_F(PageTest, VerifyRefusesAnyFlippedByteAnotherPageAndAnotherVersion) {
   page.seal();
   EXPECT_CODE(page.verify(id + 1, page.lsn()), Code::corrupt);
