@@ -15,7 +15,7 @@ A mere flag for "no checksum" would have been shorter, but would let every row t
 
 ## What is left
 
-If the change that the leaf missed is the first to a piece that 0.3.0 wrote, the kept row can mix two versions. Nothing stored tells it from a sound row. It lies in a range that the refusal names.
+If the change that the leaf missed is the first to a piece that 0.3.0 wrote, the kept row could mix two versions, until [chunks got a tag](repair-mixed-row-of-an-earlier-release.md).
 
 ## Tests
 

@@ -111,8 +111,11 @@ Result<bool> append_chunks(Bytes key, ChunkRun run, ReadChunk read_chunk, std::s
 }
 
 Result<bool> agrees_with_chunks(Bytes key, ChunkRun run, PieceChecksum checksum, ReadChunk read_chunk) {
-  if (checksum == PieceChecksum::none) return true;
   std::string bytes;
+  if (checksum == PieceChecksum::none) {
+    ASSIGN_OR_RETURN(const bool exists, read_chunk(ChunkKeys(key).key(run.first_index), bytes));
+    return !exists || tag_of(bytes) != Tag::summed_chunk;  // LV5.
+  }
   ASSIGN_OR_RETURN(const bool is_whole, append_chunks(key, run, read_chunk, bytes));
   return is_whole && PieceChecksum{crc32c(bytes)} == checksum;
 }
@@ -199,8 +202,10 @@ void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
   std::string checksums;
   const auto place = [&](Bytes bytes, ChunkRun chunks) -> uint16_t {
     if (in_row.size() + bytes.size() > room_bytes - reserved_bytes) {
-      packed.new_pieces.push_back({chunks.first_index, bytes});
-      Encoder(checksums).put(PieceChecksum{crc32c(bytes)});
+      const PieceChecksum checksum{crc32c(bytes)};
+      packed.new_pieces.push_back(
+          {chunks.first_index, bytes, checksum == PieceChecksum::none ? Tag::whole : Tag::summed_chunk});
+      Encoder(checksums).put(checksum);
       return 0;
     }
     in_row.append(bytes);
@@ -214,7 +219,11 @@ void lay_out_parts(Bytes key, Outline& outline, PackedValue& packed) {
       part.header.is_in_row = place(part.stored, part.chunks());
     }
   }
-  if (checksums.size() <= reserved_bytes) in_row += checksums;
+  if (checksums.size() <= reserved_bytes) {
+    in_row += checksums;
+  } else {
+    for (PackedValue::Piece& piece : packed.new_pieces) piece.tag = Tag::whole;
+  }
   if (!packed.new_pieces.empty()) ++outline.header.revision;
   Encoder out(packed.stored_value);
   out.put(outline.header);
@@ -280,12 +289,14 @@ Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk 
     ChunkKeys chunks(key);
     ASSIGN_OR_RETURN(const bool goes_on,
                      read_chunk(chunks.key(chunks.count_for(outline->header.body_bytes)), bytes));
-    return !goes_on;
+    if (goes_on) return false;
   }
   for (const StoredPart& part : outline->parts) {
+    if (part.header.is_in_row != 0) continue;
     ASSIGN_OR_RETURN(const bool agrees, agrees_with_chunks(key, part.chunks(), part.checksum, read_chunk));
     if (!agrees) return false;
   }
+  if (outline->header.is_body_in_row != 0) return true;
   return agrees_with_chunks(key, outline->body_chunks(), outline->body_checksum, read_chunk);
 }
 

@@ -9,6 +9,9 @@
 //   LV4. The row of a parted value ends with a checksum for each piece in chunks, which only a repair
 //   compares.
 //        A piece has none if 0.3.0 or earlier wrote it, or if the key and the headers fill the row.
+//   LV5. The chunks of a piece that has a checksum say so in their tag. So a row without one shows that it
+//   has missed
+//        the change which wrote them.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -39,7 +42,7 @@ size_t size_of_long_value(Bytes stored_value);
 using ReadChunk = absl::FunctionRef<Result<bool>(Bytes chunk_key, std::string& stored_chunk)>;
 Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, ReadChunk read_chunk);
 
-// For a row that may have missed a change which its chunks have had. False if that shows (LV4).
+// For a row that may have missed a change which its chunks have had. False if that shows (LV4, LV5).
 Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk read_chunk);
 
 // Shorter values gain too little for the time that every reader would pay (journal/long-columns.md).
@@ -49,6 +52,7 @@ struct PackedValue {
   struct Piece {
     size_t first_index;
     Bytes bytes;
+    Tag tag = Tag::whole;  // Of its chunks.
   };
 
   std::string stored_value;

@@ -1,5 +1,6 @@
 #include "txn/common/long_value.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -24,10 +25,9 @@ struct Lines final : ValueLayout {
 
 void store_chunks(const PackedValue& packed, std::map<std::string, std::string, std::less<>>& tree) {
   ChunkKeys chunks("key");
-  for (auto [index, bytes] : packed.new_pieces) {
+  for (auto [index, bytes, tag] : packed.new_pieces) {
     for (size_t at = 0; at < bytes.size(); at += chunks.chunk_bytes())
-      tree[std::string(chunks.key(index++))] =
-          std::string(bytes.substr(at, chunks.chunk_bytes())) + raw(Tag::whole);
+      tree[std::string(chunks.key(index++))] = std::string(bytes.substr(at, chunks.chunk_bytes())) + raw(tag);
   }
 }
 
@@ -92,11 +92,19 @@ TEST(LongValue, OnlyAChecksumThatDiffersCountsAgainstARow) {
   std::string without_checksums = inserted;  // As 0.3.0 writes it.
   without_checksums.erase(inserted.size() - sizeof(Tag) - 2 * sizeof(uint32_t), 2 * sizeof(uint32_t));
   EXPECT_TRUE(is_kept(inserted));
+  const auto forget_tags = [&] {
+    for (auto& [key, chunk] : tree) chunk.back() = raw(Tag::whole);
+  };
+  forget_tags();
   EXPECT_TRUE(is_kept(without_checksums));
 
   const std::string updated = write(line() + "?\n", inserted, 0b10);
   EXPECT_TRUE(is_kept(updated));
   EXPECT_FALSE(is_kept(inserted));
+  EXPECT_FALSE(is_kept(without_checksums));
+  forget_tags();  // As if 0.3.0 had made the change too.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept(without_checksums)) << "known bug: a mix that 0.3.0 has left",
+                          "known bug");
   EXPECT_TRUE(is_kept(write("\n?\n", updated, 0b10)));
   EXPECT_TRUE(is_kept(write(line() + "?\n", without_checksums, 0b10)));
   EXPECT_FALSE(is_kept(updated));

@@ -2,7 +2,7 @@
 //   A row is     0x01 key                 -> value, 0x00
 //   or, if long, 0x01 key                 -> ChunkedValue, 0x01
 //   or           0x01 key                 -> a parted value (long_value.h), 0x03
-//   followed by  0x02 key size, key, index -> a piece of the value, 0x00
+//   followed by  0x02 key size, key, index -> a piece of the value, 0x00 or 0x04 (LV5 in long_value.h)
 // A chunk's key follows from its row's, so a small change to a long value makes small redo.
 // Staging trees and overlays also hold erasures: the value is the single byte 0x02.
 #pragma once
@@ -16,7 +16,7 @@
 
 namespace spillway::txn {
 
-enum class Tag : char { whole, chunked, erased, parted };
+enum class Tag : char { whole, chunked, erased, parted, summed_chunk };
 
 struct ChunkedValue {
   uint32_t size = 0;

@@ -451,11 +451,11 @@ void Writer::write_whole_value(Bytes value) {
 
 void Writer::write_long_value(const PackedValue& packed) {
   write_row_entry(payload_of(packed.stored_value), tag_of(packed.stored_value));
-  for (auto [index, bytes] : packed.new_pieces) {
+  for (auto [index, bytes, tag] : packed.new_pieces) {
     ChunkKeys chunks(key_of_row(row_.stored_key));
     for (size_t offset = 0; offset < bytes.size(); offset += chunks.chunk_bytes()) {
       context_.writes().write(*row_.tree, chunks.key(index++), bytes.substr(offset, chunks.chunk_bytes()),
-                              Tag::whole);
+                              tag);
     }
   }
   erase_chunks_except(chunk_runs_of(packed.stored_value));
