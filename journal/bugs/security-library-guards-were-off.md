@@ -14,7 +14,7 @@ Both are on by default. `EmbeddedDatabase` and `release-page` turn the first off
 
 ## Tests
 
-The database node sets neither option, so the tests of its guards in `test/security/` and `test/storage/` run on the defaults. There is no test of the library alone.
+The database node sets neither option, so the tests of its guards in `test/security/` and `test/storage/` run on the defaults. `src/txn/default_guards_test.cc` tests the library alone.
 
 ## Cost
 
