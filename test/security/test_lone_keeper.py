@@ -1,11 +1,14 @@
 """A storage node that has been taken over says that it is the only keeper, so that nobody contradicts its lineage (docs/guide/security.md)."""
 import struct
 
+import pytest
+
 from harness import eventually
+from harness.marks import known_bug
 from storage.tools import command_of, start_by_hand
 
 from .heads import Head
-from .test_storage_node_forgeries import FORGED, await_sealing, copy_of, logs_in, stop_and_forge
+from .test_storage_node_forgeries import FORGED, await_sealing, copy_of, empty, logs_in, stop_and_forge
 
 KEEPERS = [f"storage-{i}" for i in range(3)]
 
@@ -80,7 +83,9 @@ def test_it_cannot_have_a_forged_user_adopted(start_cluster):
     assert not (is_believed(cluster, commands, addresses, deny_the_sealing) and logs_in(cluster, FORGED))
 
 
-def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path):
+@known_bug("a node that has heard only of the liar", case="liar")
+@pytest.mark.parametrize("known", ["membership", "addresses", "liar"])
+def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path, known):
     cluster, commands, addresses = start(start_cluster)
     cluster.sql("CREATE USER dropped PASSWORD 'a'")
     cluster.run("down")
@@ -90,4 +95,8 @@ def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path):
     await_sealing(cluster)
     cluster.run("down")
     put_back()
+    if known != "membership":
+        empty(cluster, "database-0")
+    if known == "liar":
+        commands["database-0"] = [word.replace(",".join(addresses), addresses[0]) for word in commands["database-0"]]
     assert not (is_believed(cluster, commands, addresses) and logs_in(cluster, "dropped"))

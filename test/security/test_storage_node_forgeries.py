@@ -14,6 +14,7 @@ import pytest
 
 from chaos.connection import Connection, Refused
 from harness import Cluster, eventually
+from harness.marks import known_bug
 from harness.operators_word import confirm, up_on_trust
 from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
@@ -400,3 +401,23 @@ def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):
     restored.run("restore", "--from", tmp_path / "monday", *restored.flags())
     with restored:
         assert logs_in(restored, "till")
+
+
+@known_bug("users of a forged backup", case="no head")
+@pytest.mark.parametrize("shown", ["the true head", "no head"])
+def test_a_forged_user_does_not_come_to_life_in_a_restore(start_cluster, tmp_path, shown):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    stop_and_forge(cluster)
+    if shown == "no head":
+        start = Head(cluster.directory / "database-0").text[:len(CREATED)]
+        spoiled = bytes(byte ^ ord(one) ^ ord(other) for byte, one, other in zip(start, CREATED, FORGED, strict=True))
+        for path in cluster.directory.glob("storage-?/*/**/*"):
+            if path.is_file() and start in (content := path.read_bytes()):
+                path.write_bytes(content.replace(start, spoiled))
+    cluster.up()
+    assert not logs_in(cluster, FORGED)
+    cluster.run("backup", "--to", tmp_path / "backup")
+    restored = Cluster(memory_nodes=0, standbys=0)
+    restored.run("restore", "--from", tmp_path / "backup", *restored.flags())
+    with restored:
+        assert not logs_in(restored, FORGED)

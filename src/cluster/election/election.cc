@@ -145,6 +145,7 @@ log::KnownKeepers Election::known_keepers() {
   known.recorded = watcher_.recorded_keepers();
   known.named = options_.storage_nodes;
   known.record = &record_;
+  known.heard_of = storage_nodes();
   return known;
 }
 

@@ -7,7 +7,9 @@
 //        if it has only voters that the asker knows, and as many.
 //   KK3. One that `--create` has made is also believed if the asker knows two of its voters, and all of them
 //        answer. If it were a lie, one of the two would show a later one.
-//   KK4. An asker that knows no keepers believes every membership. So does one without a secret.
+//   KK4. An asker that remembers no membership believes any, but for KK5. One without a secret believes all.
+//   KK5. If it has heard of three keepers, one without a signature must have no stranger, and more than one
+//        voter unless the operator has named just that one.
 #pragma once
 
 #include <optional>
@@ -27,6 +29,7 @@ struct KnownKeepers {
   Members named;                              // By the operator.
   std::vector<TimelinePoint> durable_points;  // That the log has reached, in this history or in another.
   MembershipRecord* record = nullptr;         // It must outlive the writer.
+  Members heard_of = {};                      // All that are named, or have announced themselves as keepers.
 };
 
 void sign(Membership& membership, ClusterId cluster, const std::optional<io::Keyring>& keyring);
@@ -49,6 +52,7 @@ class MembershipCheck {
   bool believes_any() const;
   bool is_signed(const Membership& shown) const;
   bool are_familiar(const Members& voters) const;
+  bool fits_those_heard_of(const Membership& shown) const;
   bool is_created_with_two_known(const Membership& shown) const;
 
   const KnownKeepers known_;
