@@ -15,7 +15,7 @@ Readers of every version ask only whether a chunk's tag is an erasure. Adding ch
 
 ## What is left
 
-If 0.3.0 also wrote the change that was missed, the stored bytes are just those of a sound row that was inserted with the mixed values. So release quarantined pages with `--discard-rows` if they date from before the upgrade.
+If 0.3.0 also wrote the change that was missed, the stored bytes are just those of a sound row that was inserted with the mixed values. It lies in a range that the refusal names.
 
 ## Tests
 

@@ -104,6 +104,29 @@ TEST(Confirmation, ARefusalWithNoCommitBehindItIsAnOrdinaryError) {
   });
 }
 
+TEST(Confirmation, WhatACommitHasDoneToChannelsIsNeverCalledRefused) {
+  for (const char* statement : {"NOTIFY jobs", "UNLISTEN jobs", "LISTEN other"}) {
+    with_table([&](TestServer& server, TestClient& client) {
+      TestClient bystander = server.log_in();
+      for (TestClient* each : {&client, &bystander}) EXPECT_EQ(each->query("LISTEN jobs"), "C(LISTEN) Z(I)");
+      server.database.storage().tail().fail(error(Code::unavailable, "no storage majority"));
+      EXPECT_EQ(bystander.query("TABLE t"), "E(ERROR 53000) Z(I)");
+      EXPECT_EQ(client.query(statement), "E(FATAL 08007) closed");
+    });
+  }
+}
+
+TEST(Confirmation, ANewListenerReadsEachCommitOfWhichItWillNotHear) {
+  with_table([](TestServer& server, TestClient& sender) {
+    TestClient listener = server.log_in();
+    server.database.storage().pause();
+    EXPECT_EQ(sender.query("UPDATE t SET n = 1; NOTIFY jobs"), "silence");
+    EXPECT_EQ(listener.query("BEGIN; LISTEN jobs; COMMIT; SELECT n FROM t"), "silence");
+    server.database.storage().resume();
+    EXPECT_EQ(listener.replies(), "C(BEGIN) C(LISTEN) C(COMMIT) T D(1) C(SELECT 1) Z(I)");
+  });
+}
+
 TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient other = server.log_in();

@@ -75,12 +75,15 @@ void Notifier::keep_first(size_t count) {
   }
 }
 
-void Notifier::publish(LogPosition commit) {
+LogPosition Notifier::publish(LogPosition commit) {
   constexpr size_t least_exempt_bytes = 4 * MiB;
   const ChargedTo nobody(nullptr);  // The queue has a bound of its own, and outlives the sender.
   const std::lock_guard held(queue_.mutex_);
   if (!is_listening()) next_ = queue_.end_;
+  LogPosition seen = commit;
   for (const auto& [verb, channel, payload] : requests_) {
+    if (verb == Verb::notify) queue_.last_commit_ = std::max(queue_.last_commit_, commit);
+    if (verb == Verb::listen) seen = std::max(seen, queue_.last_commit_);
     if (verb == Verb::unlisten) unlisten(channel);
     if (verb == Verb::listen && since_.try_emplace(channel, queue_.end_).second)
       ++queue_.channels_[{database_, channel}].listeners;
@@ -107,6 +110,7 @@ void Notifier::publish(LogPosition commit) {
   queue_.bytes_ += bytes;
   queue_.trim();
   own_commit_ = commit;
+  return seen;
 }
 
 void Notifier::unlisten(std::string_view channel) {

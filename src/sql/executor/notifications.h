@@ -72,6 +72,7 @@ class NotificationQueue {
   std::atomic<uint64_t> end_ = 0;
   size_t bytes_ = 0;
   Exemption exemption_;
+  LogPosition last_commit_{};  // Of any sender, whether or not somebody listened.
   uint32_t seconds_unread_ = 0;
 };
 
@@ -90,8 +91,9 @@ class Notifier {
   void request(Verb verb, std::string_view channel, std::string_view payload = {});
   size_t requests() const { return requests_.size(); }
   void keep_first(size_t count);
-  // It uses up the requests.
-  void publish(LogPosition commit);
+  // It uses up the requests. Gives the position that the session must see from now on. After a LISTEN, that
+  // covers each commit of which it will not hear.
+  LogPosition publish(LogPosition commit);
 
   bool is_listening() const { return !since_.empty(); }
   bool may_have_news() const {

@@ -112,9 +112,8 @@ Status TransactionBlock::commit_and_notify(Notifier& notifier) {
   const LogPosition seen = transaction_.visible_position();
   bool is_published = false;
   const auto publish = [&](LogPosition position) {
-    position = std::max(position, seen);
-    notifier.publish(position);
-    transaction_.depend_on(position);
+    transaction_.depend_on(notifier.publish(std::max(position, seen)));
+    has_unconfirmed_channel_change_ = true;
     is_published = true;
   };
   RETURN_IF_ERROR(commit_writes(publish));
@@ -256,6 +255,7 @@ void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view 
 }
 
 Status TransactionBlock::note_confirmed() {
+  has_unconfirmed_channel_change_ = false;
   if (sharing_) sharing_->audited.confirm();
   if (!awaits_witnesses_) [[likely]] {
     return {};

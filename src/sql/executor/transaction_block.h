@@ -176,6 +176,9 @@ class TransactionBlock {
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
   Status note_confirmed();
   bool awaits_witnesses() const { return awaits_witnesses_; }
+  // A NOTIFY, LISTEN or UNLISTEN has committed. The log may know nothing of it, but no refusal can take it
+  // back.
+  bool has_unconfirmed_channel_change() const { return has_unconfirmed_channel_change_; }
   // Before a user asks for the lock of its own account. It lasts as long as that lock can.
   void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
@@ -266,6 +269,7 @@ class TransactionBlock {
   bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.
   bool has_lost_savepoints_ = false;
   bool awaits_witnesses_ = false;
+  bool has_unconfirmed_channel_change_ = false;
   bool is_refused_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;

@@ -368,7 +368,9 @@ bool Session::fetch(Pipeline& pipeline) {
 }
 
 Failure Session::confirm(Dependency of_replies) {
-  if (of_replies == Dependency::none && !state_->transaction.has_unconfirmed_commit()) {
+  const bool has_changed_channels = state_->block.has_unconfirmed_channel_change();
+  if (of_replies == Dependency::none && !state_->transaction.has_unconfirmed_commit() &&
+      !has_changed_channels) {
     state_->settings.confirm();
     state_->block.advisory_locks().confirm();
     return nullptr;
@@ -379,6 +381,9 @@ Failure Session::confirm(Dependency of_replies) {
   if (confirmed.ok()) confirmed = state_->block.note_confirmed();
   state_->activity.show_wait(WaitEvent::none);
   if (!confirmed.ok()) state_->block.note_refusal();
+  if (!confirmed.ok() && has_changed_channels && !confirmed.is(Code::outcome_unknown))
+    confirmed = error(Code::outcome_unknown, "a NOTIFY, LISTEN or UNLISTEN may have taken effect: {}",
+                      confirmed.message());
   if (confirmed.is(Code::cancelled) && state_->activity.is_terminated()) {
     return std::make_unique<SqlError>(termination_error());
   }

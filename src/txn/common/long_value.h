@@ -10,8 +10,7 @@
 //   compares.
 //        A piece has none if 0.3.0 or earlier wrote it, or if the key and the headers fill the row.
 //   LV5. The chunks of a piece that has a checksum say so in their tag. So a row without one shows that it
-//   has missed
-//        the change which wrote them.
+//        has missed the change which wrote them.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
