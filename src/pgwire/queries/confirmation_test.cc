@@ -127,6 +127,19 @@ TEST(Confirmation, ANewListenerReadsEachCommitOfWhichItWillNotHear) {
   });
 }
 
+TEST(Confirmation, ARefusedDiscardAllEndsTheConnection) {
+  with_table([](TestServer& server, TestClient& client) {
+    TestClient stager = server.log_in();
+    stager.query("CREATE TEMP TABLE own (n int)");
+    EXPECT_EQ(client.query("DISCARD ALL"), "C(DISCARD ALL) Z(I)");
+    log::Tail& tail = server.database.storage().tail();
+    tail.fail(error(Code::unavailable, "no storage majority"));
+    EXPECT_EQ(client.query("TABLE t"), "E(ERROR 53000) Z(I)");
+    for (TestClient* each : {&client, &stager})
+      EXPECT_EQ(each->query("DISCARD ALL"), "E(FATAL 53000) closed");
+  });
+}
+
 TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient other = server.log_in();

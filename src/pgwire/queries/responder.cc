@@ -82,6 +82,11 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
     end(std::move(error));
     return nullptr;
   }
+  if (session_->has_unanswered_reset() &&
+      (refusal_ || is_refusal(*error) || error->state == sqlstate::query_canceled)) {
+    end(refusal_ ? std::make_unique<sql::SqlError>(*refusal_) : std::move(error));  // O5.
+    return nullptr;
+  }
   const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
   if (refusal_) {
     CHECK(replies_.bytes().empty());  // O4.

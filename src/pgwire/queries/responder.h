@@ -10,6 +10,9 @@
 //       be stored. So the refusal takes the place of the last statement's completion, or ends the connection.
 //   O4. A refusal stands until the session has disowned what was dropped. Until then every confirm() gives it
 //       again, and it takes the place of any other error. No state lets a reply pass unconfirmed.
+//   O5. A DISCARD ALL that is refused or stopped ends the connection. PgBouncer would ignore an error, and
+//   give
+//       the former client's search path and temporary tables to the next.
 #pragma once
 
 #include <algorithm>

@@ -141,6 +141,9 @@ class TransactionBlock {
   void abort();
   void note_refusal() { is_refused_ = true; }  // B4.
   bool is_refused() const { return is_refused_; }
+  // For DISCARD ALL, until its reply may leave.
+  void note_reset(bool is_unanswered = true) { has_unanswered_reset_ = is_unanswered; }
+  bool has_unanswered_reset() const { return has_unanswered_reset_; }
   // B3.
   void note_torn_call(const SqlError& error) { torn_call_ = std::make_unique<SqlError>(error); }
   void rethrow_torn_call() const {
@@ -271,6 +274,7 @@ class TransactionBlock {
   bool awaits_witnesses_ = false;
   bool has_unconfirmed_channel_change_ = false;
   bool is_refused_ = false;
+  bool has_unanswered_reset_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;
   int64_t start_time_ = 0;

@@ -337,6 +337,8 @@ void Session::disown_unconfirmed() {
   state_->rights.forget();
 }
 
+bool Session::has_unanswered_reset() const { return state_->block.has_unanswered_reset(); }
+
 void Session::preload() const {
   spillway::preload(state_.get(), sizeof(SessionState) - Activity::seldom_used_bytes);
   state_->transaction.preload();
@@ -373,6 +375,7 @@ Failure Session::confirm(Dependency of_replies) {
       !has_changed_channels) {
     state_->settings.confirm();
     state_->block.advisory_locks().confirm();
+    state_->block.note_reset(/*is_unanswered=*/false);
     return nullptr;
   }
   state_->activity.show_wait(WaitEvent::log);
@@ -390,6 +393,7 @@ Failure Session::confirm(Dependency of_replies) {
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();
   state_->block.advisory_locks().confirm();
+  state_->block.note_reset(/*is_unanswered=*/false);
   return nullptr;
 }
 

@@ -113,6 +113,7 @@ class Session {
   // currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
   // more.
   void disown_unconfirmed();
+  bool has_unanswered_reset() const;  // A DISCARD ALL since the last confirm() that succeeded.
 
   // Call it whenever bytes have come from the client, before any statement among them runs.
   void note_arrival();

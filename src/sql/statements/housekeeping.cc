@@ -17,6 +17,7 @@ void forget_sequence_values(Execution& execution) {
 
 void discard_all(Execution& execution) {
   execution.session().block.forbid_block("DISCARD ALL");
+  execution.session().block.note_reset();
   for (const std::string_view name : {"session_authorization", "role"})
     execution.settings().set(name, std::nullopt, /*local=*/false);
   execution.settings().reset_all();
