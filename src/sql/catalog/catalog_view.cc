@@ -77,7 +77,8 @@ void CatalogView::begin_ddl() {
 }
 
 const Object* CatalogView::lock_name(ObjectId parent, std::string_view name) {
-  or_fail(transaction_.lock_key(first_tree, name_key(parent, name)));
+  // Each session has its own temporary namespace, though all have the same id.
+  if (!is_temporary(parent)) or_fail(transaction_.lock_key(first_tree, name_key(parent, name)));
   refresh();
   return schema_->holder_of(parent, name);
 }

@@ -31,6 +31,21 @@ TEST(TemporaryTables, OthersSeeNeitherThemNorAChangeOfTheSchema) {
   });
 }
 
+TEST(TemporaryTables, TwoOpenTransactionsMayUseTheSameNames) {
+  with_engine([](TestEngine& engine) {
+    TestSession one(engine);
+    TestSession other(engine);
+    for (const char* statement :
+         {"SET lock_timeout = '1s'", "BEGIN", "CREATE TEMP TABLE t (id serial PRIMARY KEY, n int)",
+          "INSERT INTO t (n) VALUES (1)", "CREATE INDEX ON t (n)", "ALTER TABLE t RENAME TO u",
+          "CREATE TEMP SEQUENCE s", "ALTER SEQUENCE s RESTART 5", "ALTER TABLE u ADD m int", "TRUNCATE u",
+          "DROP TABLE u", "COMMIT"}) {
+      one.must(statement);
+      other.must(statement);
+    }
+  });
+}
+
 TEST(TemporaryTables, TheirTreesGoWithTheSessionOrElseWithThePrimary) {
   with_engine([](TestEngine& engine) {
     for (const bool ends_cleanly : {true, false}) {
