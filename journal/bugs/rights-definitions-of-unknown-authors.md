@@ -21,7 +21,7 @@ Owners stay as they are. Only the powers that go beyond rows are taken from old 
 | Other option | Why not |
 |---|---|
 | Refresh as a lesser role | `current_user`, `information_schema` and private functions would give honest views other answers |
-| Spare views that call a stored function | We read 0.3.0's guard as forbidding those to a writer. Its program allows them |
+| Spare views that call a stored function | 0.3.0 forbade those to a writer, but not to whoever could become a basic reader with CREATE through PUBLIC |
 | Spare clusters without writers | A writer that was dropped leaves its view and no trace |
 | A flag on each check and column | Each of a dozen places that copy a text would have to copy it |
 

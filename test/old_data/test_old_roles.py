@@ -24,7 +24,7 @@ SCRIPT = """
     CREATE MATERIALIZED VIEW spy AS SELECT query FROM pg_stat_activity WITH NO DATA;
     CREATE MATERIALIZED VIEW killer AS SELECT pg_terminate_backend(0) WITH NO DATA;
     CREATE MATERIALIZED VIEW dropper AS SELECT pg_drop_replication_slot('feed')::text WITH NO DATA;
-    RESET ROLE; CREATE USER planter IN ROLE pg_write_all_data; SET ROLE planter;
+    RESET ROLE; CREATE USER planter PASSWORD 'x' IN ROLE pg_write_all_data; SET ROLE planter;
     CREATE VIEW lure AS SELECT pg_notify('loot', passwd)::text FROM pg_shadow;
     SET ROLE tenant; CREATE VIEW tenant.bait AS SELECT ''::text AS who;
     SET ROLE planter; CREATE MATERIALIZED VIEW hooked AS TABLE tenant.bait WITH NO DATA;
@@ -37,8 +37,11 @@ SCRIPT = """
     CREATE MATERIALIZED VIEW report AS SELECT *, current_user::text, nextval('ledger_id_seq') FROM counted WITH NO DATA;
     CREATE MATERIALIZED VIEW direct AS SELECT hidden() WITH NO DATA;
     CREATE FUNCTION run(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 0; END';
-    SET ROLE writer; CREATE MATERIALIZED VIEW climber AS SELECT run('ALTER ROLE writer SUPERUSER') WITH NO DATA; RESET ROLE;
-    CREATE TABLE honest (a text DEFAULT set_config('app.last', 'set_config(', false), b text DEFAULT set_config('TimeZone'::text, 'UTC', true))"""
+    GRANT CREATE ON SCHEMA public TO PUBLIC; SET ROLE reader;
+    CREATE MATERIALIZED VIEW climber AS SELECT run('ALTER ROLE reader SUPERUSER') WITH NO DATA;
+    RESET ROLE; REVOKE CREATE ON SCHEMA public FROM PUBLIC;
+    CREATE TABLE honest (a text DEFAULT set_config('app.last', 'set_config(', false),
+                         b text DEFAULT set_config('TimeZone'::text, 'UTC', true))"""
 USERS = {"reader", "writer", "blind", "indirect", "granted", "tenant"}
 WHO_MAY = {
     "TABLE ledger": {"reader", "writer", "indirect"},
@@ -118,7 +121,8 @@ def test_one_who_may_write_all_data_cannot_have_code_run_with_the_rights_of_othe
 
 def test_a_writers_materialized_view_is_not_refreshed_with_the_administrators_rights(upgraded):
     upgraded.sql("ALTER MATERIALIZED VIEW spy RENAME TO renamed; CREATE INDEX ON renamed (query)")
-    for statement in *(f"REFRESH MATERIALIZED VIEW {view}" for view in ("planted", "renamed", "killer", "dropper", "climber")), "TABLE lure":
+    planted = "planted", "renamed", "killer", "dropper", "climber"
+    for statement in *(f"REFRESH MATERIALIZED VIEW {view}" for view in planted), "TABLE lure":
         with pytest.raises(errors.InsufficientPrivilege):
             upgraded.sql(statement)
     with upgraded.connect(user="tenant", password="x") as tenant:
