@@ -24,5 +24,4 @@ Whoever removes a directory's last backup has to remove its records too, as the 
 
 ## What remains
 
-Disks that take turns at one mount point look like one directory (`test_another_disk_at_the_same_mount_point_keeps_the_log`), and so do the targets of a link on a backup server.
-A mark with an id in each directory would tell them apart. There was no time to try it.
+Disks that take turns at one mount point needed [a record for each backup](backup-log-of-a-moved-backup.md).

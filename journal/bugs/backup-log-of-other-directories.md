@@ -26,5 +26,5 @@ A forgotten backup keeps the archive from shrinking, and expiry names it each ti
 
 ## What remains
 
-A directory is unknown until 0.4.0 has taken a backup there, so it misses backups that were moved or copied by hand. No file can tell of those.
+Backups that were moved needed [a record for each backup](backup-log-of-a-moved-backup.md) after all.
 See also [unmounted disks](backup-log-of-an-unmounted-disk.md) and [lost records](backup-lost-records-of-directories.md).

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "backup/archiving/archive_repair.h"
-#include "backup/repository/backup_directories.h"
+#include "backup/repository/backup_records.h"
 #include "backup/server/archive_process.h"
 #include "log/groups.h"
 #include "storage/common/location.h"
@@ -44,9 +44,9 @@ Lsn next_multiple(Lsn position, uint64_t bytes) { return Lsn{(raw(position) / by
 
 // AV8.
 Status repair_records(const Destination& archive, ClusterId cluster, const io::Address& node) {
-  ASSIGN_OR_RETURN(const std::set<std::string> locations, read_backup_directories(archive, cluster));
-  for (const std::string& location : locations)
-    RETURN_IF_ERROR(record_backup_directory(archive, cluster, node, location));
+  ASSIGN_OR_RETURN(const std::vector<StoredRecord> records, read_backup_records(archive, cluster));
+  for (const StoredRecord& record : records)
+    RETURN_IF_ERROR(write_backup_record(archive, cluster, node.to_string(), record));
   return {};
 }
 
@@ -71,7 +71,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
     archiver->repairing_.spawn_on(options.first_worker + 1,
                                   [&archiver = *archiver] { archiver.run_repairs(); });
   }
-  for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::run_backup_directories})
+  for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::run_backup_records})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
   return archiver;
@@ -126,6 +126,7 @@ void Archiver::run() {
     const std::lock_guard lock(latch_);
     lineage_ = lineage;
   });
+  owes_starting_mark_ = gathered_.start == no_lsn;
   synced_at_ = io::now();
   publish();
   while (!io::is_cancelled() && !is_stopping_) {
@@ -233,7 +234,12 @@ Status Archiver::write_gathered() {
   const std::vector<size_t> servers = servers_for(gathered_.start);
   const bool has_own_server = has_own_server_at(gathered_.start);
   Result<size_t> server = size_t{0};
-  watching_disk([&] { server = write(writer_, gathered_, servers); });
+  watching_disk([&] {
+    const Status marked =
+        owes_starting_mark_ ? write_starting_mark(archive_, cluster_, self_.to_string(), gathered_.start) : Status();
+    owes_starting_mark_ = !marked.ok();
+    server = marked.ok() ? write(writer_, gathered_, servers) : marked;
+  });
   RETURN_IF_ERROR(server.status());
 
   if (keeps_two_copies() && (!has_own_server || *server != servers.front())) {
@@ -302,22 +308,24 @@ void Archiver::run_repairs() {
   }
 }
 
-void Archiver::add_backup_directory(const std::string& location, std::function<void()> on_recorded) {
+void Archiver::add_backup(const std::string& record, std::function<void()> on_recorded) {
   const std::lock_guard lock(latch_);
-  unrecorded_directories_[location] = std::move(on_recorded);
+  unwritten_records_[record] = std::move(on_recorded);
 }
 
-void Archiver::run_backup_directories() {
+void Archiver::run_backup_records() {
   for (io::Instant next_try; io::sleep_for(sync_interval).ok();) {
     const bool is_last_round = is_stopping_;
-    decltype(unrecorded_directories_) locations;
-    if (const std::lock_guard lock(latch_); io::now() >= next_try) locations.swap(unrecorded_directories_);
-    for (const auto& [location, on_recorded] : locations) {
-      if (record_backup_directory(archive_, cluster_, self_, location).ok()) {
+    decltype(unwritten_records_) records;
+    if (const std::lock_guard lock(latch_); io::now() >= next_try) records.swap(unwritten_records_);
+    for (const auto& [encoded, on_recorded] : records) {
+      const Result<BackupRecord> record = decode_fields<BackupRecord>(encoded, "record of a backup");
+      if (!record.ok()) spdlog::warn("the archive cannot record a backup: {}", record.status());
+      if (!record.ok() || write_backup_record(archive_, cluster_, self_.to_string(), {*record}).ok()) {
         on_recorded();
         continue;
       }
-      add_backup_directory(location, on_recorded);
+      add_backup(encoded, on_recorded);
       next_try = io::after(rest_after_failure);
     }
     if (is_last_round) return;

@@ -41,7 +41,7 @@ class Archiver final : public storage::LogArchive {
   ~Archiver() override;
 
   void report(const log::StoreProgress& progress) override;
-  void add_backup_directory(const std::string& location, std::function<void()> on_recorded) override;
+  void add_backup(const std::string& record, std::function<void()> on_recorded) override;
   std::string trouble() const override;
   Lsn archived() const override;
 
@@ -68,7 +68,7 @@ class Archiver final : public storage::LogArchive {
   void watching_disk(absl::FunctionRef<void()> wait);
 
   void run_repairs();
-  void run_backup_directories();
+  void run_backup_records();
 
   void run_second_copies();
   Status copy_stray();
@@ -110,6 +110,7 @@ class Archiver final : public storage::LogArchive {
   std::vector<io::Address> peers_;
   io::Instant peers_settled_at_;
   Lsn own_servers_from_{};
+  bool owes_starting_mark_ = false;
   bool has_ended_ = false;
 
   std::atomic<bool> is_stopping_ = false;
@@ -117,7 +118,7 @@ class Archiver final : public storage::LogArchive {
   log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
   Lsn synced_{};          // With all the copies that it needs.
   log::StoreProgress progress_;
-  std::map<std::string, std::function<void()>> unrecorded_directories_;
+  std::map<std::string, std::function<void()>> unwritten_records_;
   std::string trouble_;
   std::string trouble_with_second_copies_;
 

@@ -5,7 +5,8 @@
 #include "backup/common/log_end.h"
 #include "backup/common/next_tick.h"
 #include "backup/common/parallel.h"
-#include "backup/repository/backup_directories.h"
+#include "backup/format/fields.h"
+#include "backup/repository/backup_records.h"
 #include "backup/repository/catalog.h"
 #include "backup/retention.h"
 #include "backup/server/local_repository.h"
@@ -125,7 +126,6 @@ class BackupCoordinator {
         void_labels_(states_.size()) {}
 
   Result<BackupSummary> run() {
-    announce_directory().ignore();  // It is done again before the end.
     for (io::Instant next_complaint;;) {
       Result<BackupSummary> summary = try_to_finish();
       if (summary.ok() || !may_pass(summary.status())) return summary;
@@ -165,19 +165,23 @@ class BackupCoordinator {
   }
 
   // BK4.
-  Status announce_directory() {
+  Status announce(Lsn end) {
     const std::string directory =
         absolute_location(options_.location, storage::parent_of_path(destination_.path));
+    const std::string request =
+        encode_fields(end, BackupRecord::of(plan_, log_end_.lineage.point_at(end).history,
+                                            path_in(directory, storage::last_name_of_path(destination_.path))));
     std::vector<Status> answers(options_.keepers.size());
     RETURN_IF_ERROR(for_each_in_parallel(environment_, answers.size(), answers.size(), [&](size_t index) {
       storage::KeeperLink keeper(environment_, options_.cluster, options_.keepers[index]);
       answers[index] =
-          keeper.call(storage::FleetMessage::backup_directory, directory, io::after(time_to_announce))
+          keeper.call(storage::FleetMessage::backup_record, request, io::after(time_to_announce))
               .status();
       return Status();
     }));
-    if (std::ranges::any_of(answers, &Status::ok)) return {};
-    return error(Code::unavailable, "no keeper has noted where the backup is: {}", answers.at(0).message());
+    const size_t noted = std::erase_if(answers, [](const Status& answer) { return answer.ok(); });
+    if (noted > log_end_.members.size() / 2) return {};
+    return error(Code::unavailable, "too few keepers have noted the backup: {}", answers.at(0).message());
   }
 
   // Every part gets its order even if another is out of reach, or they would take themselves for abandoned.
@@ -248,8 +252,8 @@ class BackupCoordinator {
   }
 
   Result<BackupSummary> seal_parts(Lsn earliest) {
-    RETURN_IF_ERROR(announce_directory());
     ASSIGN_OR_RETURN(const PartEnd end, date_end(earliest));
+    RETURN_IF_ERROR(announce(end.position));
     sealed_at_ = end.taken_at;
     RETURN_IF_ERROR(for_each_in_parallel(environment_, states_.size(), states_.size(), [&](size_t part) {
       PartEnd own = end;

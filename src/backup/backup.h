@@ -4,7 +4,7 @@
 //   BK1. A backup has every transaction that was acknowledged before it began, and all or none of each other.
 //   BK2. It never starts over. After any fault, the same call goes on with the files that are there.
 //   BK3. If it succeeds, it has itself written or read every file that the backup needs.
-//   BK4. It tells the keepers its directory, which they record in the archive for expiry (BE7).
+//   BK4. Before it ends, a majority of the keepers have its record, which they put in the archive (RT4).
 #pragma once
 
 #include <string>

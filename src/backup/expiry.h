@@ -12,8 +12,8 @@
 //        for use, takes the place of another.
 //   BE6. Days have passed only if both our wall clock and the cluster's running time, as of the newest kept
 //        backup, say so. So no jump of any clock removes more.
-//   BE7. The backups in every other directory that the archive records keep their log too. If one of those
-//        cannot be read, or is missing, no log is removed.
+//   BE7. A backup that is removed leaves a tombstone in the newest that is kept. So a later expiry, of any
+//        directory and any archive, can tell it from one that was moved (RT4).
 #pragma once
 
 #include <string>
@@ -24,6 +24,9 @@
 #include "io/environment.h"
 
 namespace spillway::backup {
+
+inline constexpr BackupId unrecorded_backups{};
+inline constexpr std::string_view name_of_unrecorded_backups = "unrecorded";
 
 struct ExpiryOptions {
   std::string backups;  // The directory that holds them. See Location.
@@ -39,6 +42,8 @@ struct ExpiryOptions {
   // those then restore only to their own ends. Turn it on if that is all that they are kept for
   // (journal/bugs/backup-log-of-other-directories.md).
   bool ignores_other_backups = false;
+  // The operator's word that these are gone wherever they are missing (RT4), or `unrecorded_backups` (RT5).
+  std::set<BackupId> forgotten;
 };
 
 struct ExpiryReport {
@@ -46,6 +51,8 @@ struct ExpiryReport {
   std::vector<BackupFate> fates;
   size_t expired_archive_files = 0;
   std::vector<std::string> older_backups_elsewhere;  // The places of those for which more log is kept.
+  // Those that cannot be found, and for which more log is kept. One may stand for `unrecorded_backups`.
+  std::vector<BackupRecord> missing_backups;
 };
 
 Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOptions& options,

@@ -134,12 +134,12 @@ class FaultyRepository {
     }
   }
 
-  // Expiry removes no log while a recorded directory is empty.
+  // Expiry keeps the log of a recorded backup that is missing.
   void forget_last_weeks_directory() {
     for (size_t server = 0; server < BackupStory::server_count; ++server) {
       io::SimulatedDisk& disk = story_.server(server).disk();
       for (const std::string& path : BackupStory::paths_on(story_.server(server), ".backups-")) {
-        if (must(disk.read_file(path)).ends_with("/last-week")) CHECK_OK(disk.remove(path));
+        if (must(disk.read_file(path)).find("/last-week/") != std::string::npos) CHECK_OK(disk.remove(path));
       }
     }
   }

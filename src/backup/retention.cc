@@ -180,23 +180,39 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
   return fates;
 }
 
+Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
+                             const std::set<BackupId>& forgotten) {
+  CHECK(!record.is_starting_mark());
+  bool is_gone = forgotten.contains(record.backup);
+  if (const auto directory = directories.find(record.directory); directory != directories.end()) {
+    for (const CatalogEntry& backup : directory->second) {
+      if (backup.plan.id == record.backup) return Whereabouts::present;
+      is_gone |= !backup.is_link && std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
+    }
+  }
+  return is_gone ? Whereabouts::gone : Whereabouts::missing;
+}
+
+bool are_all_recorded_from(Lsn position, const std::vector<StoredRecord>& records) {
+  return std::ranges::any_of(
+      records, [&](const BackupRecord& record) { return record.is_starting_mark() && record.position <= position; });
+}
+
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,
-                      ClusterId cluster, log::TimelineId history,
-                      const std::vector<CatalogEntry>& elsewhere) {
+                      ClusterId cluster, log::TimelineId history, const std::vector<LogNeed>& elsewhere) {
   constexpr log::TimelineId unknown{};
-  const auto may_need_it = [&](const CatalogEntry& backup) {
-    return backup.plan.cluster == cluster &&
-           (backup.point.history == history || backup.point.history == unknown || history == unknown);
+  const auto may_be_it = [&](log::TimelineId other) {
+    return other == history || other == unknown || history == unknown;
   };
   Lsn needed = max_lsn;
-  for (const CatalogEntry& backup : elsewhere) {
-    if (may_need_it(backup)) needed = std::min(needed, backup.needs_log_from());
+  for (const LogNeed& need : elsewhere) {
+    if (may_be_it(need.history)) needed = std::min(needed, need.from);
   }
   bool has_kept_backup = false;
   for (size_t index = 0; index < backups.size(); ++index) {
     const CatalogEntry& backup = backups[index];
     if (fates[index] == BackupFate::expired || fates[index] == BackupFate::linked_and_old) continue;
-    if (!may_need_it(backup)) continue;
+    if (backup.plan.cluster != cluster || !may_be_it(backup.point.history)) continue;
     has_kept_backup |= fates[index] == BackupFate::kept;
     needed = std::min(needed, backup.needs_log_from());
   }

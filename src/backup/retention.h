@@ -3,12 +3,16 @@
 //   RT1. Only what has been read permits anything. A file that is missing, or cannot be read, never does.
 //   RT2. A backup is written to again only if all its parts say that it is unfinished (BL3).
 //   RT3. Nothing expires beside a backup of which nobody can tell what it needs.
+//   RT4. A recorded backup keeps its log until it is proven gone: by a tombstone in its directory, or by the
+//        operator's word. That it is not there proves nothing, since it may have been moved with its disk.
+//   RT5. Log from before the records began is kept until the operator says that no unknown backup needs it.
 #pragma once
 
 #include <map>
 #include <string>
 #include <vector>
 
+#include "backup/repository/backup_records.h"
 #include "backup/restore.h"
 
 namespace spillway::backup {
@@ -48,10 +52,28 @@ using SoundnessByName = std::map<std::string, Soundness>;
 std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
                                      io::WallTime now, const SoundnessByName& findings = {});
 
+// What a directory holds, or nothing if it is not there. By checksum_of_directory().
+using BackupsByDirectory = std::map<uint32_t, std::vector<CatalogEntry>>;
+
+enum class Whereabouts : uint8_t { present, missing, gone };
+
+// RT4. A copy in another directory changes nothing.
+Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
+                             const std::set<BackupId>& forgotten);
+
+// RT5.
+bool are_all_recorded_from(Lsn position, const std::vector<StoredRecord>& records);
+
+// That of a backup whose fate is decided elsewhere.
+struct LogNeed {
+  log::TimelineId history{};  // Zero may be any.
+  Lsn from{};
+};
+
 // The archive of that history may go up to there. It is zero unless the history has a backup that is kept:
 // its log is then not ours to judge.
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,
                       ClusterId cluster, log::TimelineId history,
-                      const std::vector<CatalogEntry>& elsewhere = {});
+                      const std::vector<LogNeed>& elsewhere = {});
 
 }  // namespace spillway::backup

@@ -87,7 +87,7 @@ struct Node::Parts {
       relay->serve(
           *server,
           [this, &environment](Bytes request) { return answer_about_settings(environment, request); },
-          [this](const std::string& location) { feed->add_backup_directory(location); });
+          [this](const std::string& record, Lsn end) { feed->add_backup(record, end); });
     store->serve(*server);
     server->accept_tunnels();
     return {};

@@ -1,5 +1,6 @@
 """Expiry keeps the log of the backups in other directories too (K8)."""
 import contextlib
+import re
 import shutil
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from chaos.disks import Volume
 from harness import Cluster, eventually, noise, run_spillway
 from harness.machines import create_cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
@@ -30,7 +31,7 @@ def has_first_log(tmp_path):
 
 
 def records_of(archive, directory):
-    return [record for record in archive.glob("*.backups-*") if record.read_text() == str(directory.resolve())]
+    return [record for record in archive.glob("*.backups-*") if record.read_text().startswith(f"{directory.resolve()}/")]
 
 
 def wait_for_records(archive, directory):
@@ -82,12 +83,49 @@ def test_an_empty_mount_point_keeps_the_log_until_its_records_are_removed(expire
     assert expire().returncode == 0 and not has_first_log(tmp_path)
 
 
-@known_bug("disks that take turns")
 def test_another_disk_at_the_same_mount_point_keeps_the_log(expire, tmp_path):
     (tmp_path / "monthly").rename(tmp_path / "unmounted")
     shutil.copytree(tmp_path / "daily", tmp_path / "monthly")
     expire()
     assert has_first_log(tmp_path)
+
+
+def words_to_forget(refused):
+    assert refused.returncode == 1
+    return "--forget", ",".join(re.findall(r"--forget (\w+)", refused.stderr))
+
+
+def test_a_backup_that_was_moved_keeps_its_log_until_it_is_forgotten(expire, tmp_path):
+    (tmp_path / "monthly/january").rename(tmp_path / "vault")
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    words = words_to_forget(expire())
+    assert expire(*words, "--dry-run").returncode == 0 and expire("--forget", "january").returncode == 2
+    assert expire().returncode == 1 and has_first_log(tmp_path)
+    assert expire(*words).returncode == 0 and not has_first_log(tmp_path)
+
+
+def test_a_backup_that_expired_without_the_archive_frees_its_log(expire, tmp_path):
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    run_spillway("expire-backups", "--in", tmp_path / "monthly", "--keep", 1)
+    assert expire().returncode == 0 and not has_first_log(tmp_path)
+
+
+def test_a_copy_that_expires_does_not_speak_for_an_absent_original(expire, tmp_path):
+    shutil.copytree(tmp_path / "monthly/january", tmp_path / "daily/january")
+    (tmp_path / "monthly").rename(tmp_path / "unmounted")
+    assert expire().returncode == 1 and has_first_log(tmp_path) and not (tmp_path / "daily/january").exists()
+
+
+def test_log_from_before_the_records_is_kept_until_the_operator_lets_it_go(expire, tmp_path):
+    wait_for_records(tmp_path / "archive", tmp_path / "monthly")
+    for record in tmp_path.glob("archive/*.backups-*"):  # As 0.3.0 left its archive.
+        record.unlink()
+    assert words_to_forget(expire()) == ("--forget", "unrecorded") and has_first_log(tmp_path)
+    run_spillway("expire-backups", "--in", tmp_path / "monthly", "--keep", 1, "--archive", tmp_path / "archive", check=False)
+    assert expire("--forget", "unrecorded").returncode == 0 and has_first_log(tmp_path)
+    shutil.rmtree(tmp_path / "monthly")
+    words = words_to_forget(expire())
+    assert "unrecorded" not in words[1] and expire(*words).returncode == 0 and not has_first_log(tmp_path)
 
 
 def test_a_directory_is_recorded_without_the_link_that_led_to_it(start_cluster, tmp_path):

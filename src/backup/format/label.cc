@@ -25,6 +25,8 @@
 //                           directory if up made it
 //   expired                 Nothing. It marks a backup that is       By expire-backups
 //                           about to be removed
+//   outlived-<start>-<id>   Nothing. It is the tombstone of another  By expire-backups
+//                           backup
 #include "backup/format/label.h"
 
 #include <algorithm>
@@ -111,11 +113,18 @@ std::optional<SegmentName> SegmentName::parse(std::string_view name) {
   return SegmentName{Lsn{numbers->first}, Lsn{numbers->second}};
 }
 
+std::string Tombstone::to_string() const { return numbered_name("outlived", raw(began_at), raw(backup)); }
+
+std::optional<Tombstone> Tombstone::parse(std::string_view name) {
+  const auto numbers = numbers_in_name("outlived", name);
+  if (!numbers) return std::nullopt;
+  return Tombstone{Lsn{numbers->first}, BackupId{numbers->second}};
+}
 bool is_file_of_backup(std::string_view name) {
   if (is_draft(name)) name = name.substr(0, name.rfind('.'));
   return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||
          name == unfinished_mark_name || name == point_file_name || PieceName::parse(name) ||
-         SegmentName::parse(name);
+         SegmentName::parse(name) || Tombstone::parse(name);
 }
 
 Result<log::TimelinePoint> decode_point_file(Bytes file) {

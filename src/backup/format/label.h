@@ -85,6 +85,16 @@ struct SegmentName {
   bool operator==(const SegmentName&) const = default;
 };
 
+// An empty file, which says that expiry has removed another backup from beside this one.
+struct Tombstone {
+  Lsn began_at{};
+  BackupId backup{};
+
+  std::string to_string() const;
+  static std::optional<Tombstone> parse(std::string_view name);
+  auto operator<=>(const Tombstone&) const = default;
+};
+
 // Whether a backup may have a file of that name, finished or not.
 bool is_file_of_backup(std::string_view name);
 

@@ -236,7 +236,12 @@ void note_marks(const Destination& where, const std::string& directory, const st
   };
   entry.is_marked_unfinished = std::ranges::all_of(parts, is_marked);
   entry.predates_unfinished_mark = !entry.is_marked_unfinished && std::ranges::all_of(parts, predates_mark);
-  for (const ListedPart& part : parts) entry.has_expiry_mark |= part.has(expiry_mark_name);
+  for (const ListedPart& part : parts) {
+    entry.has_expiry_mark |= part.has(expiry_mark_name);
+    for (const std::string& name : part.names) {
+      if (const std::optional<Tombstone> tombstone = Tombstone::parse(name)) entry.tombstones.insert(*tombstone);
+    }
+  }
 }
 
 void note_plan(const ListedPart& part, CatalogEntry& entry) {

@@ -62,6 +62,7 @@ struct CatalogEntry {
   bool is_unreadable = false;
   Status damage;  // Of any plan, label or directory.
   std::set<size_t> parts_without_base;
+  std::set<Tombstone> tombstones;
   Lsn recorded{};            // How far any part has followed the log.
   log::TimelinePoint point;  // Of the log that it has, so far.
   // The rest only if it is complete, or lacks only a label.

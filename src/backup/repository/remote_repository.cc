@@ -77,6 +77,9 @@ class RemoteRepository final : public Repository {
   Status remove_from_archive(const std::string& path) override {
     return tell(RepositoryMessage::remove_from_archive, path);
   }
+  Status add_record(const std::string& path, const std::string& content) override {
+    return tell(RepositoryMessage::add_record, path, content);
+  }
 
  private:
   using TakeReply = absl::FunctionRef<Status(Bytes)>;

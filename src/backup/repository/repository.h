@@ -91,6 +91,11 @@ class Repository {
   static constexpr uint64_t wherever_it_ends = io::Disk::wherever_it_ends;
   virtual Status append_to_archive(const std::string& path, uint64_t offset, const std::string& chunks) = 0;
   virtual Status sync_archive(const std::string& path) = 0;
+  // See backup_records.h. A keeper has no right but to append.
+  Status add_keepers_record(const std::string& path, const std::string& content) {
+    Status written = append_to_archive(path, 0, content);
+    return written.is(Code::already_exists) ? Status() : written;
+  }
 
   // Begins or resumes the part, and says how far it has come.
   virtual Result<PartState> advance_part(const std::string& directory, const PartOrder& order) = 0;
@@ -104,7 +109,10 @@ class Repository {
   virtual Status set_expiry_mark(const std::string& directory, bool is_marked) = 0;
   // Only one that has the mark. It leaves the files that are not a backup's, and then the directory too.
   virtual Status remove_part(const std::string& directory) = 0;
+  // A file of log, a record of a backup, or a tombstone.
   virtual Status remove_from_archive(const std::string& path) = 0;
+  // A record of a backup or a tombstone, durably, unless it is there.
+  virtual Status add_record(const std::string& path, const std::string& content) = 0;
 };
 
 inline bool may_pass(const Status& status) {

@@ -24,6 +24,7 @@ enum class RepositoryMessage : io::MessageType {
   is_link,
   list_whole_files,
   commit_part,
+  add_record,
 
   result = 64,
   refusal,  // A Code and a text.

@@ -12,7 +12,7 @@
 //   some shards of a file of the archive
 //   Append to a file of the archive; sync one                                 storage
 //   Advance, seal or commit a part; check a shard; mark or remove a part;     backup, administrator
-//   remove a file of the archive
+//   remove a file of the archive; add or remove a record or a tombstone
 #include "backup/server/backup_server.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -52,6 +52,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::set_expiry_mark:
     case RepositoryMessage::remove_part:
     case RepositoryMessage::remove_from_archive:
+    case RepositoryMessage::add_record:
       return io::Right::manage_backups;
     case RepositoryMessage::result:
     case RepositoryMessage::refusal:
@@ -207,6 +208,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return call(&Repository::remove_part, request);
     case RepositoryMessage::remove_from_archive:
       return call(&Repository::remove_from_archive, request);
+    case RepositoryMessage::add_record:
+      return call(&Repository::add_record, request);
     case RepositoryMessage::result:
     case RepositoryMessage::refusal:
     case RepositoryMessage::working:

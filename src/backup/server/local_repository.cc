@@ -12,7 +12,7 @@
 #include "backup/common/parallel.h"
 #include "backup/rebuild/rebuild.h"
 #include "backup/repository/archive_files.h"
-#include "backup/repository/backup_directories.h"
+#include "backup/repository/backup_records.h"
 #include "backup/repository/remote_repository.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/run_task.h"
@@ -35,6 +35,14 @@ Status check_is_archive_file(const std::string& path) {
   const std::string name = storage::last_name_of_path(path);
   if (ArchiveFileName::parse(name) || ArchiveFileName::parse_name_of_tail(name)) return {};
   return error(Code::invalid_argument, "{} is not the name of a file in an archive", path);
+}
+
+bool is_backup_record(const std::string& path) {
+  return storage::last_name_of_path(path).find(backup_record_infix) != std::string::npos;
+}
+
+bool is_record_or_tombstone(const std::string& path) {
+  return is_backup_record(path) || Tombstone::parse(storage::last_name_of_path(path));
 }
 
 // Not /tmp, which may be memory.
@@ -132,9 +140,7 @@ Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, co
 
 Status LocalRepository::append_to_archive(const std::string& path, uint64_t offset,
                                           const std::string& chunks) {
-  const bool is_record =
-      offset == 0 && storage::last_name_of_path(path).find(backup_directory_infix) != std::string::npos;
-  if (!is_record) RETURN_IF_ERROR(check_is_archive_file(path));
+  if (offset != 0 || !is_backup_record(path)) RETURN_IF_ERROR(check_is_archive_file(path));
   return disk_.append(path, offset, chunks);
 }
 
@@ -275,8 +281,15 @@ Status LocalRepository::remove_part(const std::string& directory) {
 }
 
 Status LocalRepository::remove_from_archive(const std::string& path) {
-  RETURN_IF_ERROR(check_is_archive_file(path));
+  if (!is_record_or_tombstone(path)) RETURN_IF_ERROR(check_is_archive_file(path));
   return remove_if_present(disk_, path);
+}
+
+Status LocalRepository::add_record(const std::string& path, const std::string& content) {
+  if (is_backup_record(path)) return add_keepers_record(path, content);
+  if (!is_record_or_tombstone(path)) return error(Code::invalid_argument, "{} is not the name of a record", path);
+  RETURN_IF_ERROR(disk_.open(path, {.create = true}).status());
+  return disk_.sync_directory(storage::parent_of_path(path));
 }
 
 Result<Destination> open_destination(io::Environment& environment, const std::string& location,

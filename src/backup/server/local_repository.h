@@ -42,6 +42,7 @@ class LocalRepository : public Repository {
   Status set_expiry_mark(const std::string& directory, bool is_marked) override;
   Status remove_part(const std::string& directory) override;
   Status remove_from_archive(const std::string& path) override;
+  Status add_record(const std::string& path, const std::string& content) override;
 
  private:
   struct Job {

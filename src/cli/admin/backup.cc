@@ -65,6 +65,22 @@ std::string describe(const backup::CatalogEntry& backup) {
       backup.lost_parts.empty() ? "" : fmt::format(", lost on {} of the servers", backup.lost_parts.size()));
 }
 
+// The archive would grow for ever if nobody looked into it.
+Status complain_of_missing(const std::vector<backup::BackupRecord>& missing) {
+  if (missing.empty()) return {};
+  std::string lines;
+  for (const backup::BackupRecord& record : missing) {
+    if (record.backup == backup::unrecorded_backups) {
+      lines += fmt::format("\n  --forget {}: any from before the archive had records, as under 0.3.0. To record those that "
+                           "you keep, first run this command on each of their directories", backup::name_of_unrecorded_backups);
+    } else {
+      lines += fmt::format("\n  --forget {:016x}: {}", raw(record.backup),
+                           record.place.empty() ? "its record is damaged" : record.place);
+    }
+  }
+  return error(Code::not_found, "log is kept for backups that cannot be found. For each that is gone for good, give{}", lines);
+}
+
 }  // namespace
 
 Status back_up(Target& target, const BackupRequest& request) {
@@ -130,7 +146,7 @@ Status expire_backups(const Access& access, const backup::ExpiryOptions& options
       fmt::print("{} files of the archive: {}\n", report.expired_archive_files,
                  describe(backup::BackupFate::expired, options.is_dry_run));
     }
-    return {};
+    return complain_of_missing(report.missing_backups);
   });
 }
 

@@ -1,3 +1,5 @@
+#include <charconv>
+
 #include "cli/admin/backup.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore.h"
@@ -73,6 +75,15 @@ void add_check_backup(Commands& commands) {
   add_access_flags(command, flags->access);
 }
 
+backup::BackupId parse_backup_id(const std::string& text) {
+  if (text == backup::name_of_unrecorded_backups) return backup::unrecorded_backups;
+  uint64_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (id == 0 || fmt::format("{:016x}", id) != text)
+    throw CLI::ValidationError("--forget", "expected an id as this command prints it");
+  return backup::BackupId{id};
+}
+
 void add_expire_backups(Commands& commands) {
   struct Flags {
     Access access;
@@ -106,6 +117,15 @@ void add_expire_backups(Commands& commands) {
       .add_flag("--ignore-other-backups", options.ignores_other_backups,
                 "Keep no log for the backups in other directories")
       ->needs("--archive");
+  const auto forget = [&options](const std::vector<std::string>& ids) {
+    for (const std::string& id : ids) options.forgotten.insert(parse_backup_id(id));
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--forget", forget,
+          "Your word that a backup which cannot be found is gone, so that its log may go")
+      ->delimiter(',')
+      ->needs("--archive")
+      ->type_name("ID");
   command.add_flag("--dry-run", options.is_dry_run, "Only list the backups, and what would become of each");
   add_access_flags(command, flags->access);
 }

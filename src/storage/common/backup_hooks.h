@@ -20,9 +20,9 @@ class LogArchive {
   // Passes the stores' progress on to the keeper's feed, as far as the archive has come.
   virtual void report(const log::StoreProgress& progress) = 0;
 
-  // Has it recorded, soon, that there are backups in that Location. Any thread may call it.
+  // Has it write, soon, the record that a backup has sent. Any thread may call it.
   // One of the archive's tasks then calls `on_recorded`.
-  virtual void add_backup_directory(const std::string& location, std::function<void()> on_recorded) = 0;
+  virtual void add_backup(const std::string& record, std::function<void()> on_recorded) = 0;
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
   virtual std::string trouble() const = 0;

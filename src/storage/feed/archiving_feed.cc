@@ -12,7 +12,7 @@ constexpr io::Duration rest_before_reopening = std::chrono::seconds(1);
 Status ArchivingFeed::start(const std::optional<std::string>& archive) {
   archive_ = archive.value_or("");
   is_archive_known_ = archive.has_value();
-  backup_directories_.load();
+  backups_.load();
   Status opened = reopen();
   task_.spawn(
       [this] {
@@ -56,7 +56,7 @@ Status ArchivingFeed::reopen() {
   opened_archive_ = archive;
   pass_on_progress();
   lock.unlock();
-  record_backup_directories();
+  record_backups();
   return opened.status();
 }
 
@@ -73,21 +73,24 @@ void ArchivingFeed::pass_on_progress() {
                    : held_back(progress_, feed_.oldest(), !trouble_.empty()));  // AF1, AF2.
 }
 
-void ArchivingFeed::add_backup_directory(const std::string& location) {
-  backup_directories_.note(location, "");
-  record_backup_directories();
+void ArchivingFeed::add_backup(const std::string& record, Lsn end) {
+  std::unique_lock lock(latch_);
+  const bool may_have_archive = !is_archive_known_ || !archive_.empty();
+  lock.unlock();
+  backups_.add(record, end, may_have_archive);
+  record_backups();
 }
 
-void ArchivingFeed::record_backup_directories() {
+void ArchivingFeed::record_backups() {
   std::unique_lock lock(latch_);
   const std::string archive = opened_archive_;
   lock.unlock();
-  const std::vector<std::string> locations = backup_directories_.unrecorded_in(archive);
+  backups_.forget_before(feed_.oldest());
+  const std::vector<std::string> records = backups_.unrecorded_in(archive);
   lock.lock();
   if (!archiver_ || opened_archive_ != archive) return;  // reopen() calls this again.
-  for (const std::string& location : locations)
-    archiver_->add_backup_directory(
-        location, std::bind_front(&BackupDirectoryList::note, &backup_directories_, location, archive));
+  for (const std::string& record : records)
+    archiver_->add_backup(record, std::bind_front(&BackupList::note_recorded, &backups_, record, archive));
 }
 
 std::string ArchivingFeed::trouble() const {

@@ -9,7 +9,7 @@
 #include "base/latch.h"
 #include "io/tasks/signal.h"
 #include "storage/common/backup_hooks.h"
-#include "storage/feed/backup_directory_list.h"
+#include "storage/feed/backup_list.h"
 
 namespace spillway::storage {
 
@@ -21,7 +21,7 @@ class ArchivingFeed final : public log::RedoFeed {
         options_(std::move(options)),
         feed_(feed),
         hooks_(hooks),
-        backup_directories_(environment.disk(), node_directory),
+        backups_(environment.disk(), node_directory),
         task_(environment) {}
 
   // Both are for the keeper's worker. `archive` is a Location, or empty. One that cannot be opened is tried
@@ -44,21 +44,21 @@ class ArchivingFeed final : public log::RedoFeed {
   std::vector<io::Address> peers() const override { return feed_.peers(); }
 
   // Any task may call it.
-  void add_backup_directory(const std::string& location);
+  void add_backup(const std::string& record, Lsn end);
   // Any thread may call these. See LogArchive.
   std::string trouble() const;
   std::optional<Lsn> archived() const;  // None without an archive.
 
  private:
   Status reopen();
-  void record_backup_directories();
+  void record_backups();
   void pass_on_progress();
 
   io::Environment& environment_;
   StoreOptions options_;
   log::RedoFeed& feed_;
   const BackupHooks& hooks_;
-  BackupDirectoryList backup_directories_;
+  BackupList backups_;
   bool must_reopen_ = false;
   io::Signal changed_;
 

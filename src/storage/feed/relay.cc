@@ -14,7 +14,7 @@ constexpr io::Duration longest_wait_for_redo = 50ms;
 constexpr io::Duration longest_wait_for_log = 250ms;  // An idle writer ticks sooner.
 constexpr io::Duration time_between_checks = 1s;      // Of the history, while no redo comes.
 constexpr io::Duration longest_send = 10s;
-constexpr size_t longest_location_bytes = 16 * KiB;
+constexpr size_t longest_backup_record_bytes = 16 * KiB;
 constexpr uint64_t excerpt_cache_bytes = 48 * MiB;
 
 }  // namespace
@@ -27,8 +27,8 @@ Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& 
       reporter_(environment, options_) {}
 
 void Relay::serve(io::ChannelServer& server, SettingsHandler answer_about_settings,
-                  std::function<void(const std::string&)> add_backup_directory) {
-  add_backup_directory_ = std::move(add_backup_directory);
+                  std::function<void(const std::string&, Lsn)> add_backup) {
+  add_backup_ = std::move(add_backup);
   answer_about_settings_ = std::move(answer_about_settings);
   const auto handler = [this](io::Channel& channel) {
     Session session{channel};
@@ -130,12 +130,15 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
     case FleetMessage::settings:
       if (!request.payload.empty()) RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
       return answer_about_settings_(request.payload);
-    case FleetMessage::backup_directory:
+    case FleetMessage::backup_record: {
       RETURN_IF_ERROR(session.channel.require(io::Right::manage_backups));
-      if (request.payload.empty() || request.payload.size() > longest_location_bytes)
-        return error(Code::invalid_argument, "a place cannot have {} bytes", request.payload.size());
-      add_backup_directory_(std::string(request.payload));
+      Decoder in(request.payload);
+      const auto end = in.get<Lsn>();
+      if (!in.ok() || in.at_end() || request.payload.size() > longest_backup_record_bytes)
+        return error(Code::invalid_argument, "a backup's record cannot have {} bytes", request.payload.size());
+      add_backup_(std::string(in.rest()), end);
       return std::string();
+    }
   }
   return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
 }

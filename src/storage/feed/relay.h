@@ -20,7 +20,7 @@ class Relay final : public RedoSource {
 
   using SettingsHandler = std::function<Result<std::string>(Bytes request)>;
   void serve(io::ChannelServer& server, SettingsHandler answer_about_settings,
-             std::function<void(const std::string&)> add_backup_directory);
+             std::function<void(const std::string&, Lsn)> add_backup);
 
   Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
   Lsn oldest() const override { return feed_.oldest(); }
@@ -53,7 +53,7 @@ class Relay final : public RedoSource {
   log::RedoFeed& feed_;
   std::atomic<uint64_t> log_limit_bytes_ = options_.log_limit_bytes;
   SettingsHandler answer_about_settings_;
-  std::function<void(const std::string&)> add_backup_directory_;
+  std::function<void(const std::string&, Lsn)> add_backup_;
   ExcerptCache excerpts_;  // On the worker after the store's, which serves no reads.
   FleetTracker tracker_;
   Reporter reporter_;

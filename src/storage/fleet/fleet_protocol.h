@@ -17,7 +17,7 @@ enum class FleetMessage : io::MessageType {
   describe,          // Empty; answered by FleetView.
   settings,          // Empty, or a primary's SettingsRecord; answered by SettingsReport.
   fetch_log,         // LogRequest; answered by LogReply.
-  backup_directory,  // Its Location, for the archive to record; the answer is empty.
+  backup_record,  // Where a backup ends, and its record for the archive; the answer is empty.
 };
 
 struct RedoRequest {

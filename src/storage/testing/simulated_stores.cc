@@ -42,7 +42,7 @@ Status SimulatedStores::start(size_t index) {
         [](Bytes) -> Result<std::string> {
           return error(Code::unavailable, "these stores have no settings");
         },
-        [](const std::string& /*backup_directory*/) {});
+        [](const std::string& /*backup_record*/, Lsn /*end*/) {});
     node.store->serve(*node.server);
     return {};
   });

@@ -1,0 +1,55 @@
+// An archive has a record of each backup that needs its log, so that expiry knows of those that it cannot
+// see. A record is a small file, which holds the backup's Location. Each of its writers makes one on each
+// server: <archive>/<cluster>.backups-<backup>-<history>-<position>-<checksum of the directory>-<writer>.
+//   RC1. The name has all that decides about the log, so damage to the content costs none.
+//   RC2. A record without a backup is a starting mark: every backup from its position on has a record. A
+//        keeper writes one before its first log, unless the archive has log and no such mark.
+#pragma once
+
+#include "backup/repository/repository.h"
+
+namespace spillway::backup {
+
+inline constexpr std::string_view backup_record_infix = ".backups-";
+
+struct BackupRecord {
+  BackupId backup{};
+  log::TimelineId history{};
+  Lsn position{};          // It needs no earlier log.
+  uint32_t directory = 0;  // Each copy of a backup has its own record.
+  std::string place;       // Empty if all its files are damaged.
+
+  static BackupRecord of(const BackupPlan& plan, log::TimelineId history, const std::string& place);
+  static BackupRecord starting_mark(Lsn position) { return of({.began_at = position}, {}, "/"); }
+
+  bool is_starting_mark() const { return backup == BackupId{}; }
+  static auto fields(auto& r) { return std::tie(r.backup, r.history, r.position, r.directory, r.place); }
+};
+
+struct StoredRecord : BackupRecord {
+  struct File {
+    Repository* repository;
+    std::string path;
+  };
+
+  std::vector<File> files;
+};
+
+uint32_t checksum_of_directory(const std::string& location);
+
+using WriteRecord = Status (Repository::*)(const std::string& path, const std::string& content);
+
+// On every server that it is not yet known to be on. It fails if any has not taken it.
+Status write_backup_record(const Destination& archive, ClusterId cluster, std::string_view writer,
+                           const StoredRecord& record, WriteRecord write = &Repository::add_keepers_record);
+
+// RC2. It does without the servers that fail, as long as one does not.
+Status write_starting_mark(const Destination& archive, ClusterId cluster, std::string_view keeper,
+                           Lsn position);
+
+Result<std::vector<StoredRecord>> read_backup_records(const Destination& archive, ClusterId cluster);
+
+// The Location of that directory on the same machines as `location`, in a form that holds for any process.
+std::string absolute_location(const std::string& location, const std::string& directory);
+
+}  // namespace spillway::backup
