@@ -22,7 +22,7 @@ A change that 0.3.0 captured counts as older than every publication that it does
 
 ## What is left
 
-Writes that 0.3.0 left out have left no trace, so nothing can tell of them. Nor does a commit that is already under way when the only slot is made.
+Writes that 0.3.0 left out, and a commit that is under way when the only slot is made, needed [another fix](feed-writes-without-an-omission.md).
 
 ## Tests
 

@@ -10,11 +10,11 @@ The primary lowered each slot's `furthest_sent` in memory, and recorded it a sec
 
 ## Fix
 
-`ReplicationSlots::open` records it before the first commit of a new timeline. If that commit fails, the primary warns and serves, as after a loss of slots, and the gap lasts until the next record.
+`ReplicationSlots::open` records it before the first commit of a new timeline. If that commit fails, as when the log is full, the primary warns and serves reads. Every commit that could add to the feed then makes the record first (RP8).
 
 ## Tests
 
-`test/operations/test_old_copy_and_a_crash.py`.
+`test/operations/test_old_copy_and_a_crash.py`, and `ReplicationSlots.TheEndOfAnOldCopyIsRecordedBeforeTheFeedGrowsThoughTheFirstAttemptFails`.
 
 ## Cost
 

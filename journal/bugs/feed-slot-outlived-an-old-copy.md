@@ -24,7 +24,15 @@ Under the operator's word, a later epoch now counts whatever they have promised.
 
 ## What is left
 
-If everything is put back, etcd too, and the consumer starts at `0/0`, nobody knows anything that differs from a power cut.
+If everything is put back, etcd too, and the consumer starts at `0/0`, nobody knows anything that differs from a power cut. Take two runs. In the first, the cluster stops and starts again.
+In the second, it stops, its disks are imaged, it runs and feeds a row, and the images are put back. Every node then has the same bytes in both, and the consumer sends the same command.
+F2 demands a stream in the first run, and N7 an error in the second. It is the expected failure "a whole copy and a start at zero".
+
+| Option | Verdict |
+|---|---|
+| Compare the files' inodes or times of birth | An image keeps them, and a cluster that has only been moved would lose its slots |
+| Refuse `0/0` after every start of the whole cluster | `pg_recvlogical` starts there, and would stop after each restart |
+| Judge the position that the consumer confirms | It comes after the changes, and one that starts at `0/0` need remember none |
 
 ## Tests
 

@@ -1,4 +1,7 @@
 """A consumer that takes up a new publication gets all that it asks for, or an error (N7)."""
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from chaos.connection import Refused
@@ -73,3 +76,19 @@ def test_repeated_omissions_take_little_room_and_every_slot_meets_one(unpublishe
             writer.execute(statement)
     with pytest.raises(Refused, match="55000"):
         fed(unpublished, "new", "q")
+
+
+def test_a_commit_that_is_under_way_when_the_only_slot_is_made_leaves_no_silent_hole(start_cluster):
+    cluster = start_cluster(standbys=0)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE last_word (id int)")
+    with cluster.connect() as writer, cluster.connect() as maker, ThreadPoolExecutor() as pool:
+        writer.execute("BEGIN; INSERT INTO t SELECT generate_series(1, 1000000)")
+        commit = pool.submit(writer.execute, "COMMIT")
+        while not commit.done() and not maker.execute("SELECT 1 FROM pg_stat_activity WHERE query = 'COMMIT'").fetchall():
+            pass
+        maker.execute(MAKE_SLOT.format("old"))
+        [(is_before_the_slot,)] = maker.execute("SELECT EXISTS (SELECT FROM t WHERE id = 1)")
+        commit.result()
+    cluster.sql("CREATE PUBLICATION p FOR ALL TABLES")
+    with contextlib.suppress(Refused):
+        assert fed(cluster) == [] and is_before_the_slot

@@ -2,8 +2,11 @@
 import contextlib
 import shutil
 
+import pytest
+
 from chaos.connection import Refused
 from chaos.feed import Consumer, rows_in
+from harness.marks import known_bug
 from operations.test_changing_publications import MAKE_SLOT
 
 
@@ -17,7 +20,8 @@ def read(cluster, position=0):
     return position, ids
 
 
-def test_a_crash_just_after_a_copy_is_put_back(start_cluster, tmp_path):
+@pytest.mark.parametrize("names_position", [True, pytest.param(False, marks=known_bug("a whole copy and a start at zero", strict=False))])
+def test_a_crash_just_after_a_copy_is_put_back(start_cluster, tmp_path, names_position):
     cluster = start_cluster(standbys=0)
     primary = cluster.primary()["name"]
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
@@ -37,4 +41,4 @@ def test_a_crash_just_after_a_copy_is_put_back(start_cluster, tmp_path):
     cluster.kill(primary)
     cluster.up()
     with contextlib.suppress(Refused):
-        assert not read(cluster, position)[1], "the consumer keeps row 1, which is gone, and misses row 2"
+        assert not read(cluster, position * names_position)[1], "the consumer keeps row 1, which is gone, and misses row 2"

@@ -129,8 +129,9 @@ void CapturedChanges::store() {
     for (const std::string& publication : gaps_.settle())
       append(DescriptionId::gap, [&](Appender& out) { out.put_raw(publication); });
   }
-  FeedLog& log = session_.workspace.replication_slots().log();
-  if (bytes() == 0 && (omissions_.empty() || !log.is_storing())) return;
+  if (bytes() == 0 && omissions_.empty()) return;
+  // Also while there is no slot, or the first could begin in the middle of this commit.
+  FeedLog& log = session_.workspace.replication_slots().log_for_commit();
   const FeedLog::Reservation& place = reservation_.emplace(
       log, description_ids_, bytes() == 0 ? std::span(omissions_) : std::span<Omission>());
   if (place.tree() == TreeId{}) return;

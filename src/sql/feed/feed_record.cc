@@ -21,6 +21,8 @@ std::string FeedRecord::encode() const {
       .put_sized(unproven_release)
       .put(room_bytes);
   out.put(first_kept).put(end).put_vector(trees).put_vector(segments);
+  out.put(old_backlog.end).put(static_cast<uint32_t>(old_backlog.publications.size()));
+  for (const auto& [database, name] : old_backlog.publications) out.put(database).put_sized(name);
   for (const ReplicationSlot& slot : slots) {
     if (!slot.is_temporary)
       out.put_sized(slot.name)
@@ -48,6 +50,11 @@ FeedRecord FeedRecord::decode(Bytes bytes) {
   record.end = in.get<FeedPosition>();
   record.trees = in.get_vector<TreeId>();
   record.segments = in.get_vector<FeedLog::Segment>();
+  if (!is_first_format) {
+    record.old_backlog.end = in.get<FeedPosition>();
+    for (auto count = in.get<uint32_t>(); count > 0 && in.ok(); --count)
+      record.old_backlog.publications.insert({in.get<ObjectId>(), std::string(in.get_sized())});
+  }
   while (in.ok() && !in.at_end()) {
     ReplicationSlot slot{.name = std::string(in.get_sized()),
                          .database = in.get<ObjectId>(),

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,12 @@ struct ReplicationSlot {
   Claim::weak_type claim = {};
 };
 
+// The part of the feed that 0.3.0 wrote, which has no trace of the changes that no publication had.
+struct OldBacklog {
+  FeedPosition end{};
+  std::set<std::pair<ObjectId, std::string>> publications;  // All that there were then, with their databases.
+};
+
 struct FeedRecord {
   std::string encode() const;
   // It also reads the record of 0.3.0. Fails with XX001.
@@ -52,6 +59,7 @@ struct FeedRecord {
   FeedPosition end{};
   std::vector<TreeId> trees;
   std::vector<FeedLog::Segment> segments;
+  OldBacklog old_backlog;
   std::vector<ReplicationSlot> slots;
 };
 

@@ -70,6 +70,15 @@ bool find_end_of_feed(FeedRecord& record, Transaction& transaction) try {
   return false;
 }
 
+// The byte after the last change stands for the writes that have followed it without a trace.
+OldBacklog old_backlog_until(FeedPosition last_change, const Schema& schema) {
+  OldBacklog backlog{FeedPosition{raw(last_change) + 1}};
+  for (const Object* object : schema.objects()) {
+    if (object->as<Publication>() != nullptr) backlog.publications.emplace(object->parent, object->name);
+  }
+  return backlog;
+}
+
 std::string_view explain_loss(SlotLoss loss) {
   switch (loss) {
     case SlotLoss::fell_behind:
@@ -92,7 +101,7 @@ std::string_view explain_loss(SlotLoss loss) {
 
 }  // namespace
 
-void ReplicationSlots::open(Database& database) {
+void ReplicationSlots::open(Database& database, const Schema& schema) {
   database_ = &database;
   const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
   history_ = lineage.history;
@@ -115,6 +124,9 @@ void ReplicationSlots::open(Database& database) {
   SlotLoss loss = loss_since(found, lineage);
   if (!find_end_of_feed(found, transaction) && loss == SlotLoss::none) loss = SlotLoss::damage;
   transaction.rollback();
+  const bool has_old_slots = !found.history && !found.slots.empty();
+  old_backlog_ = has_old_slots ? old_backlog_until(found.end, schema) : found.old_backlog;
+  found.end = std::max(found.end, old_backlog_.end);
   const bool has_slots_of_other_timeline = found.timeline != timeline_ && !found.slots.empty();
   for (ReplicationSlot& slot : found.slots) {
     if (has_slots_of_other_timeline) slot.furthest_sent = std::min(slot.furthest_sent, found.end);
@@ -125,13 +137,22 @@ void ReplicationSlots::open(Database& database) {
   adopt_slots(found.slots);
   log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
               !std::ranges::all_of(found.slots, &ReplicationSlot::is_lost));
-  if (!is_abandoned && !has_slots_of_other_timeline) return;
-  // Before any commit, since the next primary might not come to the same verdict.
+  if (!is_abandoned && !has_slots_of_other_timeline && !has_old_slots) return;
+  has_unrecorded_verdict_ = true;
   try {
     record([](FeedRecord&) {});
   } catch (const SqlError& error) {
     spdlog::warn("cannot record for now what has become of the replication slots: {}", error.message);
   }
+}
+
+// RP8.
+void ReplicationSlots::record_verdict() try {
+  const std::unique_lock alone = take_turn();
+  if (has_unrecorded_verdict_) record([](FeedRecord&) {});
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::transaction_resolution_unknown) throw;
+  fail(as_side_commit({Code::outcome_unknown, error.message}));
 }
 
 SlotLoss ReplicationSlots::loss_since(const FeedRecord& record, const log::Lineage& lineage) const {
@@ -231,7 +252,20 @@ void ReplicationSlots::require_changes_after(std::string_view name, FeedPosition
   }
 }
 
-void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition position) {
+// RP9.
+void ReplicationSlots::require_omissions_for(const ReplicationSlot& slot, FeedPosition start,
+                                             const std::string& publication) const {
+  if (start >= old_backlog_.end || old_backlog_.publications.contains({slot.database, publication})) return;
+  SqlError error(
+      sqlstate::object_not_in_prerequisite_state,
+      fmt::format(R"(publication "{}" may lack changes, since it did not exist before the upgrade at {})",
+                  publication, to_string(old_backlog_.end)));
+  error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
+  throw error;
+}
+
+void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition position,
+                                      std::span<const std::string> publications) {
   require_changes_after(slot.name, position);
   if (position > log_.settled())
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
@@ -246,6 +280,8 @@ void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition 
         "If a copy of the storage nodes' directories was put back, drop the slot and copy the tables anew.";
     throw error;
   }
+  for (const std::string& publication : publications)
+    require_omissions_for(slot, std::max(position, slot.confirmed), publication);
   if (slot.furthest_sent == FeedPosition::endless) return;
   const std::unique_lock alone = take_turn();
   record([&](FeedRecord& next) {
@@ -399,6 +435,7 @@ void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
                   .end = log_.settled(),
                   .trees = trees_,
                   .segments = {segments.begin(), segments.end()},
+                  .old_backlog = old_backlog_,
                   .slots = all()};
   while (next.trees.size() < feed_trees) next.trees.push_back(or_fail(transaction.create_tree()));
   change(next);
@@ -407,6 +444,7 @@ void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
   or_fail(transaction.commit());
 
   recorded_ = std::move(bytes);
+  has_unrecorded_verdict_ = false;
   recorded_end_ = next.end;
   trees_ = next.trees;
   adopt_slots(next.slots);  // First, since a reader that misses a segment must find its slot lost.

@@ -12,6 +12,9 @@
 //   RP7. A new timeline may be that of an old copy, whose positions were given out for other commits. So
 //   until a
 //        slot is streamed again, a consumer that has come beyond the timeline's start is refused.
+//   RP8. Nothing is added to the feed before what open() has found is recorded. From a later end, the next
+//        primary would not come to the same verdict.
+//   RP9. The backlog of 0.3.0 is not given for a publication that was made since.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -37,8 +40,13 @@ namespace spillway::sql {
 class ReplicationSlots {
  public:
   // Before any other call. It succeeds even if nothing can be written.
-  void open(Database& database);
+  void open(Database& database, const Schema& schema);
   FeedLog& log() { return log_; }
+  FeedLog& log_for_commit() {
+    if (has_unrecorded_verdict_) [[unlikely]]
+      record_verdict();
+    return log_;
+  }
   DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
 
@@ -52,8 +60,9 @@ class ReplicationSlots {
   // Fails with 55000 unless the slot has all that a consumer at this position has yet to confirm. A segment's
   // tree that was locked before the call still has its changes.
   void require_changes_after(std::string_view name, FeedPosition position) const;
-  // The same before a stream begins there, and it applies RP7.
-  void admit_consumer(const ReplicationSlot& slot, FeedPosition position);
+  // The same before a stream begins there, and it applies RP7 and RP9.
+  void admit_consumer(const ReplicationSlot& slot, FeedPosition position,
+                      std::span<const std::string> publications);
   // It is recorded by the next tidy(). A lost slot stays where it is.
   void confirm(std::string_view name, FeedPosition position);
   std::vector<ReplicationSlot> all() const;
@@ -79,6 +88,9 @@ class ReplicationSlots {
   std::unique_lock<io::Mutex> take_turn();
   // RP6. Memory follows the record once that is durable.
   void record(absl::FunctionRef<void(FeedRecord&)> change);
+  void record_verdict();
+  void require_omissions_for(const ReplicationSlot& slot, FeedPosition start,
+                             const std::string& publication) const;
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
   void begin_segment_if_due();
   void begin_segment();
@@ -88,6 +100,8 @@ class ReplicationSlots {
   spillway::log::TimelineId history_{};
   spillway::log::TimelineId timeline_{};
   std::string unproven_release_;
+  OldBacklog old_backlog_;
+  std::atomic<bool> has_unrecorded_verdict_ = false;  // RP8.
   FeedLog log_;
   DiskRoom disk_room_;
   std::atomic<FeedPosition> recorded_end_{};

@@ -141,7 +141,7 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (slot.database != session.search_path().database())
     fail(sqlstate::object_not_in_prerequisite_state,
          R"(replication slot "{}" was not created in this database)", name);
-  slots.admit_consumer(slot, start);
+  slots.admit_consumer(slot, start, publications);
   FeedReader::Publications definitions;
   for (const std::string& publication : publications) {
     const Schema& schema = *session.catalog.schema();
