@@ -30,7 +30,8 @@ Expiry also records the backups that it finds without a record, in any directory
 
 ## Tests
 
-`test_another_disk_at_the_same_mount_point_keeps_the_log` and the four after it, in `test/backup/test_other_directories.py`.
+`test_another_disk_at_the_same_mount_point_keeps_the_log` and the three after it, in `test/backup/test_other_directories.py`.
+`test_the_log_is_kept_for_as_long_as_a_backup_elsewhere` expected a backup that had vanished to free its log, which is this bug. It expires that backup instead.
 
 ## Cost
 

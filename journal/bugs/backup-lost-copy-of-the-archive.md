@@ -27,4 +27,4 @@ One listing by each keeper, at most once a minute and at least once an hour. The
 
 ## What remains
 
-It goes by names, so it mends no damaged file. It leaves alone an archive in a local directory, and log of 0.1.0 or 0.2.0, whose stamps count by node.
+Damaged files and local directories needed [another fix](backup-repair-left-the-archive-thin.md). It leaves alone log of 0.1.0 or 0.2.0, whose stamps count by node.

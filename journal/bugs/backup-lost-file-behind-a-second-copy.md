@@ -22,5 +22,4 @@ Each round reads those second copies.
 
 ## What remains
 
-There was no time to try three more finds, which are expected failures in `test/backup/test_replaced_server_disks.py`. A keeper's newest file is not made again without a primary.
-After two keepers were replaced, all copies can end up on one server. Nobody makes a former keeper's files again, so `check-backup` goes on failing.
+Three more finds needed [another fix](backup-repair-left-the-archive-thin.md).

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "backup/archiving/archive_repair.h"
+#include "backup/format/fields.h"
 #include "backup/repository/backup_records.h"
 #include "backup/server/archive_process.h"
 #include "log/groups.h"
@@ -33,7 +34,9 @@ constexpr io::Duration longest_stop = 10s;
 // Listing a large archive takes time, of which it gets only a small share.
 constexpr io::Duration least_time_between_repairs = 1min;
 constexpr io::Duration most_time_between_repairs = 1h;
-constexpr int rest_factor_of_repairs = 1000;
+constexpr int rest_factor_of_repairs = 100;
+// The archive may share its disk with the log. This reads at most 390 GB a day.
+constexpr uint64_t scrubbed_bytes_in_a_round = 256 * MiB;
 // A stretch goes by the layout because that is the same on all nodes, for life.
 constexpr uint64_t stretch_bytes_for(const storage::Layout& layout) {
   return std::min(uint64_t{2} * layout.extent_pages * page::page_bytes, archive_file_bytes);
@@ -67,10 +70,9 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
     archiver->is_local_ = true;
     archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
     RETURN_IF_ERROR(archiver->make_directory(*local).with_context("opening the archive"));
-  } else {
-    archiver->repairing_.spawn_on(options.first_worker + 1,
-                                  [&archiver = *archiver] { archiver.run_repairs(); });
   }
+  archiver->repairing_.spawn_on(options.first_worker + 1,
+                                [&archiver = *archiver] { archiver.run_repairs(); });
   for (const auto task : {&Archiver::run, &Archiver::run_second_copies, &Archiver::run_backup_records})
     archiver->tasks_.spawn_on(options.first_worker + 1,
                               [&archiver = *archiver, task] { (archiver.*task)(); });
@@ -126,7 +128,8 @@ void Archiver::run() {
     const std::lock_guard lock(latch_);
     lineage_ = lineage;
   });
-  owes_starting_mark_ = gathered_.start == no_lsn;
+  written_ = gathered_.start;
+  owes_starting_mark_ = written_ == no_lsn;
   synced_at_ = io::now();
   publish();
   while (!io::is_cancelled() && !is_stopping_) {
@@ -153,6 +156,7 @@ Status Archiver::follow_lineage() {
   writer_.end_file();
   log::Lineage lineage = feed_.lineage();
   watching_disk([&] { gathered_ = ArchiveBatch::at(find_end(lineage, /*finds_strays=*/false)); });
+  written_ = gathered_.start;
   synced_at_ = io::now();
   for (Stray& stray : strays_) stray.end = std::min(stray.end, lineage_.agreement_with(lineage));
   {
@@ -233,10 +237,12 @@ Status Archiver::write_gathered() {
   if (gathered_.chunks.empty()) return {};
   const std::vector<size_t> servers = servers_for(gathered_.start);
   const bool has_own_server = has_own_server_at(gathered_.start);
+  if (std::exchange(must_end_file_, false)) writer_.end_file();
   Result<size_t> server = size_t{0};
   watching_disk([&] {
-    const Status marked =
-        owes_starting_mark_ ? write_starting_mark(archive_, cluster_, self_.to_string(), gathered_.start) : Status();
+    const Status marked = owes_starting_mark_
+                              ? write_starting_mark(archive_, cluster_, self_.to_string(), gathered_.start)
+                              : Status();
     owes_starting_mark_ = !marked.ok();
     server = marked.ok() ? write(writer_, gathered_, servers) : marked;
   });
@@ -247,7 +253,7 @@ Status Archiver::write_gathered() {
       strays_.push_back({gathered_.start, gathered_.start, *server});
     strays_.back().end = gathered_.end;
   }
-  gathered_.start = gathered_.end;
+  written_ = gathered_.start = gathered_.end;
   gathered_.chunks.clear();
   synced_at_ = io::now();
   publish();
@@ -289,16 +295,30 @@ void Archiver::watching_disk(absl::FunctionRef<void()> wait) {
 // AV8.
 void Archiver::run_repairs() {
   const auto look_after_records = [this] {
+    if (is_local_) return;
     if (const Status copied = repair_records(archive_, cluster_, self_); !copied.ok() && !io::is_cancelled())
       spdlog::warn("cannot look after the archive's records of backups: {}", copied);
   };
   look_after_records();
-  for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest).ok();) {
+  Lsn scrubbed_from = max_lsn;
+  for (io::Duration rest = least_time_between_repairs; io::sleep_for(rest - time_for_peers_to_settle).ok();) {
+    const Lsn settled = archived();
+    if (!io::sleep_for(time_for_peers_to_settle).ok()) return;
     look_after_records();
     const io::Instant began = io::now();
-    const Result<size_t> made =
-        repair_archive(archive_, {cluster_, self_.to_string(), lineage_, archived(), stretch_bytes_,
-                                  [this](Lsn start) { return servers_for(start).front(); }});
+    ArchiveRepair repair{.cluster = cluster_,
+                         .node = self_.to_string(),
+                         .lineage = lineage_,
+                         .written = written_,
+                         .archived = archived(),
+                         .settled = settled,
+                         .servers_for = std::bind_front(&Archiver::servers_for, this),
+                         .scrub_bytes = scrubbed_bytes_in_a_round};
+    for (const io::Address& peer : feed_.peers()) repair.peers.push_back(peer.to_string());
+    Destination local{.path = archive_.path};  // With a process of its own, so that no append waits for it.
+    if (is_local_) local.repositories.push_back(make_local_archive(environment_));
+    const Result<size_t> made = repair_archive(is_local_ ? local : archive_, repair, scrubbed_from);
+    must_end_file_ |= made.ok() && *made > 0;  // The damaged one may be the one that is being written.
     if (made.ok() && *made > 0)
       spdlog::info("made {} files of the archive from other keepers' copies", *made);
     if (!made.ok() && !io::is_cancelled())

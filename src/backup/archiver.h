@@ -13,7 +13,7 @@
 //   AV6. A client learns before the keepers that its commit is durable. So a keeper that has no writer also
 //        archives the log that it holds beyond what it knows to be durable, in a file of its own.
 //   AV7. Before it is destroyed, it archives all that the node has, or says that it could not.
-//   AV8. On backup servers, it makes again the files of its own that have been lost.
+//   AV8. It makes again the files that have been lost or damaged (archiving/archive_repair.h).
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -102,6 +102,8 @@ class Archiver final : public storage::LogArchive {
   ArchiveWriter writer_;
   ArchiveBatch gathered_;           // All before it is archived.
   Lsn passed_over_from_ = max_lsn;  // Until the archive has been told of that gap.
+  Lsn written_{};                   // The end of its last file.
+  bool must_end_file_ = false;
   io::Instant synced_at_;
   std::string groups_;
   std::pair<Lsn, Lsn> written_tail_;  // Its start and end.

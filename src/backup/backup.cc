@@ -168,15 +168,14 @@ class BackupCoordinator {
   Status announce(Lsn end) {
     const std::string directory =
         absolute_location(options_.location, storage::parent_of_path(destination_.path));
-    const std::string request =
-        encode_fields(end, BackupRecord::of(plan_, log_end_.lineage.point_at(end).history,
-                                            path_in(directory, storage::last_name_of_path(destination_.path))));
+    const std::string request = encode_fields(
+        end, BackupRecord::of(plan_, log_end_.lineage.point_at(end).history,
+                              path_in(directory, storage::last_name_of_path(destination_.path))));
     std::vector<Status> answers(options_.keepers.size());
     RETURN_IF_ERROR(for_each_in_parallel(environment_, answers.size(), answers.size(), [&](size_t index) {
       storage::KeeperLink keeper(environment_, options_.cluster, options_.keepers[index]);
       answers[index] =
-          keeper.call(storage::FleetMessage::backup_record, request, io::after(time_to_announce))
-              .status();
+          keeper.call(storage::FleetMessage::backup_record, request, io::after(time_to_announce)).status();
       return Status();
     }));
     const size_t noted = std::erase_if(answers, [](const Status& answer) { return answer.ok(); });

@@ -81,7 +81,8 @@ void leave_tombstones(const Destination& where, ClusterId cluster, bool is_dry_r
     if (report.fates[index] == BackupFate::kept) heir = &backup;
     if (report.fates[index] != BackupFate::expired) continue;
     tombstones.insert({backup.plan.began_at, backup.plan.id});
-    for (const Tombstone& inherited : backup.tombstones | std::views::reverse | std::views::take(most_inherited_tombstones))
+    for (const Tombstone& inherited :
+         backup.tombstones | std::views::reverse | std::views::take(most_inherited_tombstones))
       tombstones.insert(inherited);
   }
   CHECK(heir != nullptr);

@@ -18,10 +18,15 @@ constexpr size_t files_removed_at_once = 16;
 
 class LogExpiry {
  public:
-  LogExpiry(io::Environment& environment, const Destination& where, const Destination& archive, ClusterId cluster,
-            const ExpiryOptions& options, ExpiryReport& report)
-      : environment_(environment), where_(where), archive_(archive), cluster_(cluster), options_(options),
-        report_(report), location_(absolute_location(options.backups, where.path)) {}
+  LogExpiry(io::Environment& environment, const Destination& where, const Destination& archive,
+            ClusterId cluster, const ExpiryOptions& options, ExpiryReport& report)
+      : environment_(environment),
+        where_(where),
+        archive_(archive),
+        cluster_(cluster),
+        options_(options),
+        report_(report),
+        location_(absolute_location(options.backups, where.path)) {}
 
   Status run(const ShowProgress& show) {
     // The log is listed first, so a backup that is recorded too late to be seen needs none of it.
@@ -35,10 +40,11 @@ class LogExpiry {
     if (options_.is_dry_run) return {};
 
     ProgressMeter meter(show, "removing old log", files.size());
-    RETURN_IF_ERROR(for_each_in_parallel(environment_, files.size(), files_removed_at_once, [&](size_t index) {
-      meter.add(1);
-      return files[index].repository->remove_from_archive(files[index].path);
-    }));
+    RETURN_IF_ERROR(
+        for_each_in_parallel(environment_, files.size(), files_removed_at_once, [&](size_t index) {
+          meter.add(1);
+          return files[index].repository->remove_from_archive(files[index].path);
+        }));
     RETURN_IF_ERROR(remove_records_of_gone_backups());
     remove_needless_tombstones();
     return add_records();  // Last, since the archive may have been full.
@@ -50,7 +56,8 @@ class LogExpiry {
   }
 
   bool has_whereabouts(const BackupRecord& record, Whereabouts whereabouts) const {
-    return !record.is_starting_mark() && find_whereabouts(record, directories_, options_.forgotten) == whereabouts;
+    return !record.is_starting_mark() &&
+           find_whereabouts(record, directories_, options_.forgotten) == whereabouts;
   }
 
   bool is_recorded(BackupId backup, uint32_t directory) const {
@@ -61,12 +68,14 @@ class LogExpiry {
 
   void note_backup(const std::string& location, CatalogEntry backup) {
     backup.name = path_in(location, backup.name);
-    if (backup.plan.cluster == cluster_) directories_[checksum_of_directory(location)].push_back(std::move(backup));
+    if (backup.plan.cluster == cluster_)
+      directories_[checksum_of_directory(location)].push_back(std::move(backup));
   }
 
   Status list_other_directory(const std::string& location) {
     ASSIGN_OR_RETURN(const Destination other, open_destination(environment_, location, patience_of_expiry));
-    ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups, list_backups(other, other.path, FileCheck::none));
+    ASSIGN_OR_RETURN(const std::vector<CatalogEntry> backups,
+                     list_backups(other, other.path, FileCheck::none));
     for (const CatalogEntry& backup : backups) note_backup(location, backup);
     const auto unreadable = std::ranges::find_if(backups, &CatalogEntry::is_unreadable);
     return unreadable == backups.end() ? Status() : unreadable->damage;  // RT3.
@@ -83,10 +92,11 @@ class LogExpiry {
       const auto [outcome, is_new] = outcomes.try_emplace(record.directory);
       if (is_new) outcome->second = list_other_directory(record.place.substr(0, record.place.rfind('/') + 1));
       if (outcome->second.ok() || options_.forgotten.contains(record.backup)) continue;
-      return error(outcome->second.code(),
-                   "no log is removed, since the directory of the backup {} cannot be read: {}. If it is gone for "
-                   "good, give --forget {}",
-                   record.place, outcome->second.message(), ids_recorded_in(record.directory));
+      return error(
+          outcome->second.code(),
+          "no log is removed, since the directory of the backup {} cannot be read: {}. If it is gone for "
+          "good, give --forget {}",
+          record.place, outcome->second.message(), ids_recorded_in(record.directory));
     }
     return {};
   }
@@ -94,7 +104,8 @@ class LogExpiry {
   std::string ids_recorded_in(uint32_t directory) const {
     std::string ids;
     for (const BackupRecord& record : records_) {
-      if (record.directory == directory) ids += fmt::format("{}{:016x}", ids.empty() ? "" : ",", raw(record.backup));
+      if (record.directory == directory)
+        ids += fmt::format("{}{:016x}", ids.empty() ? "" : ",", raw(record.backup));
     }
     return ids;
   }
@@ -131,7 +142,8 @@ class LogExpiry {
     ASSIGN_OR_RETURN(std::vector<ArchiveFile> files, find_expired_files(of_present));
     std::vector<BackupRecord> missing = find_missing_backups();
     std::erase_if(missing, [&](const BackupRecord& record) {
-      return record.history != log::TimelineId{} && record.position >= needed_from(record.history, of_present);
+      return record.history != log::TimelineId{} &&
+             record.position >= needed_from(record.history, of_present);
     });
     if (missing.empty()) return files;
 
@@ -144,43 +156,43 @@ class LogExpiry {
   }
 
   Result<std::vector<ArchiveFile>> find_expired_files(const std::vector<LogNeed>& needs) const {
-  const std::vector<ArchiveFile>& files = listing_.files;
-  const auto series_of = [&](const ArchiveFile& file) {
-    return std::pair(storage::parent_of_path(file.describe()), file.name.timeline.id);
-  };
-  std::map<std::pair<std::string, log::TimelineId>, ArchiveFileName> newest;
-  for (const ArchiveFile& file : files) newest[series_of(file)] = file.name;
+    const std::vector<ArchiveFile>& files = listing_.files;
+    const auto series_of = [&](const ArchiveFile& file) {
+      return std::pair(storage::parent_of_path(file.describe()), file.name.timeline.id);
+    };
+    std::map<std::pair<std::string, log::TimelineId>, ArchiveFileName> newest;
+    for (const ArchiveFile& file : files) newest[series_of(file)] = file.name;
 
-  std::vector<ArchiveFile> expired;
-  for (const ArchiveFile& file : files) {
-    const Lsn needed =
-        needed_from(file.name.timeline.history, needs);
-    if (file.name.start >= needed) continue;
-    if (file.name.start + archive_file_reach > needed) {
-      if (file.name == newest[series_of(file)]) continue;  // It may still be growing.
-      const Result<ArchiveExcerpt> rest = file.repository->read_archive(file.path, {cluster_, needed});
-      if (!rest.ok() && !is_unreadable(rest.status())) return rest.status();
-      if (!rest.ok() || rest->end > needed || rest->stop != ArchiveExcerpt::Stop::end_of_file)
-        continue;  // RT1.
+    std::vector<ArchiveFile> expired;
+    for (const ArchiveFile& file : files) {
+      const Lsn needed = needed_from(file.name.timeline.history, needs);
+      if (file.name.start >= needed) continue;
+      if (file.name.start + archive_file_reach > needed) {
+        if (file.name == newest[series_of(file)]) continue;  // It may still be growing.
+        const Result<ArchiveExcerpt> rest = file.repository->read_archive(file.path, {cluster_, needed});
+        if (!rest.ok() && !is_unreadable(rest.status())) return rest.status();
+        if (!rest.ok() || rest->end > needed || rest->stop != ArchiveExcerpt::Stop::end_of_file)
+          continue;  // RT1.
+      }
+      expired.push_back(file);
     }
-    expired.push_back(file);
+    // A tail is of use only at the end of the archive. But 0.2.0 went on adding tails to a node's newest
+    // file.
+    std::set<std::pair<std::string, log::TimelineId>> series;
+    for (const ArchiveFile& tail : listing_.tails | std::views::reverse) {
+      const bool is_newest = series.insert(series_of(tail)).second;
+      if (tail.name.start < needed_from(tail.name.timeline.history, needs) &&
+          (tail.name.has_ticks() || !is_newest))
+        expired.push_back(tail);
+    }
+    return expired;
   }
-  // A tail is of use only at the end of the archive. But 0.2.0 went on adding tails to a node's newest file.
-  std::set<std::pair<std::string, log::TimelineId>> series;
-  for (const ArchiveFile& tail : listing_.tails | std::views::reverse) {
-    const bool is_newest = series.insert(series_of(tail)).second;
-    if (tail.name.start <
-            needed_from(tail.name.timeline.history, needs) &&
-        (tail.name.has_ticks() || !is_newest))
-      expired.push_back(tail);
-  }
-  return expired;
-}
 
   Status remove_records_of_gone_backups() const {
     for (const StoredRecord& record : records_) {
       if (!has_whereabouts(record, Whereabouts::gone)) continue;
-      for (const auto& [repository, path] : record.files) RETURN_IF_ERROR(repository->remove_from_archive(path));
+      for (const auto& [repository, path] : record.files)
+        RETURN_IF_ERROR(repository->remove_from_archive(path));
     }
     return {};
   }
@@ -195,7 +207,8 @@ class LogExpiry {
       for (const Tombstone& tombstone : backup.tombstones) {
         if (std::ranges::count(records_, tombstone.backup, &BackupRecord::backup) > 0) continue;
         for (const auto& repository : where_.repositories)
-          repository->remove_from_archive(path_in(path_in(where_.path, backup.name), tombstone.to_string())).ignore();
+          repository->remove_from_archive(path_in(path_in(where_.path, backup.name), tombstone.to_string()))
+              .ignore();
       }
     }
   }
@@ -207,11 +220,13 @@ class LogExpiry {
     };
     for (const auto& [directory, backups] : directories_) {
       for (const CatalogEntry& backup : backups) {
-        if (backup.has_ended() && !backup.is_link && !backup.has_expiry_mark && !is_recorded(backup.plan.id, directory))
+        if (backup.has_ended() && !backup.is_link && !backup.has_expiry_mark &&
+            !is_recorded(backup.plan.id, directory))
           RETURN_IF_ERROR(add(BackupRecord::of(backup.plan, backup.point.history, backup.name)));
       }
     }
-    return options_.forgotten.contains(unrecorded_backups) ? add(BackupRecord::starting_mark(no_lsn)) : Status();
+    return options_.forgotten.contains(unrecorded_backups) ? add(BackupRecord::starting_mark(no_lsn))
+                                                           : Status();
   }
 
   io::Environment& environment_;
@@ -229,7 +244,8 @@ class LogExpiry {
 }  // namespace
 
 Status expire_log(io::Environment& environment, const Destination& where, const Destination& archive,
-                  ClusterId cluster, const ExpiryOptions& options, ExpiryReport& report, const ShowProgress& show) {
+                  ClusterId cluster, const ExpiryOptions& options, ExpiryReport& report,
+                  const ShowProgress& show) {
   return LogExpiry(environment, where, archive, cluster, options, report).run(show);
 }
 

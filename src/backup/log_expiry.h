@@ -10,6 +10,7 @@ inline constexpr io::Duration patience_of_expiry = std::chrono::seconds(10);
 
 // The `report` has the backups in `where` with their fates and tombstones, and gets the rest.
 Status expire_log(io::Environment& environment, const Destination& where, const Destination& archive,
-                  ClusterId cluster, const ExpiryOptions& options, ExpiryReport& report, const ShowProgress& show);
+                  ClusterId cluster, const ExpiryOptions& options, ExpiryReport& report,
+                  const ShowProgress& show);
 
 }  // namespace spillway::backup

@@ -187,15 +187,17 @@ Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirector
   if (const auto directory = directories.find(record.directory); directory != directories.end()) {
     for (const CatalogEntry& backup : directory->second) {
       if (backup.plan.id == record.backup) return Whereabouts::present;
-      is_gone |= !backup.is_link && std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
+      is_gone |=
+          !backup.is_link && std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
     }
   }
   return is_gone ? Whereabouts::gone : Whereabouts::missing;
 }
 
 bool are_all_recorded_from(Lsn position, const std::vector<StoredRecord>& records) {
-  return std::ranges::any_of(
-      records, [&](const BackupRecord& record) { return record.is_starting_mark() && record.position <= position; });
+  return std::ranges::any_of(records, [&](const BackupRecord& record) {
+    return record.is_starting_mark() && record.position <= position;
+  });
 }
 
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,

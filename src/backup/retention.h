@@ -73,7 +73,6 @@ struct LogNeed {
 // The archive of that history may go up to there. It is zero unless the history has a backup that is kept:
 // its log is then not ours to judge.
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,
-                      ClusterId cluster, log::TimelineId history,
-                      const std::vector<LogNeed>& elsewhere = {});
+                      ClusterId cluster, log::TimelineId history, const std::vector<LogNeed>& elsewhere = {});
 
 }  // namespace spillway::backup

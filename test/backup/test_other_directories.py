@@ -50,8 +50,8 @@ def test_the_log_is_kept_for_as_long_as_a_backup_elsewhere(expire, tmp_path):
                                  "--from", tmp_path / "monthly/january", "--from-archive", tmp_path / "archive")
     assert rows == [(10000,)], done.stderr
     assert kept.returncode == 0 and "monthly/january" in kept.stdout
-    shutil.rmtree(tmp_path / "monthly/january")
     shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    run_spillway("expire-backups", "--in", tmp_path / "monthly", "--keep", 1)
     assert expire().returncode == 0 and not has_first_log(tmp_path)
 
 
@@ -102,12 +102,6 @@ def test_a_backup_that_was_moved_keeps_its_log_until_it_is_forgotten(expire, tmp
     assert expire(*words, "--dry-run").returncode == 0 and expire("--forget", "january").returncode == 2
     assert expire().returncode == 1 and has_first_log(tmp_path)
     assert expire(*words).returncode == 0 and not has_first_log(tmp_path)
-
-
-def test_a_backup_that_expired_without_the_archive_frees_its_log(expire, tmp_path):
-    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
-    run_spillway("expire-backups", "--in", tmp_path / "monthly", "--keep", 1)
-    assert expire().returncode == 0 and not has_first_log(tmp_path)
 
 
 def test_a_copy_that_expires_does_not_speak_for_an_absent_original(expire, tmp_path):

@@ -4,9 +4,8 @@ import time
 
 import pytest
 
-from harness import eventually
+from harness import eventually, noise, run_spillway
 from harness.machines import DATABASE, SERVERS, add_rows, create_cluster
-from harness.marks import known_bug
 
 from .tools import let_the_archive_catch_up
 
@@ -38,7 +37,6 @@ def test_a_lost_file_behind_a_short_second_copy_is_made_again(machines):
     wait_for_first_file(machines, SERVERS[0], machines.address(1))
 
 
-@known_bug("repair without a primary", strict=False)
 def test_the_newest_file_is_made_again_without_a_primary(machines):
     create_cluster(machines)
     add_rows(machines, 0, 14000)
@@ -49,7 +47,6 @@ def test_the_newest_file_is_made_again_without_a_primary(machines):
     wait_for_first_file(machines, SERVERS[0])
 
 
-@known_bug("repair after replaced keepers", strict=False)
 @pytest.mark.parametrize("rows", [18000, 38000], ids=["copies on one server", "files of former keepers"])
 def test_the_check_passes_again_after_two_keepers_were_replaced(machines, rows):
     def name_of(number):
@@ -67,3 +64,18 @@ def test_the_check_passes_again_after_two_keepers_were_replaced(machines, rows):
         replace_disk(machines, server, keepers=(3, 4, 5))
         time.sleep(60)
         eventually(lambda: machines.operate(*check, "--accept-archive-end", check=False).returncode == 0, timeout_s=20)
+
+
+def test_a_lost_file_and_a_damaged_one_in_a_local_directory_are_made_again(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive", log_limit="64MiB")
+    cluster.run("backup", "--to", tmp_path / "monday")
+    cluster.sql(f"CREATE TABLE entry AS SELECT id, {noise(3000)} FROM generate_series(1, 10000) id")
+    let_the_archive_catch_up(cluster, "database-0", ["storage-0", "storage-1", "storage-2"])
+    lost, damaged, _ = tmp_path.glob(f"archive/*/*/{0:016x}*.v2")
+    lost.unlink()
+    with damaged.open("r+b") as file:
+        file.seek(damaged.stat().st_size // 2)
+        file.write(b"damage")
+    check = ["check-backup", "--from", tmp_path / "monday", "--from-archive", tmp_path / "archive", "--accept-archive-end"]
+    eventually(lost.exists, timeout_s=300)
+    eventually(lambda: run_spillway(*check, check=False).returncode == 0, timeout_s=300)

@@ -7,145 +7,286 @@
 #include <span>
 
 #include "backup/repository/archive_files.h"
+#include "base/checksum.h"
 #include "io/tasks/task.h"
 
 namespace spillway::backup {
 namespace {
+
+using ArchiveFiles = std::span<const ArchiveFile>;  // In the order of their names.
+
+ArchiveFiles files_starting_in(ArchiveFiles files, Lsn from, Lsn until) {
+  const auto start_of = [](const ArchiveFile& file) { return file.name.start; };
+  return {std::ranges::lower_bound(files, from, {}, start_of),
+          std::ranges::lower_bound(files, std::max(from, until), {}, start_of)};
+}
+
+ArchiveFiles files_that_may_have(ArchiveFiles files, Lsn position) {
+  return files_starting_in(files, Lsn{raw(position) - std::min(raw(position), archive_file_reach)},
+                           position + 1);
+}
+
+Lsn next_start_among(ArchiveFiles files, Lsn position) {
+  const ArchiveFiles later = files_starting_in(files, position + 1, max_lsn);
+  return later.empty() ? max_lsn : later.front().name.start;
+}
 
 class ArchiveRepairer {
  public:
   ArchiveRepairer(const Destination& archive, const ArchiveRepair& repair)
       : archive_(archive), repair_(repair), directory_(archive_directory_of(archive.path, repair.cluster)) {}
 
-  Result<size_t> run() {
+  Result<size_t> run(Lsn& scrubbed_from) {
     ArchiveListing listing;
     for (const auto& repository : archive_.repositories)
       RETURN_IF_ERROR(listing.add_cluster(*repository, directory_));
     if (const auto own = listing.unreadable_directories.find(repair_.node);
         own != listing.unreadable_directories.end())
       return own->second;
-    std::vector<ArchiveFile> own;
+    by_node_.try_emplace(repair_.node);
     for (ArchiveFile& file : listing.files) {
-      if (file.name.start >= std::min(repair_.archived, end_of_timeline(file))) continue;
-      if (file.node == repair_.node) {
-        own.push_back(std::move(file));
-      } else if (file.name.has_ticks()) {  // Any other copy would pass for a second witness of its stamps.
-        others_.push_back(std::move(file));
-      }
+      if (file.name.start >= end_of_timeline(file)) continue;
+      // Any other copy would pass for a second witness of its stamps.
+      if (file.name.has_ticks()) sources_.push_back(file);
+      by_node_[file.node].push_back(std::move(file));
     }
-    for (size_t index = 0; index < own.size() && !others_.empty(); ++index)
-      RETURN_IF_ERROR(repair_between(std::span(own).first(index), own[index]));
+    if (by_node_.size() == 1) return made_;
+
+    std::vector<std::string> nodes;
+    for (const auto& [node, files] : by_node_) {
+      if (looks_after(node) && !listing.unreadable_directories.contains(node)) nodes.push_back(node);
+    }
+    ASSIGN_OR_RETURN(const Lsn scrubbed, scrub(nodes, scrubbed_from));
+    for (const std::string& node : nodes) RETURN_IF_ERROR(repair_node(node));
+    scrubbed_from = scrubbed;
+    Gap all{repair_.node, no_lsn, std::min(repair_.settled, repair_.archived)};
+    if (made_ == 0) RETURN_IF_ERROR(fill(all, no_lsn));  // AP5. Otherwise the listing is out of date.
     return made_;
   }
 
  private:
+  // What a file has intact.
+  struct Content {
+    Lsn end{};
+    uint64_t passed_over_bytes = 0;
+    bool had_more = false;  // It is damaged there, or says that its node has a later file.
+  };
+
+  // Log that a node lacks. It begins later with each copy that is made.
+  struct Gap {
+    const std::string& node;
+    Lsn from;
+    Lsn until;
+  };
+
   Lsn end_of_timeline(const ArchiveFile& file) const { return repair_.lineage.end_of(file.name.timeline.id); }
 
-  std::span<const ArchiveFile> others_starting_in(Lsn from, Lsn until) const {
-    const auto start_of = [](const ArchiveFile& file) { return file.name.start; };
-    return {std::ranges::lower_bound(others_, from, {}, start_of),
-            std::ranges::lower_bound(others_, std::max(from, until), {}, start_of)};
+  // AP4.
+  bool looks_after(const std::string& node) const {
+    if (node == repair_.node) return true;
+    if (repair_.peers.empty() || std::ranges::count(repair_.peers, node) > 0) return false;
+    const size_t rank =
+        std::ranges::count_if(repair_.peers, [&](const std::string& peer) { return peer < repair_.node; });
+    return crc32c(node) % (repair_.peers.size() + 1) == rank;
   }
 
-  Result<ArchiveExcerpt> probe(const ArchiveFile& file) const {
-    Result<ArchiveExcerpt> excerpt =
+  Result<Content> probe(const ArchiveFile& file) {
+    if (const auto known = probed_.find(file.describe()); known != probed_.end()) return known->second;
+    const Result<ArchiveExcerpt> intact =
         file.repository->read_archive(file.path, {repair_.cluster, file.name.start});
-    if (is_unreadable(excerpt.status())) return ArchiveExcerpt{.end = file.name.start};
-    return excerpt;
+    if (is_unreadable(intact.status())) return probed_[file.describe()] = {file.name.start, 0, true};
+    RETURN_IF_ERROR(intact.status());
+    return probed_[file.describe()] = {
+               std::min(intact->end, end_of_timeline(file)), intact->passed_over_bytes,
+               intact->has_trailer() || intact->stop != ArchiveExcerpt::Stop::end_of_file};
   }
 
-  bool is_any_down_to_one_server(Lsn from, Lsn until) const {
-    std::map<uint64_t, std::set<const Repository*>> servers;
-    const Lsn first_stretch{raw(from) / repair_.stretch_bytes * repair_.stretch_bytes};
-    for (const ArchiveFile& file : others_starting_in(first_stretch, until))
-      servers[raw(file.name.start) / repair_.stretch_bytes].insert(file.repository);
-    return archive_.repositories.size() > 1 &&
-           std::ranges::any_of(servers, [](const auto& stretch) { return stretch.second.size() == 1; });
+  // AP3. Returns where the next round goes on.
+  Result<Lsn> scrub(const std::vector<std::string>& nodes, Lsn before) {
+    uint64_t bytes = 0;
+    for (const ArchiveFile& file : files_starting_in(sources_, no_lsn, before) | std::views::reverse) {
+      if (std::ranges::count(nodes, file.node) == 0) continue;
+      if (bytes >= repair_.scrub_bytes && file.name.start < before) return before;
+      ASSIGN_OR_RETURN(const Content content, probe(file));
+      bytes += content.end - file.name.start;
+      before = file.name.start;
+    }
+    return max_lsn;
   }
 
   // AP3. The files of one stretch are lost together, unless one has had to go to another server. That one
   // begins where no other node's does, or shares its server with one that does.
   bool may_have_gap_after(const ArchiveFile& file, Lsn until) const {
     const Lsn start = file.name.start;
-    const std::span<const ArchiveFile> alike = others_starting_in(start, start + 1);
+    const ArchiveFiles alike = files_starting_in(sources_, start, start + 1);
     std::set<std::string> nodes;  // One may have a second copy.
     for (const ArchiveFile& other : alike) nodes.insert(other.node);
-    const bool is_stray = file.repository != archive_.repositories[repair_.server_for(start)].get() &&
-                          archive_.repositories.size() > nodes.size() &&
-                          std::ranges::count(alike, file.repository, &ArchiveFile::repository) > 0;
-    return alike.empty() || is_stray || !others_starting_in(start + 1, until).empty();
+    const bool is_stray = archive_.repositories.size() >= nodes.size() &&
+                          std::ranges::count(alike, file.repository, &ArchiveFile::repository) > 1;
+    return nodes.size() == 1 || is_stray || next_start_among(sources_, start) < until ||
+           probed_.contains(file.describe());
   }
 
-  Status repair_between(std::span<const ArchiveFile> earlier, const ArchiveFile& next) {
-    const Lsn until = next.name.start;
-    if (earlier.empty() ? others_starting_in(no_lsn, until).empty()
-                        : !may_have_gap_after(earlier.back(), until))
-      return {};
-    Lsn from = no_lsn;
-    for (const ArchiveFile& file : earlier | std::views::reverse) {  // They may overlap.
-      if (from >= until || file.name.start + archive_file_reach <= from) break;
-      ASSIGN_OR_RETURN(const ArchiveExcerpt intact, probe(file));
-      from = std::max(from, std::min(intact.end, end_of_timeline(file)));
+  Status repair_node(const std::string& node) {
+    const ArchiveFiles files = by_node_.at(node);
+    const bool is_own = node == repair_.node;
+    for (Lsn start = files.empty() ? max_lsn : files.front().name.start; start < repair_.archived;
+         start = next_start_among(files, start)) {
+      ASSIGN_OR_RETURN(Gap gap, find_gap_before(node, start));
+      if (gap.from >= gap.until) continue;
+      bool is_passed_over = false;
+      for (const ArchiveFile& next : files_starting_in(files, start, start + 1)) {
+        ASSIGN_OR_RETURN(const Content content, probe(next));
+        is_passed_over |= content.passed_over_bytes >= gap.until - gap.from;
+      }
+      if (is_own || !is_passed_over) RETURN_IF_ERROR(fill(gap, is_passed_over ? gap.from : gap.until));
     }
-    if (from >= until) return {};
-    ASSIGN_OR_RETURN(const ArchiveExcerpt after, probe(next));
-    if (after.passed_over_bytes >= until - from && !is_any_down_to_one_server(from, until))
-      return {};  // AP2.
+    if (!is_own) return repair_end_of_former_keeper(node);
+    ASSIGN_OR_RETURN(Gap gap, find_gap_before(node, repair_.archived));
+    return fill(gap, repair_.written);
+  }
 
-    while (from < until) {
-      ASSIGN_OR_RETURN(const Lsn end, copy_file_with(from));
-      const std::span<const ArchiveFile> later = others_starting_in(from + 1, until);
-      if (end == from && later.empty()) break;
-      from = end > from ? end : later.front().name.start;
+  // Nothing says how far its log went, so one more file has to do.
+  Status repair_end_of_former_keeper(const std::string& node) {
+    const ArchiveFiles files = by_node_.at(node);
+    const Lsn start = files.back().name.start;
+    Content last{start};
+    for (const ArchiveFile& file : files_starting_in(files, start, max_lsn)) {
+      ASSIGN_OR_RETURN(const Content content, probe(file));
+      if (std::tie(content.end, content.had_more) > std::tie(last.end, last.had_more)) last = content;
+    }
+    Gap gap{node, last.end, std::min(last.end + 1, repair_.archived)};
+    return last.had_more ? fill(gap, gap.until) : Status();
+  }
+
+  Result<Gap> find_gap_before(const std::string& node, Lsn until) {
+    const ArchiveFiles earlier = files_starting_in(by_node_.at(node), no_lsn, until);
+    if (files_starting_in(sources_, no_lsn, until).empty() ||
+        (!earlier.empty() && !may_have_gap_after(earlier.back(), until)))
+      return Gap{node, until, until};
+    Gap gap{node, sources_.front().name.start, until};
+    for (const ArchiveFile& file : earlier | std::views::reverse) {  // They may overlap.
+      if (gap.from >= until || file.name.start + archive_file_reach <= gap.from) break;
+      ASSIGN_OR_RETURN(const Content content, probe(file));
+      gap.from = std::max(gap.from, content.end);
+    }
+    return gap;
+  }
+
+  // AP2, AP5.
+  bool are_enough_copies(const std::vector<const ArchiveFile*>& files, Lsn position) const {
+    std::set<std::string> nodes;
+    std::set<const Repository*> servers;
+    for (const ArchiveFile* file : files) {
+      nodes.insert(file->node);
+      servers.insert(file->repository);
+    }
+    const size_t all_servers = archive_.repositories.size();
+    if (!nodes.contains(repair_.node)) return nodes.size() >= 2 && (servers.size() >= 2 || all_servers == 1);
+    const bool is_on_own_server =
+        servers.contains(archive_.repositories[repair_.servers_for(position).front()].get());
+    return all_servers < 3 || servers.size() >= (is_on_own_server ? 2 : 3);
+  }
+
+  // Whether the names alone show enough copies from there up to where the next file begins.
+  bool seems_to_have_enough_copies(Lsn start) const {
+    std::vector<const ArchiveFile*> whole;
+    const Lsn next = next_start_among(sources_, start);
+    for (const ArchiveFile& file : files_starting_in(sources_, start, start + 1)) {
+      if (next == max_lsn || may_have_gap_after(file, next)) continue;
+      if (next_start_among(by_node_.at(file.node), start) == next) whole.push_back(&file);
+    }
+    return are_enough_copies(whole, start);
+  }
+
+  // Those that reach furthest come first.
+  Result<std::vector<const ArchiveFile*>> find_files_with(Lsn position) {
+    std::multimap<Lsn, const ArchiveFile*, std::greater<>> by_end;
+    for (const ArchiveFile& file : files_that_may_have(sources_, position) | std::views::reverse) {
+      ASSIGN_OR_RETURN(const Content content, probe(file));
+      if (content.end > position) by_end.emplace(content.end, &file);
+    }
+    std::vector<const ArchiveFile*> files;
+    files.reserve(by_end.size());
+    for (const auto& [end, file] : by_end) files.push_back(file);
+    return files;
+  }
+
+  // The node has lost the log up to `lost_until`, and passed over the rest (AP2).
+  Status fill(Gap& gap, Lsn lost_until) {
+    for (Lsn position = gap.from; position < gap.until;) {
+      Lsn next = next_start_among(sources_, position);
+      std::vector<const ArchiveFile*> holders;
+      if (position < lost_until || !seems_to_have_enough_copies(position)) {
+        ASSIGN_OR_RETURN(holders, find_files_with(position));  // None if it has expired.
+      }
+      if (position >= lost_until && are_enough_copies(holders, position)) {
+        next = std::min(next, end_of(*holders.back()));
+      } else if (!holders.empty()) {
+        RETURN_IF_ERROR(copy(holders, position, gap));
+        next = gap.from;
+      }
+      CHECK(next > position);
+      position = next;
     }
     return {};
   }
 
-  // Returns the end of the copy, or `position` if no node has that log, as when it has expired.
-  Result<Lsn> copy_file_with(Lsn position) {
-    for (const ArchiveFile& file : others_starting_in(no_lsn, position + 1) | std::views::reverse) {
-      if (file.name.start + archive_file_reach <= position) break;
-      ASSIGN_OR_RETURN(const ArchiveExcerpt intact, probe(file));
-      const Lsn end = std::min(intact.end, end_of_timeline(file));
-      if (end <= position) continue;
-      RETURN_IF_ERROR(copy(file, end));
-      return end;
-    }
-    return position;
-  }
+  Lsn end_of(const ArchiveFile& probed) const { return probed_.at(probed.describe()).end; }
 
-  // Without what follows `end`: the trailer, or a chunk that is being appended.
-  Status copy(const ArchiveFile& file, Lsn end) {
-    ASSIGN_OR_RETURN(std::string chunks, file.repository->read(file.path));
-    Decoder in(chunks);
-    for (Lsn reached = no_lsn; reached < end; io::yield()) {
-      const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(repair_.cluster, in);
-      if (!chunk) return error(Code::corrupt, "{} is damaged", file.describe());
+  // Up to the end of the file, or to where the node has yet to write the log itself.
+  Status copy(const std::vector<const ArchiveFile*>& holders, Lsn start, Gap& gap) {
+    const ArchiveFile& source = *holders.front();
+    const Lsn end = std::min(end_of(source), repair_.archived);
+    ASSIGN_OR_RETURN(const std::string file, source.repository->read(source.path));
+    std::string chunks;
+    // So that a check can tell that from a file that has been lost.
+    if (gap.from < start && std::ranges::count(holders, gap.node, &ArchiveFile::node) == 0)
+      ArchiveChunk{gap.from, io::wall_time()}.write(repair_.cluster, chunks);
+    Bytes unread = file;
+    for (Lsn reached = start; reached < end; io::yield()) {
+      std::optional<ArchiveChunk> chunk = ArchiveChunk::find(repair_.cluster, unread);
+      if (!chunk || chunk->start > reached) return error(Code::corrupt, "{} is damaged", source.describe());
+      if (chunk->end() <= reached) continue;
+      chunk = {reached, chunk->stamp, chunk->groups.substr(reached - chunk->start, end - reached)};
+      chunk->write(repair_.cluster, chunks);
       reached = chunk->end();
     }
-    chunks.resize(chunks.size() - in.rest().size());
 
-    Repository& server = *archive_.repositories[repair_.server_for(file.name.start)];
+    const size_t best = std::ranges::min(repair_.servers_for(start), {}, [&](size_t server) {  // AP1.
+      const auto holder =
+          std::ranges::find(holders, archive_.repositories[server].get(), &ArchiveFile::repository);
+      return holder == holders.end() ? no_lsn : std::min(end_of(**holder), end);
+    });
     // Each further attempt has found a file of that name, and there are only so many.
-    for (ArchiveFileName name = file.name;; ++name.attempt) {
-      Status written =
-          server.append_to_archive(path_in(path_in(directory_, repair_.node), name.to_string()), 0, chunks);
-      made_ += written.ok();
-      if (!written.is(Code::already_exists)) return written;
+    for (ArchiveFileName name{start, 0, source.name.timeline};; ++name.attempt) {
+      const Status written = archive_.repositories[best]->append_to_archive(
+          path_in(path_in(directory_, gap.node), name.to_string()), 0, chunks);
+      if (written.is(Code::already_exists)) continue;
+      RETURN_IF_ERROR(written);
+      ++made_;
+      gap.from = end;
+      return {};
     }
   }
 
   const Destination& archive_;
   const ArchiveRepair& repair_;
   const std::string directory_;
-  std::vector<ArchiveFile> others_;  // In the order of their names.
+  std::vector<ArchiveFile> sources_;
+  std::map<std::string, std::vector<ArchiveFile>> by_node_;
+  std::map<std::string, Content> probed_;
   size_t made_ = 0;
 };
 
 }  // namespace
 
-Result<size_t> repair_archive(const Destination& archive, const ArchiveRepair& repair) {
-  return ArchiveRepairer(archive, repair).run();
+Result<size_t> repair_archive(const Destination& archive, const ArchiveRepair& repair, Lsn& scrubbed_from) {
+  ASSIGN_OR_RETURN(const size_t made, ArchiveRepairer(archive, repair).run(scrubbed_from));
+  if (made == 0) return made;
+  Lsn nothing_to_scrub = no_lsn;
+  ASSIGN_OR_RETURN(const size_t more, ArchiveRepairer(archive, repair).run(nothing_to_scrub));
+  return made + more;
 }
 
 }  // namespace spillway::backup

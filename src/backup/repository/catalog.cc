@@ -239,7 +239,8 @@ void note_marks(const Destination& where, const std::string& directory, const st
   for (const ListedPart& part : parts) {
     entry.has_expiry_mark |= part.has(expiry_mark_name);
     for (const std::string& name : part.names) {
-      if (const std::optional<Tombstone> tombstone = Tombstone::parse(name)) entry.tombstones.insert(*tombstone);
+      if (const std::optional<Tombstone> tombstone = Tombstone::parse(name))
+        entry.tombstones.insert(*tombstone);
     }
   }
 }

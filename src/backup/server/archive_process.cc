@@ -34,7 +34,7 @@ Result<std::string> encode_reply(const Result<Reply>& reply) {
 }
 
 struct ArchiveCall {
-  enum class Kind : uint8_t { make_directory, list, read, append, sync, last = sync };
+  enum class Kind : uint8_t { make_directory, list, read, read_whole, append, sync, last = sync };
 
   Kind kind{};
   std::string path;
@@ -53,6 +53,8 @@ Result<std::string> answer_keeper(io::Environment& environment, Bytes request) {
       return encode_reply(repository.list(call.path));
     case ArchiveCall::Kind::read:
       return encode_reply(repository.read_archive(call.path, call.query));
+    case ArchiveCall::Kind::read_whole:
+      return repository.read(call.path);
     case ArchiveCall::Kind::make_directory:
       RETURN_IF_ERROR(repository.make_directory(call.path));
       break;
@@ -77,6 +79,9 @@ class ArchiveProcess final : public LocalRepository {
   }
   Result<std::vector<std::string>> list(const std::string& directory) override {
     return ask<std::vector<std::string>>({ArchiveCall::Kind::list, directory});
+  }
+  Result<std::string> read(const std::string& path) override {
+    return child_.call(encode_fields(ArchiveCall{ArchiveCall::Kind::read_whole, path}));
   }
   Result<ArchiveExcerpt> read_archive(const std::string& path, const ArchiveQuery& query) override {
     return ask<ArchiveExcerpt>({ArchiveCall::Kind::read, path, query});

@@ -287,7 +287,8 @@ Status LocalRepository::remove_from_archive(const std::string& path) {
 
 Status LocalRepository::add_record(const std::string& path, const std::string& content) {
   if (is_backup_record(path)) return add_keepers_record(path, content);
-  if (!is_record_or_tombstone(path)) return error(Code::invalid_argument, "{} is not the name of a record", path);
+  if (!is_record_or_tombstone(path))
+    return error(Code::invalid_argument, "{} is not the name of a record", path);
   RETURN_IF_ERROR(disk_.open(path, {.create = true}).status());
   return disk_.sync_directory(storage::parent_of_path(path));
 }

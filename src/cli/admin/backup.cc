@@ -71,14 +71,17 @@ Status complain_of_missing(const std::vector<backup::BackupRecord>& missing) {
   std::string lines;
   for (const backup::BackupRecord& record : missing) {
     if (record.backup == backup::unrecorded_backups) {
-      lines += fmt::format("\n  --forget {}: any from before the archive had records, as under 0.3.0. To record those that "
-                           "you keep, first run this command on each of their directories", backup::name_of_unrecorded_backups);
+      lines += fmt::format(
+          "\n  --forget {}: any from before the archive had records, as under 0.3.0. To record those that "
+          "you keep, first run this command on each of their directories",
+          backup::name_of_unrecorded_backups);
     } else {
       lines += fmt::format("\n  --forget {:016x}: {}", raw(record.backup),
                            record.place.empty() ? "its record is damaged" : record.place);
     }
   }
-  return error(Code::not_found, "log is kept for backups that cannot be found. For each that is gone for good, give{}", lines);
+  return error(Code::not_found,
+               "log is kept for backups that cannot be found. For each that is gone for good, give{}", lines);
 }
 
 }  // namespace

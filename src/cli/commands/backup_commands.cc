@@ -121,8 +121,8 @@ void add_expire_backups(Commands& commands) {
     for (const std::string& id : ids) options.forgotten.insert(parse_backup_id(id));
   };
   command
-      .add_option_function<std::vector<std::string>>("--forget", forget,
-          "Your word that a backup which cannot be found is gone, so that its log may go")
+      .add_option_function<std::vector<std::string>>(
+          "--forget", forget, "Your word that a backup which cannot be found is gone, so that its log may go")
       ->delimiter(',')
       ->needs("--archive")
       ->type_name("ID");

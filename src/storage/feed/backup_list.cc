@@ -52,7 +52,8 @@ void BackupList::note_recorded(const std::string& record, const std::string& arc
 
 void BackupList::forget_before(Lsn oldest) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(backups_, [&](const auto& entry) { return !entry.second.is_owed && entry.second.end < oldest; });
+  std::erase_if(backups_,
+                [&](const auto& entry) { return !entry.second.is_owed && entry.second.end < oldest; });
 }
 
 void BackupList::save() {

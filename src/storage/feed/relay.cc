@@ -135,7 +135,8 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
       Decoder in(request.payload);
       const auto end = in.get<Lsn>();
       if (!in.ok() || in.at_end() || request.payload.size() > longest_backup_record_bytes)
-        return error(Code::invalid_argument, "a backup's record cannot have {} bytes", request.payload.size());
+        return error(Code::invalid_argument, "a backup's record cannot have {} bytes",
+                     request.payload.size());
       add_backup_(std::string(in.rest()), end);
       return std::string();
     }

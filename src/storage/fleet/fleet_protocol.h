@@ -12,12 +12,12 @@
 namespace spillway::storage {
 
 enum class FleetMessage : io::MessageType {
-  fetch_redo = 1,    // RedoRequest; answered by RedoReply.
-  report,            // StoreReport; answered by KeeperList.
-  describe,          // Empty; answered by FleetView.
-  settings,          // Empty, or a primary's SettingsRecord; answered by SettingsReport.
-  fetch_log,         // LogRequest; answered by LogReply.
-  backup_record,  // Where a backup ends, and its record for the archive; the answer is empty.
+  fetch_redo = 1,  // RedoRequest; answered by RedoReply.
+  report,          // StoreReport; answered by KeeperList.
+  describe,        // Empty; answered by FleetView.
+  settings,        // Empty, or a primary's SettingsRecord; answered by SettingsReport.
+  fetch_log,       // LogRequest; answered by LogReply.
+  backup_record,   // Where a backup ends, and its record for the archive; the answer is empty.
 };
 
 struct RedoRequest {
