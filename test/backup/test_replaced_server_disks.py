@@ -47,6 +47,7 @@ def test_the_newest_file_is_made_again_without_a_primary(machines):
     wait_for_first_file(machines, SERVERS[0])
 
 
+@pytest.mark.timing
 @pytest.mark.parametrize("rows", [18000, 38000], ids=["copies on one server", "files of former keepers"])
 def test_the_check_passes_again_after_two_keepers_were_replaced(machines, rows):
     def name_of(number):
@@ -66,6 +67,7 @@ def test_the_check_passes_again_after_two_keepers_were_replaced(machines, rows):
         eventually(lambda: machines.operate(*check, "--accept-archive-end", check=False).returncode == 0, timeout_s=20)
 
 
+@pytest.mark.slow
 def test_a_lost_file_and_a_damaged_one_in_a_local_directory_are_made_again(start_cluster, tmp_path):
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive", log_limit="64MiB")
     cluster.run("backup", "--to", tmp_path / "monday")
