@@ -314,7 +314,6 @@ def test_a_savepoint_frees_a_row_among_many(story):
     assert second.read("id = 1 FOR UPDATE SKIP LOCKED") == {1: 10}
 
 
-@known_bug("a trigger before a cascade", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_a_trigger_that_sorts_first_saves_children_from_a_cascade(story):
     only = story.begin()

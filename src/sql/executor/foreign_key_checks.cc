@@ -61,6 +61,13 @@ void ForeignKeyChecks::add(Item item) {
   waiting_.push_back(std::move(item), place_);
 }
 
+// A function in a trigger's WHEN may give the row another key, and must then know that a check is to come.
+void ForeignKeyChecks::begin_row(absl::FunctionRef<size_t()> queue_triggers) {
+  ++set_aside_;
+  const absl::Cleanup afterwards = [this] { --set_aside_; };
+  queued_triggers_ = queue_triggers();
+}
+
 void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
   Item item{.reference = &reference,
             .kind = Item::Kind::child,
@@ -115,18 +122,17 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
 // An action adds further items, so a long chain of cascades needs no stack.
 void ForeignKeyChecks::work_off(Execution& execution) {
   is_finishing_ = true;
+  TriggerQueue& triggers = execution.session().block.triggers();
   for (size_t next = 0; next < waiting_.size(); ++next) {
     check_for_interrupts();
     Item item = waiting_.take(next);
+    triggers.fire_first(item.earlier_triggers, execution);  // FK6.
     if (item.is_action()) {
       act(item, execution);
+      triggers.end_writes();
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
     } else if (!is_deferred(item)) {
-      if (execution.plan().calls_functions) {  // FK6.
-        if (passes(item)) continue;
-        execution.session().block.triggers().fire_before_check(execution, item.earlier_triggers);
-      }
       require(item);
     } else if (!passes(item)) {
       deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
@@ -138,7 +144,7 @@ void ForeignKeyChecks::work_off(Execution& execution) {
 void ForeignKeyChecks::forget_statement() {
   waiting_.truncate(0);
   if (found_.capacity() > KiB) found_ = {};
-  tried_ = 0;
+  tried_ = queued_triggers_ = 0;
   is_finishing_ = is_in_confined_action_ = false;
 }
 
@@ -184,6 +190,7 @@ void ForeignKeyChecks::swap_statement(OfStatement& other) {
   std::swap(waiting_, other.waiting);
   std::swap(is_in_confined_action_, other.is_in_confined_action);
   std::swap(tried_, other.tried);
+  std::swap(queued_triggers_, other.queued_triggers);
   std::swap(is_finishing_, other.is_finishing);
 }
 
@@ -191,7 +198,6 @@ void ForeignKeyChecks::set_deferred(std::span<const ObjectId> keys, bool is_defe
   rights_.require_unconfined("SET CONSTRAINTS");
   if (keys.empty()) modes_ = {.all = is_deferred};
   for (const ObjectId key : keys) modes_.by_key[key] = is_deferred;
-  settle_deferred(/*all=*/false);
 }
 
 void ForeignKeyChecks::check_before_commit() {

@@ -7,9 +7,8 @@
 //   checks of their own.
 //        So every check is tried early, and only those that fail are kept until they are due.
 //   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
-//   FK6. Before a check fails its statement, the AFTER triggers fire that come before it in PostgreSQL. One
-//   of
-//        them may supply the parent, or delete the children.
+//   FK6. Each check and action has its place in the queue of AFTER triggers, as in PostgreSQL. A trigger that
+//        comes earlier may supply the parent, or save the children from a cascade. Deferred checks come last.
 #pragma once
 
 #include <map>
@@ -52,7 +51,8 @@ class ForeignKeyChecks {
       : transaction_(transaction), shares_(shares), options_(options), place_(place), rights_(rights) {}
 
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
-  void begin_row(size_t queued_triggers) { queued_triggers_ = queued_triggers; }
+  // `queue_triggers` returns how many of the statement's triggers come before the row's work (FK6).
+  void begin_row(absl::FunctionRef<size_t()> queue_triggers);
   void note_child(const Reference& reference, Bytes key, const Value* row);
   void note_removed_parent(const Reference& reference, const Value* old_row, const Value* new_row);
   bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.is_all_done(); }
@@ -61,6 +61,7 @@ class ForeignKeyChecks {
   void try_batch(const Plan& plan);
   void finish_statement(Execution& execution) {
     if (!waiting_.empty()) work_off(execution);
+    queued_triggers_ = 0;
   }
 
   // Before a function runs statements of its own, and again afterwards.
@@ -70,6 +71,8 @@ class ForeignKeyChecks {
   const Modes& modes() const { return modes_; }
   // No keys stand for all.
   void set_deferred(std::span<const ObjectId> keys, bool is_deferred);
+  // Those that SET CONSTRAINTS has made immediate.
+  void check_immediate() { settle_deferred(/*all=*/false); }
   void check_before_commit();
   bool involves(const Table& table) const;
   Mark mark() const { return {deferred_.mark(), modes_}; }
@@ -96,7 +99,7 @@ class ForeignKeyChecks {
     bool follows_confined_action = false;  // OS2 in owner_scope.h.
     std::string parent_key = {};
     std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
-    size_t earlier_triggers = 0;  // So many had been queued before its row (FK6).
+    size_t earlier_triggers = 0;  // FK6.
   };
 
   void add(Item item);
@@ -135,6 +138,7 @@ class ForeignKeyChecks {
 struct ForeignKeyChecks::OfStatement {
   SpillingList<Item> waiting;
   size_t tried = 0;
+  size_t queued_triggers = 0;
   bool is_finishing = false;
   bool is_in_confined_action = false;
   bool is_set_aside = false;

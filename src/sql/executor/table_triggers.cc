@@ -10,6 +10,12 @@
 #include "sql/types/composite.h"
 
 namespace spillway::sql {
+namespace {
+
+// PostgreSQL does the work of a foreign key in a trigger whose name begins so.
+constexpr std::string_view name_of_foreign_keys = "RI_ConstraintTrigger_a";
+
+}  // namespace
 
 TableTriggers::TableTriggers(const Table& table, std::vector<BoundTrigger> triggers)
     : table_(table), triggers_(std::move(triggers)) {
@@ -21,14 +27,10 @@ void TableTriggers::begin_statement(Execution& execution, TriggerEvent event) co
   if (std::ranges::none_of(triggers_, is_for_statement)) return;
   TriggerQueue& queue = execution.session().block.triggers();
   for (const BoundTrigger& bound : triggers_) {
-    if (!is_for_statement(bound) || !applies(bound, execution, event, nullptr, nullptr) ||
-        !queue.is_first_firing(bound.trigger.id, event))
-      continue;
-    if (bound.trigger.is_before()) {
+    if (!is_for_statement(bound) || !applies(bound, execution, event, nullptr, nullptr)) continue;
+    if (queue.begin_writes({this, &bound, event}, execution) && bound.trigger.is_before()) {
       Arena arena;
       fire(bound, event, std::array<Value, 2>(), execution.session(), &execution, arena);
-    } else {
-      queue.add({this, &bound, event}, execution);
     }
   }
 }
@@ -56,7 +58,7 @@ bool TableTriggers::before_row(Execution& execution, TriggerEvent event, const V
   return true;
 }
 
-void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Value* old_row,
+size_t TableTriggers::after_row(Execution& execution, TriggerEvent event, const Value* old_row,
                               const Value* new_row) const {
   Arena arena;
   const auto is_wanted_as = [&](const std::string Trigger::* table) {
@@ -71,14 +73,17 @@ void TableTriggers::after_row(Execution& execution, TriggerEvent event, const Va
   if (is_wanted_as(&Trigger::new_table))
     queue.transition_of(table_.id, event)
         .new_rows.push_back({std::string(pack(new_row, arena).bytes())}, queue.place());
+  size_t before_foreign_keys = queue.queued();
   for (const BoundTrigger& bound : triggers_) {
     if (!bound.trigger.is_for_rows() || bound.trigger.is_before() ||
         !applies(bound, execution, event, old_row, new_row))
       continue;
-    queue.add({this, &bound, event, std::string(pack(new_row, arena).bytes()),
+    queue.add_for_row({this, &bound, event, std::string(pack(new_row, arena).bytes()),
                std::string(pack(old_row, arena).bytes())},
               execution);
+    if (bound.trigger.name < name_of_foreign_keys) before_foreign_keys = queue.queued();
   }
+  return before_foreign_keys;
 }
 
 Value TableTriggers::fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,

@@ -119,6 +119,7 @@ class TransactionBlock {
   void finish_statement(Execution& execution) {
     rethrow_torn_call();
     if (!sharing_) return;
+    sharing_->triggers.end_writes();
     sharing_->checks.finish_statement(execution);
     sharing_->triggers.finish_statement(execution);
   }

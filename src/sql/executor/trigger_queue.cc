@@ -11,9 +11,6 @@
 namespace spillway::sql {
 namespace {
 
-// PostgreSQL checks a foreign key by a trigger whose name begins so.
-constexpr std::string_view name_of_checks = "RI_ConstraintTrigger";
-
 void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execution* caller,
                 const TransitionRows& transition = {}) {
   const auto row = [](const std::string& bytes) {
@@ -34,81 +31,92 @@ void TriggerQueue::Event::pack(Encoder& out) const {
       .put(event)
       .put_sized(new_row)
       .put_sized(old_row)
-      .put(packed_pointer(owner));
+      .put(packed_pointer(owner))
+      .put(change);
 }
 
 TriggerQueue::Event TriggerQueue::Event::unpack(Decoder& in) {
   return {
       unpack_pointer<TableTriggers>(in), unpack_pointer<BoundTrigger>(in), in.get<TriggerEvent>(),
-      std::string(in.get_sized()),       std::string(in.get_sized()),      unpack_pointer<std::string>(in)};
+      std::string(in.get_sized()),       std::string(in.get_sized()),      unpack_pointer<std::string>(in), in.get<size_t>()};
 }
 
-bool TriggerQueue::is_first_firing(ObjectId trigger, TriggerEvent event) {
-  if (std::ranges::count(statement_.fired, std::pair(trigger, event)) > 0) return false;
-  statement_.fired.emplace_back(trigger, event);
-  return true;
+size_t TriggerQueue::open_change(ObjectId table, TriggerEvent event) {
+  const auto latest = statement_.latest_changes.find({table, event});
+  if (latest != statement_.latest_changes.end() && !statement_.changes[latest->second]->is_closed)
+    return latest->second;
+  statement_.changes.push_back(std::make_unique<Change>());
+  return statement_.latest_changes[{table, event}] = statement_.changes.size() - 1;
 }
 
-void TriggerQueue::add(Event event, const Execution& execution) {
+void TriggerQueue::complete(Event& event, const Execution& execution) {
+  event.change = open_change(event.source->table().id, event.event);
   confine(event, execution.session().rights.role_for_after_trigger(event.bound->function, execution));
+}
+
+void TriggerQueue::add(Event event) {
+  statement_.changes[event.change]->last_event = queued();
   statement_.events.push_back(std::move(event), place_);
+}
+
+void TriggerQueue::add_for_row(Event event, const Execution& execution) {
+  complete(event, execution);
+  add(std::move(event));
+}
+
+bool TriggerQueue::begin_writes(const Event& event, const Execution& execution) {
+  Change& change = *statement_.changes[open_change(event.source->table().id, event.event)];
+  const auto [entry, is_first] = change.for_statement.try_emplace(event.bound->trigger.id, ForStatement{event});
+  if (event.bound->trigger.is_before()) return is_first;
+  if (is_first) complete(entry->second.event, execution);
+  if (std::ranges::count(statement_.due_after_writes, &entry->second) == 0)
+    statement_.due_after_writes.push_back(&entry->second);
+  return is_first;
+}
+
+// An upsert ends its UPDATE before its INSERT.
+void TriggerQueue::add_for_statement() {
+  for (const bool is_update : {true, false}) {
+    for (ForStatement* due : statement_.due_after_writes) {
+      if ((due->event.event == TriggerEvent::update) != is_update) continue;
+      due->place = queued();
+      add(due->event);
+    }
+  }
+  statement_.due_after_writes.clear();
 }
 
 void TriggerQueue::confine(Event& event, std::string_view owner) {
   if (event.owner == nullptr && !owner.empty()) event.owner = &*owners_.emplace(owner).first;
 }
 
-void TriggerQueue::fire_before_check(Execution& execution, size_t count) {
-  const Trigger* previous = nullptr;  // Of the check's own row.
-  for (size_t index = std::min(count, statement_.has_fired_early.size()); index < queued(); ++index) {
+// They come before any that the statements of an immediate trigger defer.
+void TriggerQueue::set_deferred_aside(const Execution& execution) {
+  session_ = &execution.session();
+  for (size_t place = statement_.is_deferred.size(); place < queued(); ++place) {
     check_for_interrupts();
-    const Event event = statement_.events.at(index);
-    const Trigger& trigger = event.bound->trigger;
-    if (index >= count) {
-      if (trigger.name >= name_of_checks || (previous != nullptr && trigger.name <= previous->name)) return;
-      previous = &trigger;
-    }
-    if (index < statement_.has_fired_early.size()) continue;
-    const bool fires = trigger.is_for_rows() && !is_deferred(event);
-    statement_.has_fired_early.push_back(fires);
-    if (fires) {
-      fire_event(event, execution.session(), &execution,
-                 statement_.transitions[{event.source->table().id, event.event}]);
-    }
+    statement_.is_deferred.push_back(is_deferred(statement_.events.at(place)));
+    if (!statement_.is_deferred.back()) continue;
+    session_->rights.authority_to("defer a trigger");  // It would fire outside the scope.
+    Event event = statement_.events.take(place);
+    confine(event, session_->rights.confined_owner());
+    deferred_.add(std::move(event), execution.plan().shared_from_this(), place_);
   }
 }
 
-void TriggerQueue::fire_statement(Execution& execution) {
-  auto [events, fired, transitions, has_fired_early] = std::exchange(statement_, {});
-  session_ = &execution.session();
-  std::vector<bool> fires_for_row(events.size());
-  std::vector<Event> for_statement;
-  for (size_t index = 0; index < events.size(); ++index) {
-    check_for_interrupts();
-    if (index < has_fired_early.size() && has_fired_early[index]) continue;
-    if (is_deferred(events.at(index))) {
-      session_->rights.authority_to("defer a trigger");  // It would fire outside the scope.
-      Event event = events.take(index);
-      confine(event, session_->rights.confined_owner());
-      deferred_.add(std::move(event), execution.plan().shared_from_this(), place_);
-    } else if (events.at(index).bound->trigger.is_for_rows()) {
-      fires_for_row[index] = true;
-    } else {
-      for_statement.push_back(events.take(index));
-    }
-  }
-  const auto fire = [&](const Event& event) {
-    fire_event(event, *session_, &execution, transitions[{event.source->table().id, event.event}]);
-  };
-  for (size_t index = 0; index < events.size(); ++index) {
-    if (fires_for_row[index]) fire(events.take(index));
-  }
-  // TQ1. An upsert ends its UPDATE before its INSERT.
-  for (const bool is_update : {true, false}) {
-    for (const Event& event : for_statement) {
-      if ((event.event == TriggerEvent::update) == is_update) fire(event);
-    }
-  }
+void TriggerQueue::fire_next(Execution& execution) {
+  check_for_interrupts();
+  const size_t place = statement_.next++;
+  if (place == statement_.is_deferred.size()) set_deferred_aside(execution);
+  if (statement_.is_deferred[place]) return;
+  const Event event = statement_.events.take(place);
+  const Trigger& trigger = event.bound->trigger;
+  Change& change = *statement_.changes[event.change];
+  if (!trigger.is_for_rows() && change.for_statement.at(trigger.id).place != place) return;  // TQ3.
+  change.is_closed |= !trigger.old_table.empty() || !trigger.new_table.empty();
+  fire_event(event, *session_, &execution, change.rows);
+  CHECK(statement_.next == place + 1);  // The trigger's own statements have had another queue.
+  if (change.is_closed && change.last_event == place) change.rows = {};
 }
 
 // A trigger may queue further ones, or fire them with a SET CONSTRAINTS of its own.

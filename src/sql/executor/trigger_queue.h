@@ -1,7 +1,11 @@
 // TriggerQueue is the AFTER triggers that one session's transaction has yet to fire.
-//   TQ1. Those of a statement fire when it has done its work for foreign keys: first those for rows, in the
-//        order of the rows, and then those for the statement. But see FK6 in foreign_key_checks.h.
+//   TQ1. Those of a statement fire at its end, in the order in which they were queued: by row, then by name,
+//        and last those for the statement. The work for foreign keys takes turns with them (FK6 in
+//        foreign_key_checks.h), and what an action queues goes to the end.
 //   TQ2. A deferred one fires before the commit.
+//   TQ3. A trigger for the statement moves to the end of the queue with each action that writes to its table.
+//        If it has fired already, it fires again.
+//   TQ4. Transition rows that a trigger has seen never change. Later actions begin another Change.
 #pragma once
 
 #include <map>
@@ -30,14 +34,30 @@ class TriggerQueue {
     std::string old_row = {};
     // If confined code has queued it, the role that it fires as (OS2 in owner_scope.h). It lies in owners_.
     const std::string* owner = nullptr;
+    size_t change = 0;  // Its place among the statement's.
+  };
+
+  struct ForStatement {
+    Event event;
+    size_t place = 0;  // In the queue. At an earlier one it does not fire (TQ3).
+  };
+
+  // What a statement and its actions do to one table by one kind of event.
+  struct Change {
+    TransitionRows rows;
+    std::map<ObjectId, ForStatement> for_statement;  // By trigger. A BEFORE trigger is here once it has fired.
+    size_t last_event = 0;
+    bool is_closed = false;  // TQ4.
   };
 
   // What belongs to the running statement.
   struct OfStatement {
     SpillingList<Event> events;
-    std::vector<std::pair<ObjectId, TriggerEvent>> fired;
-    std::map<std::pair<ObjectId, TriggerEvent>, TransitionRows> transitions;  // By table.
-    std::vector<bool> has_fired_early;                                        // For each of the first events.
+    size_t next = 0;                // The events before it are done.
+    std::vector<bool> is_deferred;  // For each of the first events.
+    std::vector<std::unique_ptr<Change>> changes;
+    std::map<std::pair<ObjectId, TriggerEvent>, size_t> latest_changes;  // By table.
+    std::vector<ForStatement*> due_after_writes;
   };
 
   using Mark = DeferredMark;
@@ -45,18 +65,26 @@ class TriggerQueue {
   TriggerQueue(const ForeignKeyChecks::Modes& modes, SpillPlace place) : modes_(modes), place_(place) {}
 
   // ---- While a statement writes
-  bool is_first_firing(ObjectId trigger, TriggerEvent event);
+  // For a trigger for the statement. True the first time in its Change.
+  bool begin_writes(const Event& event, const Execution& execution);
+  // After the statement's own writes, and after those of each action.
+  void end_writes() {
+    if (!statement_.due_after_writes.empty()) add_for_statement();
+  }
   TransitionRows& transition_of(ObjectId table, TriggerEvent event) {
-    return statement_.transitions[{table, event}];
+    return statement_.changes[open_change(table, event)]->rows;
   }
   const SpillPlace& place() const { return place_; }
-  void add(Event event, const Execution& execution);
+  void add_for_row(Event event, const Execution& execution);
   size_t queued() const { return statement_.events.size(); }
-  // Fires the first `count` events, and those of the next row whose names sort before a foreign key's own.
-  void fire_before_check(Execution& execution, size_t count);
+  // Those of the first `count` events that have not fired yet.
+  void fire_first(size_t count, Execution& execution) {
+    while (statement_.next < count) fire_next(execution);
+  }
   void finish_statement(Execution& execution) {
-    if (!statement_.events.empty() || !statement_.fired.empty() || !statement_.transitions.empty())
-      fire_statement(execution);
+    if (statement_.changes.empty()) return;
+    fire_first(queued(), execution);
+    statement_ = {};
   }
   void swap_statement(OfStatement& other) { std::swap(statement_, other); }
 
@@ -69,7 +97,12 @@ class TriggerQueue {
   void roll_back_to(const Mark& mark);
 
  private:
-  void fire_statement(Execution& execution);
+  size_t open_change(ObjectId table, TriggerEvent event);
+  void complete(Event& event, const Execution& execution);
+  void add(Event event);
+  void add_for_statement();
+  void set_deferred_aside(const Execution& execution);
+  void fire_next(Execution& execution);
   bool is_deferred(const Event& event) const;
   void confine(Event& event, std::string_view owner);
 

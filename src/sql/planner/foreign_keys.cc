@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 #include <numeric>
-#include <tuple>
+#include <utility>
 
 #include "sql/executor/writes/child_change.h"
 #include "sql/expression/tree.h"
@@ -95,15 +95,14 @@ class ForeignKeyPlanner {
     return references;
   }
 
-  // The copies of one key lie together. Its action may move a child to any partition, where the next key's
+  // The oldest key acts first. The copies of one key lie together. Its action may move a child to any partition, where the next key's
   // must find it.
   std::vector<std::pair<const Table*, const ForeignKey*>> keys_to(const Table& table) const {
     auto keys = planner_.schema().foreign_keys_to(table.id);
     std::ranges::sort(keys, {}, [](const auto& each) {
       const auto& [child, key] = each;
-      return key->inherited_from == ObjectId{}
-                 ? std::tuple(child->id, key->id, ObjectId{})
-                 : std::tuple(child->partition_of.table, key->inherited_from, child->id);
+      return key->inherited_from == ObjectId{} ? std::pair(key->id, ObjectId{})
+                                               : std::pair(key->inherited_from, child->id);
     });
     return keys;
   }

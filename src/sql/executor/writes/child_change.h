@@ -14,7 +14,7 @@ struct ChildChange final : ReferentialAction {
 
   TriggerEvent event() const { return values.empty() ? TriggerEvent::erase : TriggerEvent::update; }
   void begin(Execution& execution) const override {
-    if (&writer->table() == &reference.child) writer->begin_statement(execution, event());
+    writer->begin_statement(execution, event());
   }
   Outcome apply(Execution& execution, Bytes key, Bytes parent_key,
                 std::span<const Value> new_values) const override;

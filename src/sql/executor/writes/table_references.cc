@@ -15,12 +15,6 @@ bool any_differs(const Table& table, std::span<const uint16_t> columns, const Va
   });
 }
 
-ForeignKeyChecks& checks_for_next_row(TransactionBlock& block) {
-  ForeignKeyChecks& checks = block.foreign_keys();
-  checks.begin_row(block.triggers().queued());
-  return checks;
-}
-
 void try_batch_if_full(EntryQueue& entries, ForeignKeyChecks& checks) {
   if (!checks.has_batch()) return;
   entries.flush();
@@ -30,7 +24,7 @@ void try_batch_if_full(EntryQueue& entries, ForeignKeyChecks& checks) {
 }  // namespace
 
 void TableReferences::note_insert(EntryQueue& entries, Bytes key, const Value* row) const {
-  ForeignKeyChecks& checks = checks_for_next_row(entries.execution().session().block);
+  ForeignKeyChecks& checks = entries.execution().session().block.foreign_keys();
   for (const Reference* reference : to_parents) checks.note_child(*reference, key, row);
   try_batch_if_full(entries, checks);
 }
@@ -38,7 +32,7 @@ void TableReferences::note_insert(EntryQueue& entries, Bytes key, const Value* r
 void TableReferences::note_update(EntryQueue& entries, const Table& table, Bytes old_key,
                                   const Value* old_row, Bytes new_key, const Value* new_row) const {
   TransactionBlock& block = entries.execution().session().block;
-  ForeignKeyChecks& checks = checks_for_next_row(block);
+  ForeignKeyChecks& checks = block.foreign_keys();
   const bool moves = new_key != old_key;
   // A check that is pending knows the child by its old key.
   const bool may_be_pending = moves && !checks.is_empty();
@@ -57,7 +51,7 @@ void TableReferences::note_update(EntryQueue& entries, const Table& table, Bytes
 }
 
 void TableReferences::note_erase(EntryQueue& entries, const Value* old_row) const {
-  ForeignKeyChecks& checks = checks_for_next_row(entries.execution().session().block);
+  ForeignKeyChecks& checks = entries.execution().session().block.foreign_keys();
   for (const Reference* reference : from_children) checks.note_removed_parent(*reference, old_row, nullptr);
   try_batch_if_full(entries, checks);
 }

@@ -135,9 +135,9 @@ void TableWriter::insert(EntryQueue& entries, const Value* row) const {
 void TableWriter::insert_encoded(EntryQueue& entries, const Value* row) const {
   if (table_.row_ids) add_row_without_key(entries.execution());
   for (const Index& index : table_.indexes) add_entry(entries, index, row);
+  finish_row(entries, TriggerEvent::insert, nullptr, row);
   if (!references_.to_parents.empty())
     references_.note_insert(entries, entries.execution().buffers().key, row);
-  finish_row(entries, TriggerEvent::insert, nullptr, row);
 }
 
 const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
@@ -162,8 +162,8 @@ const Index* TableWriter::try_insert(EntryQueue& entries, const Value* row,
   for (const Index& index : table_.indexes) {
     if (!arbitrates(&index)) add_entry(entries, index, row);
   }
-  if (!references_.to_parents.empty()) references_.note_insert(entries, execution.buffers().key, row);
   finish_row(entries, TriggerEvent::insert, nullptr, row);
+  if (!references_.to_parents.empty()) references_.note_insert(entries, execution.buffers().key, row);
   return nullptr;
 }
 
@@ -205,8 +205,8 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
   if (changes_key &&
       (*table_.has_shared_rows || !execution.plan().schema->foreign_keys_to(table_.id).empty()))
     execution.session().block.row_shares().acquire(table_, key, RowLockMode::update);
-  if (!references_.is_empty()) references_.note_update(entries, table_, key, old_row, buffers.key, new_row);
   finish_row(entries, TriggerEvent::update, old_row, new_row);
+  if (!references_.is_empty()) references_.note_update(entries, table_, key, old_row, buffers.key, new_row);
   return true;
 }
 
@@ -219,8 +219,8 @@ void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) co
     format_of(index).encode(old_row, key, index_key);
     if (!index_key.empty()) entries.remove(index, index_key, index_value(index, key));
   }
-  if (!references_.from_children.empty()) references_.note_erase(entries, old_row);
   finish_row(entries, TriggerEvent::erase, old_row, nullptr);
+  if (!references_.from_children.empty()) references_.note_erase(entries, old_row);
 }
 
 // A function may have changed the row since it was read. Going on would lose that change, and would look for
@@ -247,7 +247,12 @@ void TableWriter::finish_row(EntryQueue& entries, TriggerEvent event, const Valu
     return;
   }
   entries.flush();  // TT2.
-  if (triggers_) triggers_->after_row(entries.execution(), event, old_row, new_row);
+  if (!triggers_ && references_.is_empty()) return;
+  TransactionBlock& block = entries.execution().session().block;
+  block.foreign_keys().begin_row([&] {
+    return triggers_ ? triggers_->after_row(entries.execution(), event, old_row, new_row)
+                     : block.triggers().queued();
+  });
 }
 
 // The key and the value, for a row whose own are in the buffers. The key is empty if the row has no entry.
