@@ -211,6 +211,12 @@ class Transaction {
   void begin_passing(TreeId tree, Bytes key);
   void end_passing();
 
+  // A mark on a row that this transaction has locked. It lasts as long as the lock, and means nothing to the
+  // engine. For one row, these two calls take turns as if under a mutex.
+  void mark_lock(TreeId tree, Bytes key);
+  // Whether the row's holder has marked it. Of a large transaction's rows, one mark may stand for all.
+  Result<bool> is_lock_marked(TreeId tree, Bytes key);
+
   // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is
   // for work that must miss no committed row, such as building an index.
   Result<Cursor> scan_for_update(TreeId tree);

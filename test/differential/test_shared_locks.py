@@ -233,7 +233,6 @@ def test_key_share_waits_for_whoever_removes_a_key(story, removal):
     assert waiting() in story.by_level([{}, CONFLICT], [CONFLICT])
 
 
-@known_bug("a key that is skipped", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
     setup = story.begin()
@@ -242,6 +241,24 @@ def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
     first, second = story.begin(), story.begin()
     first.write(1, 11)
     assert second.run("SELECT * FROM hermitage FOR KEY SHARE SKIP LOCKED") == {1: 10, 2: 20}
+
+
+@pytest.mark.parametrize("removal", ["DELETE FROM hermitage WHERE id = 1", "DELETE FROM hermitage WHERE value = 10",
+                                     "UPDATE hermitage SET id = 0 WHERE id = 1", "SELECT * FROM hermitage WHERE id = 1 FOR UPDATE"])
+@pytest.mark.parametrize("level, rows", [(READ_COMMITTED, 2), (READ_COMMITTED, 30000)])
+def test_the_first_key_share_of_a_table_tells_a_removal_from_an_update(story, removal, rows):
+    setup = story.begin()
+    setup.run("ALTER TABLE child DROP kept, DROP follows, ADD filler text")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.write(2, 21)
+    first.run(f"INSERT INTO child SELECT n, repeat('x', 300) FROM generate_series(1, {rows}) n")
+    first.run(removal)
+    first.run("UPDATE child SET filler = filler || 'x'")  # The lock spills with these.
+    assert second.read("true FOR KEY SHARE SKIP LOCKED") == {2: 20}
+    waiting = second.blocks_on(Transaction.read, "id = 1 FOR KEY SHARE")
+    first.run("ROLLBACK")
+    assert waiting() == {1: 10}
 
 
 @pytest.mark.parametrize("many, other", [

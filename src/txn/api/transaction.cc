@@ -244,6 +244,16 @@ void Transaction::begin_passing(TreeId tree, Bytes key) {
 
 void Transaction::end_passing() { session_->context().locker().passing_row = txn::RowName{}; }
 
+void Transaction::mark_lock(TreeId tree, Bytes key) {
+  txn::LockManager& locks = session_->context().locks();
+  locks.mark_row(session_->context().locker(), locks.name_of(tree, key));
+}
+
+Result<bool> Transaction::is_lock_marked(TreeId tree, Bytes key) {
+  const auto refusal = MemoryRefusal::forbidden();
+  return answer(*session_, session_->writer().is_lock_marked(tree, key));
+}
+
 Status Transaction::await_writer(TreeId tree, Bytes key) {
   const auto refusal = MemoryRefusal::forbidden();
   return answer(*session_, session_->writer().await_writer(tree, key));

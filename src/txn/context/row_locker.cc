@@ -38,6 +38,15 @@ Status RowLocker::lock(Tree& tree, Bytes stored_key, const RowWatch& watch, Lock
   }
 }
 
+// The table comes first, since a lock may move from there to the layers meanwhile (RL2).
+Result<bool> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
+  if (engine_.locks().is_marked(name)) return true;
+  if (SpilledLocks::is_empty_at(tree.spilled_locks().version())) return false;
+  ASSIGN_OR_RETURN(const SpilledLocks::Set set,
+                   tree.spilled_locks().find(engine_.forest(), stored_key, interrupt_.deadline()));
+  return set != nullptr && set->owner->has_marked_rows;
+}
+
 void RowLocker::hand_over_to_layers() {
   if (!needs_entry()) return;
   if (token_ == nullptr) token_ = engine_.locks().new_token(locker_);

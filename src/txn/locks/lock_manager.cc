@@ -51,6 +51,7 @@ void LockManager::release_since(Locker& locker, LockMark mark) {
   if (mark.trees != 0) return;
   locker.hurried_round_trips = 0;
   locker.is_in_demand.store(false, std::memory_order_relaxed);
+  locker.has_marked_rows.store(false, std::memory_order_release);
   locker.has_turned_away.store(false, std::memory_order_relaxed);
   if (locker.priority != nullptr) locker.priority->give_back();
 }

@@ -53,6 +53,8 @@ class LockManager {
       GetReady get_ready = [] {});
   void note_write(Locker& locker, RowName name) { rows_.note_write(locker, name); }
   bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
+  void mark_row(Locker& locker, RowName name) { rows_.mark(locker, name); }
+  bool is_marked(RowName name) { return rows_.is_marked(name); }
   bool take_demand_for_rows() { return rows_.take_demand(); }
   LockToken new_token(Locker& locker);
 

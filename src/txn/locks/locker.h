@@ -125,6 +125,7 @@ struct alignas(cache_line_bytes) Locker {
   std::atomic<io::Instant> starves_readers_until = io::Instant::min();  // W6.
   std::atomic<bool> has_turned_away = false;  // Somebody has given up on a lock of its transaction.
 
+  std::atomic<bool> has_marked_rows = false;  // In this transaction.
   std::atomic<RowName> passing_row{};  // Q5 in row_locks.h.
 
   // These belong to AdvisoryLocks. They are changed, or read by others, only under `latch`.

@@ -20,6 +20,7 @@ struct RowHold {
   Locker* owner;
   RowHold* next_in_bucket;
   bool is_written = false;  // Otherwise the row is merely locked. It is accessed atomically.
+  bool is_marked = false;   // Guarded by its bucket's latch.
 };
 
 class RowHolds {

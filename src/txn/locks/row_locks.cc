@@ -256,6 +256,20 @@ bool RowLocks::is_merely_locked(RowName name) {
   return hold != nullptr && !std::atomic_ref(hold->is_written).load(std::memory_order_relaxed);
 }
 
+void RowLocks::mark(Locker& locker, RowName name) {
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  locker.has_marked_rows.store(true, std::memory_order_relaxed);
+  if (RowHold* hold = bucket.hold_of(name); hold != nullptr && hold->owner == &locker) hold->is_marked = true;
+}
+
+bool RowLocks::is_marked(RowName name) {
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  const RowHold* hold = bucket.hold_of(name);
+  return hold != nullptr && hold->is_marked;
+}
+
 void RowLocks::release(Locker& locker, size_t kept) {
   CHECK(kept <= locker.rows.size());
   // Newest first: transactions tend to lock their hottest row last.

@@ -60,6 +60,9 @@ class RowLocks {
   void note_write(Locker& locker, RowName name);
   // Whether the row has a holder who has not changed it.
   bool is_merely_locked(RowName name);
+  // See Transaction::mark_lock(). The lock need not be in this table.
+  void mark(Locker& locker, RowName name);
+  bool is_marked(RowName name);
 
   // For a hold that is none of its owner's `rows`.
   bool try_acquire(RowHold& hold) { return try_acquire(bucket_of(hold.name), hold) == nullptr; }

@@ -284,6 +284,14 @@ Status Writer::await_writer(TreeId tree, Bytes key) {
   return lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait);
 }
 
+Result<bool> Writer::is_lock_marked(TreeId tree_id, Bytes key) {
+  RETURN_IF_ERROR(context_.enter());
+  ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::write, LockWait::wait));
+  std::string buffer;
+  return context_.row_locker().is_marked(*tree, make_row_key(key, buffer),
+                                         context_.locks().name_of(tree_id, key));
+}
+
 Status Writer::lock_for_write(TreeId tree, Bytes key, Tag tag) {
   RETURN_IF_ERROR(context_.check_unfollowed(tree));
   if (has_in_hand(tree, key)) return context_.gate().pass_early();

@@ -82,12 +82,21 @@ class LockedRows final : public Rows {
 
 }  // namespace
 
+// The first sharer sets the flag and then looks for a mark, so one of the two sees the other.
+bool removal_needs_hold(Transaction& transaction, const Table& table, Bytes key) {
+  if (!*table.has_shared_rows) transaction.mark_lock(table.tree, key);
+  return *table.has_shared_rows;
+}
+
 template <typename LockRow>
 RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const {
-  const std::atomic<bool>& has_shared_rows = *slots_.table->has_shared_rows;
+  const auto has_shared_rows = [&] {
+    return mode_ == RowLockMode::update ? removal_needs_hold(execution.transaction(), *slots_.table, key)
+                                        : slots_.table->has_shared_rows->load();
+  };
   Found found = lock_row();
   // The table's first sharer may have had the row just before us.
-  while (found == Found::yes && has_shared_rows) [[unlikely]] {
+  while (found == Found::yes && has_shared_rows()) [[unlikely]] {
     RowShares::Holder holder = execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_);
     if (!holder) break;
     found = await(execution, std::move(holder));
@@ -102,7 +111,8 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std:
   Transaction& transaction = execution.transaction();
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
-  if (holds_only_key_) return hold_key(execution, key, buffer);
+  if (mode_ == RowLockMode::key_share &&
+ (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key)))) return hold_key(execution, key, buffer);
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };

@@ -16,9 +16,9 @@
 //   LR6. A batch reads its next hundred rows before it locks the first. After a wait in the queue of a hot
 //   row, each
 //        read would have to undo the changes of all who were ahead, under that very lock.
-//   LR7. In a table that a foreign key refers to, whoever may remove a key leaves a hold (RS2 in
-//        row_shares.h). So FOR KEY SHARE needs no lock of the engine there, and passes a change of other
-//        columns.
+//   LR7. Whoever may remove a key leaves a hold (RS2 in row_shares.h). So FOR KEY SHARE needs no lock of the
+//        engine, and passes a change of other columns. A table that has had no sharer, and that no foreign key
+//        refers to, is spared the holds: its removers only mark their locks, and a sharer waits for those.
 #pragma once
 
 #include <string>
@@ -46,7 +46,7 @@ class RowLock {
         mode_(mode),
         always_meets_sharers_(mode < RowLockMode::no_key_update ||
                               (mode == RowLockMode::update && is_referenced)),
-        holds_only_key_(mode == RowLockMode::key_share && is_referenced),
+        is_referenced_(is_referenced),
         reader_(*slots.table) {}
 
   const TableSlots& slots() const { return slots_; }
@@ -99,13 +99,16 @@ class RowLock {
   WhenLocked policy_;
   RowLockMode mode_;
   bool always_meets_sharers_;
-  bool holds_only_key_;  // LR7.
+  bool is_referenced_;
   RowReader reader_;
   PartSet unwanted_parts_ = 0;
   std::vector<NewKey> new_keys_;
   const PartitionMap* partition_map_ = nullptr;
   std::vector<RowLock> partitions_;
 };
+
+// LR7, for one who has locked the row and may remove its key. If this says no, the lock has its mark.
+bool removal_needs_hold(Transaction& transaction, const Table& table, Bytes key);
 
 // FOR UPDATE and its kin.
 struct LockRows final : Operator {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/preload.h"
+#include "sql/executor/operators/row_lock.h"
 #include "sql/executor/partition_map.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
@@ -97,7 +98,7 @@ bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value
   // To whoever waits for the row, this is like a change of its primary key (LR2 in operators/row_lock.h).
   const Table& left = source.table_;
   if (!*left.has_moved_rows) *left.has_moved_rows = true;
-  if (*left.has_shared_rows || !source.references_.from_children.empty())
+  if (removal_needs_hold(entries.execution().transaction(), left, key) || !source.references_.from_children.empty())
     entries.execution().session().block.row_shares().acquire(left, key, RowLockMode::update);
   if (!source.admits(entries.execution(), TriggerEvent::erase, old_row, nullptr, arena)) return false;
   source.erase(entries, key, old_row);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operators/row_lock.h"
 #include "sql/executor/operators/scan.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
@@ -203,7 +204,7 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
   }
   // FOR KEY SHARE keeps every key that a foreign key could refer to, whether or not one does.
   if (changes_key &&
-      (*table_.has_shared_rows || !execution.plan().schema->foreign_keys_to(table_.id).empty()))
+      (removal_needs_hold(execution.transaction(), table_, key) || !execution.plan().schema->foreign_keys_to(table_.id).empty()))
     execution.session().block.row_shares().acquire(table_, key, RowLockMode::update);
   finish_row(entries, TriggerEvent::update, old_row, new_row);
   if (!references_.is_empty()) references_.note_update(entries, table_, key, old_row, buffers.key, new_row);
