@@ -339,3 +339,19 @@ def test_a_trigger_that_sorts_first_saves_children_from_a_cascade(story):
         CREATE TRIGGER "A" AFTER DELETE ON hermitage FOR EACH ROW EXECUTE FUNCTION rescue()""")
     assert only.run("DELETE FROM hermitage WHERE id = 1") == 1
     assert only.run("SELECT id, follows FROM child") == {1: 2}
+
+
+@pytest.mark.parametrize("change, outcomes", [("id = 3 WHERE id = 1", [1]),
+                                              ("id = id + 2, value = value - 10", [BROKEN, CONFLICT])])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_child_follows_its_parent_to_another_primary_key(story, change, outcomes):
+    setup = story.begin()
+    setup.run("ALTER TABLE hermitage ADD UNIQUE (value); ALTER TABLE child ADD value int REFERENCES hermitage (value)")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(f"UPDATE hermitage SET {change}")
+    waiting = second.blocks_on(Transaction.run, "INSERT INTO child (id, value) VALUES (1, 10)")
+    assert first.commit() is None
+    assert waiting() in outcomes
+    if outcomes == [1]:
+        assert story.begin().read("value = 10 FOR UPDATE NOWAIT") == LOCKED

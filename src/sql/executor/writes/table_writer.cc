@@ -197,7 +197,11 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
     if (!moves && keeps_entry(index, old_row, new_row)) continue;
     format_of(index).encode(old_row, key, buffers.old_index_key);
     const auto [new_key, value] = entry_in(index, new_row, buffers);
-    if (!moves && new_key == buffers.old_index_key) continue;
+    if (new_key == buffers.old_index_key) {
+      // Were the entry erased, a child that waits for the row would take it for another (FK5).
+      if (moves && !new_key.empty()) or_fail(execution.transaction().put(index.tree, new_key, value));
+      continue;
+    }
     changes_key |= index.is_unique() && index.is_simple();
     if (!buffers.old_index_key.empty()) entries.remove(index, buffers.old_index_key, index_value(index, key));
     add_entry(entries, TriggerEvent::update, index, new_key, value, new_row);
