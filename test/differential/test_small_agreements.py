@@ -27,13 +27,19 @@ def test_lastval_goes_with_its_sequence(twins):
     assert twins.check("SELECT lastval()").sqlstate == "55000"
 
 
-@pytest.mark.parametrize("in_loop", ["", pytest.param("COMMIT;", marks=known_bug("a cursor in a loop that commits"))])
+@pytest.mark.parametrize("in_loop", ["", "COMMIT;", "IF r.n = 1 THEN ROLLBACK; END IF;", "COMMIT; MOVE c;"])
 def test_a_procedure_that_commits_fetches_from_the_cursor_of_its_loop(twins, in_loop):
     twins.check("CREATE TABLE pairs (a int, b int)")
     twins.check(f"""CREATE PROCEDURE pair() LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT generate_series(1, 5) n; next int;
         BEGIN COMMIT; FOR r IN c LOOP FETCH c INTO next; INSERT INTO pairs VALUES (r.n, next); {in_loop} END LOOP; COMMIT; END $$""")
     assert not twins.check("CALL pair()").sqlstate
     twins.check("TABLE pairs")
+
+
+def test_the_cursor_of_a_loop_that_commits_ends_with_a_failure(twins):
+    assert twins.check("""DO $$ DECLARE c CURSOR FOR SELECT generate_series(1, 5) n;
+        BEGIN FOR r IN c LOOP COMMIT; PERFORM 1 / (r.n - 2); END LOOP; END $$""").sqlstate == "22012"
+    assert twins.check("FETCH c").sqlstate == "34000"
 
 
 @pytest.mark.parametrize("server", ["spillway_dsn", "postgres_dsn"])

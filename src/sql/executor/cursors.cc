@@ -66,7 +66,11 @@ void Cursors::close(std::string_view name) {
 }
 
 void Cursors::close_after(Mark mark) {
-  std::erase_if(open_, [&](const Open& cursor) { return cursor.mark > mark; });
+  std::erase_if(open_, [&](const Open& cursor) { return cursor.mark > mark && !cursor.is_of_loop; });
+}
+
+void Cursors::end_loops_after(Mark mark) {
+  std::erase_if(open_, [&](const Open& cursor) { return cursor.mark > mark && cursor.is_of_loop; });
 }
 
 bool Cursors::any_reads(TreeId table) const {

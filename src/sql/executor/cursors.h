@@ -31,6 +31,9 @@ class Cursors {
   Completion while_fetching(std::string_view name, absl::FunctionRef<Completion()> fetch);
   HeldCursor* find_held(std::string_view name) const;
   void add(std::string_view name, std::shared_ptr<HeldCursor> held, ResultColumns columns);
+  // The latest cursor, a held one, is that of a loop. It then outlasts a rollback too, until the loop ends.
+  void keep_for_loop() { open_.back().is_of_loop = true; }
+  void end_loops_after(Mark mark);
   // Of a cursor of either kind. Null if there is none.
   const ResultColumns* columns_of(std::string_view name) const;
   // Before a commit, and once it has succeeded.
@@ -54,6 +57,7 @@ class Cursors {
     std::unique_ptr<Run> run;
     std::shared_ptr<HeldCursor> held = {};  // In place of the run.
     ResultColumns held_columns = {};
+    bool is_of_loop = false;
   };
 
   std::vector<Open>::const_iterator named(std::string_view name) const;

@@ -11,6 +11,7 @@
 #include "sql/executor/operators/tuple_store.h"
 #include "sql/expression/arrays.h"
 #include "sql/procedural/changed_rows.h"
+#include "sql/statements/held_cursor.h"
 
 namespace spillway::sql::procedural {
 namespace {
@@ -279,11 +280,12 @@ std::optional<uint64_t> Frame::run(const Prepared& prepared, Consumer consume) {
   return run_in(execution, prepared, consume);
 }
 
-void Frame::open_cursor(std::string_view name, const Prepared& prepared) {
+void Frame::open_cursor(std::string_view name, const Prepared& prepared, bool outlasts_transaction) {
   const Plan& plan = *prepared.planned.plan;
   reject(prepared.planned.query == nullptr, "a cursor for anything but a query");
   if (session_.client.has_portal(name))
     fail(sqlstate::duplicate_cursor, R"(cursor "{}" already in use)", name);
+  if (outlasts_transaction) return hold_cursor(name, prepared);
   auto run = std::make_unique<Run>(session_);
   for (const Value parameter : prepared.parameters)
     run->add_parameter(parameter.copy_to(run->parameter_arena()));
@@ -292,17 +294,30 @@ void Frame::open_cursor(std::string_view name, const Prepared& prepared) {
   session_.cursors.add(name, std::move(run));
 }
 
+void Frame::hold_cursor(std::string_view name, const Prepared& prepared) {
+  const ResultColumns& columns = prepared.planned.plan->command->columns();
+  const auto fill = [&](RowSink& rows) {
+    run(prepared, [&](std::span<const Value> values) {
+      rows.row(values);
+      return true;
+    });
+  };
+  session_.cursors.add(name, std::make_shared<HeldCursor>(columns, expressions_, fill), columns);
+  session_.cursors.keep_for_loop();
+}
+
 std::optional<std::span<const Value>> Frame::fetch_outputs(std::string_view cursor,
                                                            const FragmentPlan& planned) {
-  Run& run = session_.cursors.get(cursor);
-  reject(!same_columns(run.columns(), planned.plan->command->columns()), "replacing the cursor of a loop");
+  HeldCursor* const held = session_.cursors.find_held(cursor);
+  const ResultColumns& columns = held != nullptr ? held->columns() : session_.cursors.get(cursor).columns();
+  reject(!same_columns(columns, planned.plan->command->columns()), "replacing the cursor of a loop");
   std::optional<std::span<const Value>> outputs;
   const auto keep = [&](std::span<const Value> row) {
     outputs = keep_outputs(planned, row);
     return true;
   };
   ConsumerSink sink(keep);
-  run.fetch(1, sink);
+  held != nullptr ? held->fetch(1, sink) : session_.cursors.get(cursor).fetch(1, sink);
   return outputs;
 }
 

@@ -87,11 +87,12 @@ class Frame {
   std::optional<uint64_t> run(const Prepared& prepared, Consumer consume);
   // For a consumer that runs further statements.
   uint64_t run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction);
-  void open_cursor(std::string_view name, const Prepared& prepared);
+  void open_cursor(std::string_view name, const Prepared& prepared, bool outlasts_transaction);
   // As keep_outputs(), for the next row of a cursor that was opened with that plan.
   std::optional<std::span<const Value>> fetch_outputs(std::string_view cursor, const FragmentPlan& planned);
 
  private:
+  void hold_cursor(std::string_view name, const Prepared& prepared);
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   const Schema& present_schema() const { return later_schema_ ? *later_schema_ : *parsed_.blank.schema; }
   bool has_outdated_row(VariableId id, const Schema& earlier) const;

@@ -140,15 +140,14 @@ void Interpreter::repeat(const Loop& loop, const Source& source, Flow& flow) {
 }
 
 void Interpreter::repeat(const Loop& loop, const Loop::OverCursor& control, Flow& flow) {
-  // A cursor would not outlast a COMMIT.
-  if (may_end_transaction_ && loop.may_end_transaction) return repeat(loop, control.query, flow);
   const Frame::Prepared prepared = prepare(control.query);
   const FragmentPlan& planned = prepared.planned;
   if (planned.query == nullptr) return repeat(loop, control.query, flow);
   const Frame::Retained retained = frame_.retain_plans();
   const bool had_name = !frame_[control.cursor].is_null();
-  const std::string name = open_cursor(control.cursor, prepared);
   Cursors& cursors = frame_.session().cursors;
+  const absl::Cleanup even_after_a_failure = [&, before = cursors.mark()] { cursors.end_loops_after(before); };
+  const std::string name = open_cursor(control.cursor, prepared, may_end_transaction_ && loop.may_end_transaction);
   bool has_rows = false;
   cursors.while_fetching(name, [&] {
     while (const std::optional<std::span<const Value>> outputs = frame_.fetch_outputs(name, planned)) {
@@ -266,12 +265,12 @@ Interpreter::Flow Interpreter::run(const OpenCursor& statement) {
   return {};
 }
 
-std::string Interpreter::open_cursor(VariableId cursor, const Frame::Prepared& prepared) {
+std::string Interpreter::open_cursor(VariableId cursor, const Frame::Prepared& prepared, bool outlasts_transaction) {
   const Value given = frame_[cursor];
   std::string name = given.is_null() ? fmt::format("<unnamed portal {}>",
                                                    static_cast<uint64_t>(frame_.session().cursors.mark()) + 1)
                                      : std::string(given.bytes());
-  frame_.open_cursor(name, prepared);
+  frame_.open_cursor(name, prepared, outlasts_transaction);
   frame_.set(cursor, Value::of_bytes(name));
   return name;
 }

@@ -9,10 +9,12 @@ namespace spillway::sql {
 
 class HeldCursor {
  public:
-  HeldCursor(const Command& query, Execution& execution)
-      : columns_(query.columns()), rows_(execution, columns_->size()), row_(columns_->size()) {
-    query.run(execution, rows_);
+  HeldCursor(ResultColumns columns, Execution& execution, absl::FunctionRef<void(RowSink&)> fill)
+      : columns_(std::move(columns)), rows_(execution, columns_->size()), row_(columns_->size()) {
+    fill(rows_);
   }
+  HeldCursor(const Command& query, Execution& execution)
+      : HeldCursor(query.columns(), execution, [&](RowSink& rows) { query.run(execution, rows); }) {}
 
   const ResultColumns& columns() const { return columns_; }
 
