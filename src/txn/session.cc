@@ -22,6 +22,8 @@ TreeMode tree_mode_for(LockMode mode) {
       return TreeMode::write;
     case LockMode::alter:
       return TreeMode::alter;
+    case LockMode::no_writers:
+      return TreeMode::no_writers;
     case LockMode::sole_writer:
       return TreeMode::all_rows;
     case LockMode::exclusive:

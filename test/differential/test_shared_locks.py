@@ -355,3 +355,28 @@ def test_a_child_follows_its_parent_to_another_primary_key(story, change, outcom
     assert waiting() in outcomes
     if outcomes == [1]:
         assert story.begin().read("value = 10 FOR UPDATE NOWAIT") == LOCKED
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_holders_of_share_mode_exclude_only_writers(story):
+    first, second, writer = story.begin(), story.begin(), story.begin()
+    first.run("LOCK hermitage IN SHARE MODE")
+    assert second.run("LOCK hermitage IN SHARE MODE NOWAIT") != LOCKED
+    for mode in "ROW EXCLUSIVE", "SHARE UPDATE EXCLUSIVE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE":
+        assert story.begin().run(f"LOCK hermitage IN {mode} MODE NOWAIT") == LOCKED
+    own_write = first.blocks_on(Transaction.write, 1, 11)
+    other_write = writer.blocks_on(Transaction.write, 2, 21)
+    assert second.commit() is None
+    assert own_write() == 1
+    assert story.begin().run("LOCK hermitage IN SHARE MODE NOWAIT") == LOCKED
+    assert first.commit() is None
+    assert other_write() == 1
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_two_holders_of_share_mode_that_write_are_in_a_deadlock(story):
+    first, second = story.begin(), story.begin()
+    for each in first, second:
+        assert each.run("LOCK hermitage IN SHARE MODE NOWAIT") != LOCKED
+    waiting = first.blocks_on(Transaction.write, 1, 11)
+    assert {second.write(2, 21), waiting()} == {DEADLOCK, 1}

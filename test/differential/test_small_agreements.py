@@ -2,7 +2,6 @@
 import psycopg
 import pytest
 
-from harness.marks import known_bug
 
 PARTITIONS = """CREATE TABLE p (k int PRIMARY KEY) PARTITION BY LIST (k);
     CREATE TABLE one PARTITION OF p FOR VALUES IN (1); CREATE TABLE two PARTITION OF p FOR VALUES IN (2); INSERT INTO p VALUES (1)"""
@@ -60,7 +59,6 @@ def test_an_exclusive_lock_on_a_parent_and_new_children_exclude_each_other(reque
         holder.execute("ROLLBACK; DROP TABLE its_child, held")
 
 
-@known_bug("two holders of SHARE")
 def test_two_transactions_lock_a_table_in_share_mode(twins, spillway_dsn):
     twins.check("CREATE TABLE t (a int)")
     with psycopg.connect(spillway_dsn) as first, psycopg.connect(spillway_dsn) as second:

@@ -16,6 +16,7 @@ LockMode engine_mode_for(ast::LockStmt::Mode mode) {
   if (mode == access_share) return LockMode::shared;
   if (mode <= row_exclusive) return LockMode::write;
   if (mode == share_update_exclusive) return LockMode::alter;
+  if (mode == share) return LockMode::no_writers;
   return mode == access_exclusive ? LockMode::exclusive : LockMode::sole_writer;
 }
 

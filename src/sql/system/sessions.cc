@@ -71,6 +71,8 @@ std::string_view mode_of(LockKind kind) {
       return "RowExclusiveLock";
     case LockKind::tree_alter:
       return "ShareUpdateExclusiveLock";
+    case LockKind::tree_no_writers:
+      return "ShareLock";
     case LockKind::tree_all_rows:
       return "ShareRowExclusiveLock";
     case LockKind::tree_exclusive:

@@ -26,6 +26,7 @@ struct Blockers {
     bool has_all_holders = false;
     // For requests that hold that mode: the ticket before which the queue has been added.
     uint64_t queue_end = 0;
+    uint64_t queue_end_for_sharers = 0;  // They leave out more (TL11).
   };
 
   static constexpr uint64_t no_limit = UINT64_MAX;
@@ -38,6 +39,8 @@ struct Blockers {
   }
 
   uint64_t most_steps = no_limit;
+  bool skips_queues = false;  // It leaves out those who are merely ahead in a queue.
+  bool has_met_queue = false;
   bool is_complete = true;
   std::vector<Locker*> lockers;  // One may be there several times.
   const io::Instant began = io::now();

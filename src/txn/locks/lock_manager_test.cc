@@ -5,6 +5,7 @@
 
 #include <array>
 #include <numeric>
+#include <random>
 
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
@@ -671,7 +672,55 @@ TEST_F(LocksWithACrowd, TheOrderOfAQueueAloneMakesNoDeadlock) {
     let_others_run();
     finish(alice_, alice_.lock_row(1));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victims, 0) << "known bug: a cycle of queue order", "known bug");
+  EXPECT_EQ(victims, 0);
+}
+
+TEST_F(Locks, SharersOfATreeDoNotStarveAWriter) {
+  run([&](io::TaskGroup& others) {
+    ASSERT_OK(alice_.lock_tree(TreeMode::no_writers));
+    ASSERT_OK(carol_.lock_tree(TreeMode::no_writers, LockWait::no_wait));
+    carol_.release();
+    others.spawn([&] { EXPECT_OK(bob_.lock_row(1)); });
+    let_others_run();
+    EXPECT_TRUE(carol_.lock_tree(TreeMode::no_writers, LockWait::no_wait).is(Code::lock_unavailable));
+    alice_.release();
+  });
+}
+
+TEST_F(Locks, RandomRequestsForTreesAllEndAndExcludeEachOther) {
+  // By mode, from `read` on.
+  constexpr std::array<std::string_view, 6> conflicts = {".....X", "...XXX", "..XXXX", ".XX.XX", ".XXXXX", "XXXXXX"};
+  struct Held {
+    const Client* client;
+    uint64_t tree;
+    uint64_t mode;
+  };
+  std::array<TreeLock, 3> trees;
+  std::vector<Held> holds;
+  std::mt19937_64 random(1);
+  const auto transact = [&](Client& client) {
+    for (int step = 0; step < 3; ++step) {
+      const Held wanted{&client, random() % trees.size(), std::min(random() % 6, random() % 12)};
+      const Status status = table_.locks.lock_tree(*client.locker, trees.at(wanted.tree), static_cast<TreeMode>(wanted.mode + 1),
+                                                   LockWait::wait, client.interrupt);
+      if (status.is(Code::deadlock)) break;
+      EXPECT_OK(status);
+      for (const Held& other : holds)
+        EXPECT_FALSE(other.client != &client && other.tree == wanted.tree && conflicts.at(other.mode)[wanted.mode] == 'X');
+      holds.push_back(wanted);
+      EXPECT_OK(io::sleep_for(std::chrono::milliseconds(random() % 10)));
+    }
+    std::erase_if(holds, [&](const Held& hold) { return hold.client == &client; });
+    client.release();
+  };
+  run([&](io::TaskGroup& others) {
+    for (int index = 0; index < 6; ++index) {
+      others.spawn([&] {
+        Client client(table_);
+        for (int round = 0; round < 500; ++round) transact(client);
+      });
+    }
+  });
 }
 
 TEST_F(LocksWithABan, ThoseWhomItKeepsOutShareOneSearch) {

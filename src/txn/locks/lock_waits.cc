@@ -153,8 +153,9 @@ Status LockWaits::search_from(Wait& wait) {
 
   Blockers search{.most_steps = wait.awaits_turn ? Blockers::no_limit : most_steps_of_a_small_search};
   const uint64_t last_member = wait.seeks_cycle ? locker.member_number : members_joined_;  // W4.
-  const Lockers blockers =
+  Lockers blockers =
       locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search, last_member);
+  if (wait.seeks_cycle && search.has_met_queue && blockers.contains(&locker)) blockers = pass_queues(wait, search);
   if (wait.awaits_turn) {
     next_large_search_ = io::after(pause_for_each_step * static_cast<int64_t>(search.steps));
     pass_turn_on(wait);
@@ -201,6 +202,22 @@ LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, 
   return found;
 }
 
+// W8. Returns those who are in the way whatever the order of the queues.
+LockWaits::Lockers LockWaits::pass_queues(Wait& wait, Blockers& search) {
+  Blockers second{.most_steps = search.most_steps, .skips_queues = true};
+  Lockers holders = all_in_the_way(wait.list_blockers, second, wait.locker.member_number);
+  search.steps += second.steps;
+  search.is_complete = second.is_complete;
+  if (!second.is_complete || holders.contains(&wait.locker)) return holders;
+  std::vector<Locker*> passing(holders.begin(), holders.end());
+  passing.push_back(&wait.locker);
+  std::ranges::sort(passing, {}, &Locker::member_number);  // A simulation must be repeatable.
+  for (Locker* locker : passing) {
+    if (locker->long_wait != nullptr && !locker->passes_queue.exchange(true)) locker->wakeup.wake();
+  }
+  return holders;
+}
+
 // If not, it says when to ask again.
 bool LockWaits::may_search(Wait& wait) {
   if (!wait.awaits_turn) return true;
@@ -219,6 +236,7 @@ void LockWaits::leave_graph(Wait& wait) {
   const std::lock_guard guard(graph_latch_);
   if (wait.awaits_turn) pass_turn_on(wait);
   wait.locker.long_wait = nullptr;
+  wait.locker.passes_queue = false;
 }
 
 bool LockWaits::is_waited_for(const Locker& locker, SlotPool<Locker>& all) {

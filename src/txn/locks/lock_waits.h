@@ -17,6 +17,9 @@
 //   instead,
 //       should it go on to write in bulk while the log still throttles. Example: TRUNCATE and a reload.
 //   W7. No wait outlasts the patience with an outage of storage. The holder may be idle, and never meet it.
+//   W8. The order of a queue alone fails nobody. If each cycle needs it, then the searcher and the holders in
+//       its way, directly or not, pass those who are ahead of them. Every such cycle then breaks at its first
+//       queue.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -93,6 +96,7 @@ class LockWaits {
   // These need the graph's latch.
   Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier,
                          uint64_t last_member = UINT64_MAX);
+  Lockers pass_queues(Wait& wait, Blockers& search);
   bool may_search(Wait& wait);
   void pass_turn_on(Wait& wait);
 

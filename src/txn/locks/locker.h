@@ -22,12 +22,13 @@ namespace spillway::txn {
 
 class TreeLock;
 
-// Each mode allows all that the ones before it do.
+// Each mode allows all that the ones before it do, except that `no_writers` allows only reading.
 enum class TreeMode : uint8_t {
   none,
   read,       // Keeps the tree from being dropped or truncated.
   write,      // May lock rows.
   alter,      // Keeps others from the stronger modes, and from this one. Readers and writers go on.
+  no_writers,  // Keeps out all but readers and other holders of this mode.
   all_rows,   // As if it had locked every row. Readers go on.
   exclusive,  // Nobody else uses the tree.
 };
@@ -41,6 +42,8 @@ inline LockKind kind_of(TreeMode mode) {
       return LockKind::tree_write;
     case TreeMode::alter:
       return LockKind::tree_alter;
+    case TreeMode::no_writers:
+      return LockKind::tree_no_writers;
     case TreeMode::all_rows:
       return LockKind::tree_all_rows;
     case TreeMode::exclusive:
@@ -115,6 +118,7 @@ struct alignas(cache_line_bytes) Locker {
 
   // These belong to LockWaits.
   const ListBlockers* long_wait = nullptr;
+  std::atomic<bool> passes_queue = false;  // W8, until its wait ends.
   io::Instant waiting_since;
   uint64_t member_number = 0;  // Whoever joined the graph later has a higher one.
   struct Waited {

@@ -39,6 +39,8 @@ bool conflict(TreeMode one, TreeMode other) {
       return weaker >= TreeMode::read;
     case TreeMode::all_rows:
       return weaker >= TreeMode::write;
+    case TreeMode::no_writers:
+      return weaker == TreeMode::write || weaker == TreeMode::alter;
     case TreeMode::alter:
       return weaker >= TreeMode::alter;
     case TreeMode::none:
@@ -96,6 +98,7 @@ class TreeLocks::StrongRequest {
   bool try_take() {
     const std::lock_guard guard(locks_.latch_);
     next_look_ = io::no_deadline;
+    claim().shares |= mode_ == TreeMode::no_writers && lock_.waiters_.empty();
     if (has_claims_ahead()) {  // Their end wakes us.
       if (claim().stage == Stage::closed) open();
       lift_bans();
@@ -106,6 +109,7 @@ class TreeLocks::StrongRequest {
     if (holders_.empty() && claim().stage == Stage::open) close();
     if (holders_.empty()) {
       claim().stage = Stage::granted;
+      if (mode_ == TreeMode::no_writers) wake_next(lock_);
       const std::lock_guard own(locker_.latch);
       note_hold(locker_, lock_, mode_);
       return true;
@@ -154,7 +158,7 @@ class TreeLocks::StrongRequest {
     const std::lock_guard guard(locks_.latch_);
     if (claim().stage == Stage::granted) return;
     list_holders(blockers);
-    list_queue(blockers);
+    if (!blockers.skips_queues && !locker_.passes_queue) list_queue(blockers);
   }
 
  private:
@@ -169,24 +173,31 @@ class TreeLocks::StrongRequest {
   Claim& claim() { return *first_claim_from(ticket_); }
 
   static bool queues_behind(const Claim& own, const Claim& other) {
-    return other.ticket < own.ticket && !conflict(other.mode, own.held);  // TL2.
+    if (other.stage == Stage::granted && own.shares) return false;  // TL11.
+    return other.ticket < own.ticket && !conflict(other.mode, own.held) && !own.locker->passes_queue;  // TL2.
+  }
+
+  bool is_held_against_us(const Claim& other) const {
+    return other.stage == Stage::granted && conflict(other.mode, mode_);
   }
 
   bool has_claims_ahead() {
     const Claim& own = claim();
     return std::ranges::any_of(lock_.claims_, [&](const Claim& other) {
-      return other.locker != &locker_ && (other.stage == Stage::granted || queues_behind(own, other));
+      return other.locker != &locker_ && (is_held_against_us(other) || queues_behind(own, other));
     });
   }
 
   // The requests ahead of us, from where the last one that holds the same as we do has left off (B1).
   void list_queue(Blockers& blockers) {
     const Claim& own = claim();
-    uint64_t& queue_end = blockers.covered[{&lock_, own.held}].queue_end;
+    Blockers::Covered& covered = blockers.covered[{&lock_, own.held}];
+    uint64_t& queue_end = own.shares ? covered.queue_end_for_sharers : covered.queue_end;
     for (auto other = first_claim_from(std::min(queue_end, ticket_)); other->ticket < ticket_; ++other) {
       if (!blockers.take_steps(1)) return;
-      if (other->stage != Stage::granted && queues_behind(own, *other))
-        blockers.lockers.push_back(other->locker);
+      if (other->locker == &locker_ || !queues_behind(own, *other)) continue;
+      blockers.lockers.push_back(other->locker);
+      blockers.has_met_queue = true;
     }
     queue_end = std::max(queue_end, ticket_);
   }
@@ -197,7 +208,7 @@ class TreeLocks::StrongRequest {
     covered.has_all_holders = std::exchange(covered.first_asker, &locker_) != nullptr;
     if (!blockers.take_steps(lock_.claims_.size())) return;
     for (const Claim& other : lock_.claims_) {
-      if (other.stage == Stage::granted && other.locker != &locker_) blockers.lockers.push_back(other.locker);
+      if (is_held_against_us(other) && other.locker != &locker_) blockers.lockers.push_back(other.locker);
     }
     if (!conflict(mode_, TreeMode::write)) return;
     for (Locker* holder : locks_.recent_holders(lock_, claim(), blockers)) {
@@ -318,7 +329,11 @@ class TreeLocks::StrongRequest {
 
 Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
                           const Interrupt& interrupt, const Interlude* interlude) {
-  if (held(locker, lock) >= mode) return {};
+  if (const TreeMode own = held(locker, lock); std::max(own, mode) == TreeMode::no_writers && conflict(own, mode)) [[unlikely]] {
+    mode = TreeMode::all_rows;
+  } else if (own >= mode) {
+    return {};
+  }
   if (!is_strong(mode)) {
     const std::lock_guard guard(locker.latch);
     if (!conflict(mode, lock.closed_for_.load(std::memory_order_acquire)) &&
@@ -518,9 +533,15 @@ void TreeLocks::admit_waiters(TreeLock& lock) {
 void TreeLocks::withdraw(TreeLock& lock, const Locker& locker, TreeMode mode) {
   lock.claims_.erase(lock.claims_.begin() + (&claim_of(lock, locker, mode) - lock.claims_.data()));
   admit_waiters(lock);
+  wake_next(lock);
+}
+
+void TreeLocks::wake_next(TreeLock& lock) {
+  bool is_first = true;
   for (const Claim& claim : lock.claims_) {
-    const bool may_be_next = &claim == lock.claims_.data() || claim.held != TreeMode::none;  // TL2.
-    if (claim.stage != Stage::granted && may_be_next) claim.locker->wakeup.wake();
+    if (claim.stage == Stage::granted) continue;
+    if (std::exchange(is_first, false) || claim.held != TreeMode::none || claim.locker->passes_queue)  // TL2.
+      claim.locker->wakeup.wake();
   }
 }
 

@@ -3,7 +3,7 @@
 //        tree to newcomers, and then looks through all lockers. A locker's latch orders its note against
 //        that.
 //   TL2. Strong requests are served in order, except that nobody queues behind a request that is itself
-//        waiting for them.
+//        waiting for them, directly or not (W8 in lock_waits.h).
 //   TL3. A strong request keeps the tree closed only for a short while at a time. First it waits, with the
 //        tree open, for those who held it when it came. So payments pass an ALTER TABLE that waits for an
 //        idle transaction.
@@ -24,6 +24,8 @@
 //        has held the tree for longer than a first closure may not come back for the next attempt, if that
 //        begins within 100 ms.
 //   TL10. A lock remembers the last commit that has held it in each strong mode, for whoever it has kept out.
+//   TL11. Holders of `no_writers` share the tree. But they could overlap for ever, so one who finds a writer
+//         waiting queues behind the present holders.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,6 +39,7 @@
 #include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
+#include "txn/common/raise.h"
 #include "txn/common/slot_pool.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/locker.h"
@@ -53,10 +56,10 @@ class TreeLock {
   // How often a claim has been compared with a weak request. Ask only while nobody uses the lock.
   uint64_t admission_steps() const { return admission_steps_; }
 
-  // TL10. Both are for a holder of that mode. Strong holders exclude each other, so the positions rise.
+  // TL10. Both are for a holder of that mode.
   void note_commit(TreeMode mode, Lsn position) {
-    if (mode >= TreeMode::alter) commit_for_strong_ = position;
-    if (mode >= TreeMode::all_rows) commit_for_writers_ = position;
+    if (mode >= TreeMode::alter) raise_to(commit_for_strong_, position);
+    if (mode >= TreeMode::no_writers) raise_to(commit_for_writers_, position);
     if (mode == TreeMode::exclusive) commit_for_readers_ = position;
   }
   Lsn last_conflicting_commit(TreeMode mode) const {
@@ -78,6 +81,7 @@ class TreeLock {
     TreeMode held;  // What the locker had when it asked.
     Stage stage = Stage::open;
     bool waits = false;  // It was not granted at once, and will not just give up.
+    bool shares = false;  // TL11.
   };
 
   // A weak request.
@@ -138,6 +142,7 @@ class TreeLocks {
   static Claim& claim_of(TreeLock& lock, const Locker& locker, TreeMode mode);
   static bool may_enter(TreeLock& lock, std::span<const Claim> claims, const Waiter& waiter);
   static void admit_waiters(TreeLock& lock);
+  static void wake_next(TreeLock& lock);
   static void withdraw(TreeLock& lock, const Locker& locker, TreeMode mode);
 
   LockWaits& waits_;
