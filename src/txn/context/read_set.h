@@ -3,6 +3,9 @@
 //       loses one. That is how its memory stays bounded.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,7 +41,9 @@ class ReadSet {
   // A shortcut for a small set: see Forest::is_plainly_unchanged().
   bool is_plainly_unchanged(btree::Forest& forest, Lsn position) const;
   // Fails as a conflict if the log between the two positions changes one of the keys.
-  Status validate(btree::History& history, Lsn from, Lsn to) const;
+  // `is_no_change` may excuse the edits of a key.
+  using IsNoChange = absl::FunctionRef<Result<bool>(RootId, Bytes)>;
+  Status validate(btree::History& history, Lsn from, Lsn to, std::optional<IsNoChange> is_no_change = {}) const;
 
  private:
   struct Range {

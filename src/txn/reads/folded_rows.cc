@@ -25,4 +25,30 @@ Result<bool> was_only_folded(btree::Forest& forest, ChangedKeys& changed_keys, T
   return false;
 }
 
+Status SeenFolds::find_layouts() {
+  for (const TreeHold& hold : context_.locker().trees) {
+    const Tree* const tree = hold.lock->tree() == TreeId{} ? nullptr : context_.find_tree(hold.lock->tree());
+    if (tree == nullptr || tree->sole_root_at(snapshot_)) continue;
+    ASSIGN_OR_RETURN(Layout then, context_.engine().catalog().layout_at(*tree, snapshot_, context_.deadline()));
+    if (!then.overlays.empty()) layouts_.emplace_back(tree->id(), std::move(then));
+  }
+  changed_keys_.emplace(context_.forest(), context_.engine().budget(), btree::Changes::all);
+  return {};
+}
+
+// If an overlay leaves the catalog because its tree is truncated, the entry of the base changes too.
+Result<bool> SeenFolds::explain(RootId root, Bytes stored_key) {
+  if (!changed_keys_) RETURN_IF_ERROR(find_layouts());
+  for (const auto& [tree, then] : layouts_) {
+    if (root == then.base) {
+      return was_only_folded(context_.forest(), changed_keys_.value(), tree, then, snapshot_, stored_key,
+                             context_.deadline());
+    }
+    for (const RootId overlay : then.overlays) {
+      if (root == catalog_root && stored_key == overlay_key(tree, overlay)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace spillway::txn

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "btree/forest.h"
+#include "txn/context/context.h"
 #include "txn/reads/changed_keys.h"
 #include "txn/trees/catalog.h"
 
@@ -12,5 +13,22 @@ namespace spillway::txn {
 // long walks go through `changed_keys`.
 Result<bool> was_only_folded(btree::Forest& forest, ChangedKeys& changed_keys, TreeId tree,
                              const Layout& then, Lsn snapshot, Bytes stored_key, io::Deadline deadline);
+
+// The same for any edit that the log shows, of the trees that a transaction has locked.
+class SeenFolds {
+ public:
+  SeenFolds(Context& context, Lsn snapshot) : context_(context), snapshot_(snapshot) {}
+
+  // Whether they explain all edits of the key since the snapshot. It may have to fetch pages.
+  Result<bool> explain(RootId root, Bytes stored_key);
+
+ private:
+  Status find_layouts();
+
+  Context& context_;
+  const Lsn snapshot_;
+  std::vector<std::pair<TreeId, Layout>> layouts_;  // Those with overlays.
+  std::optional<ChangedKeys> changed_keys_;         // Once they have been found.
+};
 
 }  // namespace spillway::txn

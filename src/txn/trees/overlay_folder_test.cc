@@ -139,11 +139,30 @@ TEST_F(Folding, IsNoConflictForASerializableReader) {
     finish_fold();
     for (Client* each : {&reader, &scanner}) {
       ASSERT_OK(each->put(other, each == &reader ? "reader" : "scanner", ""));
-      const Status committed = each->commit();
-      EXPECT_NONFATAL_FAILURE(EXPECT_OK(committed) << "known bug: a fold beside a serializable reader",
-                              "conflict");
+      EXPECT_OK(each->commit());
     }
   });
+}
+
+TEST_F(Folding, HidesNoChangeFromASerializableReader) {
+  for (const std::string_view change : {"put", "put back", "erase", "insert"}) {
+    tell(options_, [&] {
+      const TreeId other = commit_new_tree();
+      commit_with_a_stuck_fold();
+      Client scanner = client(), writer = client();
+      EXPECT_TRUE(scanner.start(Isolation::serializable).rows(first_tree) == loaded_);
+      finish_fold();
+      if (change == "erase") {
+        ASSERT_OK(writer.start().erase(first_tree, key_of(0)));
+        ASSERT_OK(writer.commit());
+      } else {
+        commit_rows({{change == "insert" ? "new" : key_of(0), "changed"}});
+      }
+      if (change == "put back") commit_rows({{key_of(0), loaded_.at(key_of(0))}});
+      ASSERT_OK(scanner.put(other, "scanner", ""));
+      EXPECT_TRUE(scanner.commit().is(Code::conflict)) << change;
+    });
+  }
 }
 
 TEST_F(Folding, GoesOnIfTheDropThatHasWithdrawnItFails) {

@@ -4,6 +4,7 @@
 
 #include "io/tasks/preemption.h"
 #include "txn/context/numbered_row.h"
+#include "txn/reads/folded_rows.h"
 #include "txn/writes/commit_batch.h"
 
 namespace spillway::txn {
@@ -225,8 +226,8 @@ Result<Lsn> Committer::validate_and_write(std::span<const btree::Mutation> mutat
   if (!validate_since) return engine.store().write(mutations, io::no_deadline);  // Unbounded: K3.
 
   Lsn validated = *validate_since;
-  const auto validate_until = [&](btree::History& history, Lsn end) {
-    const Status status = reads.validate(history, std::exchange(validated, end), end);
+  const auto validate_until = [&](btree::History& history, Lsn end, std::optional<ReadSet::IsNoChange> is_no_change = {}) {
+    const Status status = reads.validate(history, std::exchange(validated, end), end, is_no_change);
     return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
   };
   reads.prepare();
@@ -238,13 +239,15 @@ Result<Lsn> Committer::validate_and_write(std::span<const btree::Mutation> mutat
   if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
     validated = end;
   }
+  SeenFolds folds(context_, *validate_since);
+  const auto is_fold = [&](RootId root, Bytes key) { return folds.explain(root, key); };
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
   // While the write waits, others may log more than the tail holds. The history still has that.
   for (int attempt = 0; attempt < max_attempts_to_write; ++attempt) {
     for (int round = 0; round < max_validation_rounds; ++round) {
       if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
-      RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end()));
+      RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end(), is_fold));
     }
     const Lsn validated_before = validated;
     // Unbounded: K3.
