@@ -272,7 +272,8 @@ void CatalogView::follow_transaction() {
   if (committed_schema().schema->version() != committed_version_) rebuild();
 }
 
-void CatalogView::rebuild() {
+// NOLINTNEXTLINE(performance-unnecessary-value-param): it may be the schema that is being replaced.
+void CatalogView::rebuild(std::shared_ptr<const Schema> of_snapshot) {
   // V5. Were it broken off, plans that lack a new index would count as current, and write rows past it.
   const auto refusal = MemoryRefusal::forbidden();
   const auto [committed, position] = committed_schema();
@@ -284,8 +285,15 @@ void CatalogView::rebuild() {
   own.insert(temporaries_.begin(), temporaries_.end());
   schema_ = own.empty() ? committed : catalog_.overlay(committed, own);
   std::vector<ObjectId> hidden;
-  for (const Object* object : schema_->objects())
+  for (const Object* object : schema_->objects()) {
     std::ranges::copy(indexes_newer_than_snapshot(*object), std::back_inserter(hidden));
+    const auto* table = object->as<Table>();
+    if (table == nullptr || !table->partition_of.is_leaving || !of_snapshot ||
+        !txn::ReadReplica::has_snapshot(transaction_))
+      continue;
+    if (const auto* then = of_snapshot->find<Table>(table->id); then != nullptr && !of_snapshot->omits(*then))
+      hidden.push_back(table->id);  // V10.
+  }
   hides_indexes_ = !hidden.empty();
   if (hides_indexes_) schema_ = catalog_.overlay(committed, own, std::move(hidden));
   version_ = schema_->version();

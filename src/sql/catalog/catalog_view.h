@@ -16,6 +16,7 @@
 //       locked or seen something later. The session's replies depend on it.
 //   V9. A setval that goes back gets 40001 if others have drawn from the sequence since the transaction's
 //       first DDL began. PostgreSQL would have made them wait, so a migration may not reckon with them.
+//   V10. A transaction that has its snapshot keeps the partitions that begin to leave.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -79,6 +80,7 @@ class CatalogView final : public EnumCatalog {
   void advance_on_standby();
   // That of an imported snapshot. A later one could lack a partition whose rows the snapshot has.
   void adopt_on_standby(std::shared_ptr<const Schema> schema);
+  void keep_partitions_of(std::shared_ptr<const Schema> exporters) { rebuild(std::move(exporters)); }  // V10.
   // Before any DDL statement.
   void begin_ddl();
 
@@ -141,7 +143,8 @@ class CatalogView final : public EnumCatalog {
 
  private:
   CommittedSchema committed_schema() const;
-  void rebuild();
+  void rebuild() { rebuild(schema_); }
+  void rebuild(std::shared_ptr<const Schema> of_snapshot);
   Status write_record(ObjectId id, const Object* old, const Object* now);
   void claim_room_for(const Object& object);
   std::vector<ObjectId> indexes_newer_than_snapshot(const Object& object) const;

@@ -100,6 +100,7 @@ void require_distinct_triggers(const Table& partition, const Table& table) {
 
 bool has_sound_partitioning(const Table& table) {
   const auto& [strategy, columns] = table.partition_key;
+  if (table.partition_of.is_leaving && !table.is_partition()) return false;
   if (!table.is_partitioned())
     return columns.empty() && table.partition_of.from.size() == table.partition_of.to.size();
   return (strategy == PartitionStrategy::range || strategy == PartitionStrategy::list) &&

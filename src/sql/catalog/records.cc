@@ -121,7 +121,7 @@ void fields(auto& io, MaybeConst<Table> auto& table) {
   io(table.triggers);
   if (table.primary_key() == nullptr) io(table.row_ids);
   io(table.partition_key, table.partition_of);
-  io(table.has_full_identity);
+  io.in_one_byte(table.has_full_identity, table.partition_of.is_leaving);
 }
 
 void fields(auto& io, MaybeConst<Publication> auto& publication) {

@@ -200,6 +200,10 @@ std::vector<const Sequence*> Schema::sequences_of(ObjectId table) const {
   return sequences;
 }
 
+bool Schema::omits(const Table& partition) const {
+  return partition.partition_of.is_leaving && !std::ranges::binary_search(hidden_indexes_, partition.id);
+}
+
 bool Schema::hides(const Index& index) const {
   // The entries of any index lie in the order of the primary key too, which a partition may still lack.
   const Table* table = owner_of(index.id);

@@ -76,6 +76,8 @@ class Schema {
   // From a transaction whose snapshot is older than it (V3 in catalog_view.h), and from all while it is not
   // valid.
   bool hides(const Index& index) const;
+  // Whether statements on the partition's table leave it out (V10 in catalog_view.h).
+  bool omits(const Table& partition) const;
 
  private:
   const std::shared_ptr<const Object>* entry(ObjectId id) const;
@@ -89,7 +91,7 @@ class Schema {
   std::shared_ptr<const Schema> committed_;  // Null if this is a committed one.
   SharedMap<ObjectId, std::shared_ptr<const Object>>
       objects_;                           // Null for one of committed_ that was dropped.
-  std::vector<ObjectId> hidden_indexes_;  // Ascending.
+  std::vector<ObjectId> hidden_indexes_;  // Ascending. A partition's id hides that it is leaving.
   size_t bytes_ = 0;
   SharedMap<std::pair<ObjectId, std::string_view>, const Object*> holders_by_name_;
   // These hold no pointers, which each change of an object would replace.

@@ -177,6 +177,7 @@ struct PartitionBound {
   std::vector<BoundValue> from;  // These two have one for each column of the key.
   std::vector<BoundValue> to;
   std::vector<BoundValue> listed;
+  bool is_leaving = false;  // PD3 in ddl/partitions.h.
 };
 
 enum class OnCommit : uint8_t { preserve_rows, delete_rows, drop };

@@ -87,9 +87,19 @@ void attach_table(const Table& table, const ast::PartitionClause& clause, Execut
   outdate_snapshots_of_whole(*partition, session);
 }
 
+// PD3. Beside a default partition, which PostgreSQL refuses, it stays one step. So it does beside another
+// that is leaving, and in a pipeline whose earlier statements it must not commit.
+bool should_leave_first(const Table& table, SessionState& session) {
+  const auto is_in_the_way = [](const Table* each) {
+    return each->partition_of.is_default() || each->partition_of.is_leaving;
+  };
+  return !session.block.has_ended_a_step() &&
+         std::ranges::none_of(partitions_of(*session.catalog.schema(), table), is_in_the_way) &&
+         !session.transaction.lock_tree(table.tree, LockMode::exclusive, LockWait::skip).ok();
+}
+
 void detach_table(const Table& table, const ast::PartitionClause& clause, Execution& execution) {
   SessionState& session = execution.session();
-  // Every DETACH lets others pass while it waits. The word only brings PostgreSQL's restriction with it.
   if (clause.concurrently) session.block.forbid_block("ALTER TABLE ... DETACH CONCURRENTLY");
   const std::shared_ptr<const Table> named =
       lock_table(session, clause.relation, LockMode::shared);  // It needs no right.
@@ -100,6 +110,16 @@ void detach_table(const Table& table, const ast::PartitionClause& clause, Execut
            table.name);
     return found;
   };
+  if (clause.finalizes && !find()->partition_of.is_leaving)
+    fail(sqlstate::object_not_in_prerequisite_state, R"(cannot complete detaching partition "{}")", named->name);
+  if (clause.concurrently && should_leave_first(table, session)) {
+    Table leaving = *find();
+    leaving.partition_of.is_leaving = true;
+    session.catalog.store(std::move(leaving));
+    session.block.commit();
+    session.begin_transaction_in_procedure();
+    session.block.forbid_block("ALTER TABLE ... DETACH CONCURRENTLY");
+  }
   const auto partition =
       std::static_pointer_cast<const Table>(session.catalog.lock(find, LockMode::exclusive));
   require_no_open_query(session, *partition);

@@ -21,7 +21,7 @@ class ExportedSnapshots {
   struct Entry {
     Snapshot snapshot;
     std::optional<ObjectId> database;
-    std::shared_ptr<const Schema> schema;  // Of that position. Null on the primary.
+    std::shared_ptr<const Schema> schema;  // Of that position. Null for that of a slot.
   };
 
   // The snapshot is listed for as long as this lives.

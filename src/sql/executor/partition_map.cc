@@ -54,6 +54,7 @@ PartitionMap::PartitionMap(const Schema& schema, const Table& table)
     if (places[range.place] == nowhere) {
       places[range.place] = static_cast<Place>(partitions_.size());
       partitions_.push_back(by_id[range.place]);
+      if (schema.omits(*partitions_.back())) omitted_ = places[range.place];
     }
     range.place = places[range.place];
     end_heads_.push_back(head_of_key(range.end));
@@ -120,6 +121,7 @@ std::optional<PartitionMap::Place> PartitionMap::find(const Value* row) const {
 
 std::optional<PartitionMap::Place> PartitionMap::find_for_new(const Value* row) const {
   const std::optional<Place> place = find(row);
+  if (place == omitted_) return std::nullopt;
   if (guesses_ && place && *place != last_new_.load(std::memory_order_relaxed))
     last_new_.store(*place, std::memory_order_relaxed);
   return place;

@@ -34,7 +34,7 @@ class PartitionMap {
 
   // Nothing if no partition takes the row.
   std::optional<Place> find(const Value* row) const;
-  // The same for a row that is being inserted.
+  // The same for a row that is being inserted. This and the next find no partition that the schema omits.
   std::optional<Place> find_for_new(const Value* row) const;
   // The same for the row with this whole primary key.
   std::optional<Place> find(std::span<const KeyPart> primary_key, EvaluationContext& context) const;
@@ -94,6 +94,7 @@ class PartitionMap {
   std::vector<Range> ranges_;  // Ascending.
   std::vector<Route> routes_;
   std::optional<Place> default_;
+  Place omitted_ = nowhere;
   bool has_lists_;
   bool guesses_ = false;
   mutable std::atomic<Place> last_new_ = nowhere;

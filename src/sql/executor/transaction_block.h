@@ -188,6 +188,7 @@ class TransactionBlock {
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
   void forbid_block(std::string_view statement);
+  bool has_ended_a_step() const { return has_ended_a_step_; }
   // After each Execute. A statement that forbids a block commits at once, if it is the first of its
   // transaction.
   void end_step_of_pipeline() {

@@ -137,7 +137,7 @@ class ForeignKeyPlanner {
 
   // A partitioned table and its partitions share one for an inherited key.
   std::shared_ptr<TableWriter> writer_for(const Reference& reference, bool is_update, bool deletes) {
-    const bool is_inherited = reference.key.inherited_from != ObjectId{};
+    const bool is_inherited = reference.key.inherited_from != ObjectId{} && !planner_.schema().omits(reference.child);
     std::shared_ptr<TableWriter>& writer =
         writers_[{is_inherited ? reference.key.inherited_from : reference.key.id, is_update}];
     if (writer) return writer;

@@ -131,6 +131,7 @@ OperatorPointer make_partition_scan(const TableSlots& slots, std::string_view al
   for (const PartitionMap::Place place : prune_by_constants(map, slots, conditions, planner)) {
     check_for_interrupts();
     const Table& partition = *map.partitions()[place];
+    if (planner.schema().omits(partition)) continue;
     const TableSlots its_slots{&partition, slots.first};
     if (wants_own_path(*slots.table, hidden, partition, path, planner.schema())) {
       all->scans[place] =

@@ -241,6 +241,7 @@ void fill_inheritance(RowWriter& writer) {
   };
   for (const Table* table : writer.tables()) {
     add(table->id, table->partition_of.table);
+    if (table->partition_of.is_leaving) writer.amend({{"inhdetachpending", true}});
     for (const Index& index : table->indexes) add(index.id, index.inherited_from);
   }
 }

@@ -184,7 +184,7 @@ std::string export_snapshot(Call call) {
   return session.block.exported_snapshots()
       .emplace_front(session.workspace.exported_snapshots(),
                      ExportedSnapshots::Entry{std::move(snapshot), session.search_path().database(),
-                                              session.standby ? execution.plan().schema : nullptr},
+                                              execution.plan().schema},
                      session.random_bits())
       .name();
 }

@@ -78,6 +78,7 @@ struct PartitionClause {
   ObjectName relation;
   const PartitionBoundDef* bound;  // Null for DETACH, and for an index.
   bool concurrently = false;
+  bool finalizes = false;
 };
 
 enum class OnCommit : uint8_t { preserve_rows, delete_rows, drop };

@@ -223,11 +223,13 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
                                                 ast::AlterObjectStmt::Property::owner,
                                                 role_name(first.newowner), raw.missing_ok != 0});
   }
-  if (first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition ||
+  const bool finalizes = first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartitionFinalize;
+  if (finalizes || first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition ||
       first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition) {
     const PgQuery__PartitionCmd& command = *first.def->partition_cmd;
     ast::PartitionClause clause = partition_clause(*command.name, command.bound);
     clause.concurrently = command.concurrent != 0;
+    clause.finalizes = finalizes;
     return make<ast::Stmt>(
         ast::AlterTableStmt{table_name(*raw.relation), {}, raw.missing_ok != 0, type, arena_.make(clause)});
   }
