@@ -165,6 +165,23 @@ ObjectId CatalogView::new_id(ObjectId parent) {
   return ObjectId{++last_temporary_id_};
 }
 
+std::vector<ObjectAddress> CatalogView::lost_by_temporaries() {
+  refresh();
+  std::vector<ObjectAddress> lost;
+  if (version_ == version_without_losses_) return lost;
+  for (const auto& [id, committed] : temporaries_) {
+    const std::shared_ptr<const Object> object = schema_->object(id);
+    if (!object) continue;
+    for (const ObjectDependency& dependency : object->dependencies) {
+      if (schema_->holder_of(dependency.on.id) != nullptr) continue;
+      if (const auto* table = object->as<Table>(); table != nullptr && transaction_.has_locked_tree(table->tree)) return {};
+      if (std::ranges::count(lost, dependency.on.id, &ObjectAddress::id) == 0) lost.push_back({dependency.on.id});
+    }
+  }
+  if (lost.empty()) version_without_losses_ = version_;
+  return lost;
+}
+
 void CatalogView::drop_temporaries() {
   catalog_.temporaries().forget(this);
   drop_temporary_trees(catalog_.database(), std::exchange(temporaries_, {}));

@@ -111,6 +111,9 @@ class CatalogView final : public EnumCatalog {
   std::vector<std::shared_ptr<const Object>> dependents_in_other_sessions(ObjectId id) const {
     return catalog_.temporaries().dependents_outside(this, id);
   }
+  // What others have dropped from under this session's temporary objects (TE1 in temporaries.h). It is empty
+  // while the transaction is using such a table.
+  std::vector<ObjectAddress> lost_by_temporaries();
   // At the end of the session, outside a transaction.
   void drop_temporaries();
 
@@ -169,6 +172,7 @@ class CatalogView final : public EnumCatalog {
   std::shared_ptr<const Schema> committed_;
   OnFollow on_follow_;
   ObjectChanges temporaries_;  // The committed ones.
+  SchemaVersion version_without_losses_{};
   uint32_t last_temporary_id_ = static_cast<uint32_t>(temporary_namespace_id);
 };
 

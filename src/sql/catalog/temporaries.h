@@ -1,7 +1,8 @@
 // Temporary tables, sequences and functions. Their definitions lie only in their session's CatalogView, so
 // making one outdates no other session's plans. Their rows lie in ordinary trees.
 //   TE1. No permanent object depends on a temporary one, since that would outlive it. A temporary one may
-//        depend on a permanent one, which others can then drop only with CASCADE.
+//        depend on a permanent one, which others can then drop only with CASCADE. Its own session
+//        finishes that cascade before its next statement.
 //   TE2. Each committed tree of a temporary table has a record. So the next primary finds those that a
 //        session has left behind.
 #pragma once
