@@ -80,6 +80,9 @@ class View {
   Result<Cursor> scan(TreeId tree, const KeyRange& range = {},
                       Direction direction = Direction::forward) const;
 
+  bool shows(LogPosition commit) const;
+  bool is_older_than(TreeId tree) const;
+
   // These two are for whoever finds a row through the view and then locks it. What lies under its key by then
   // may be another row, or the result of the caller's own work.
 

@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/records.h"
 #include "sql/catalog/temporaries.h"
 #include "sql/catalog/user_type.h"
@@ -224,6 +225,27 @@ void CatalogView::remove(std::span<const ObjectId> objects) {
   rebuild();
 }
 
+bool CatalogView::hide_indexes_newer_than(const View& view, std::span<const TreeId> tables) {
+  if (view.shows(position_)) return false;
+  const size_t known = newer_than_views_.size();
+  const auto hide_in = [&](const Table* table) {
+    for (const Index& index : table->indexes) {
+      if (view.is_older_than(index.tree) && !view.is_older_than(table->tree) &&
+          std::ranges::count(newer_than_views_, index.id) == 0)
+        newer_than_views_.push_back(index.id);
+    }
+  };
+  for (const TreeId tree : tables) {
+    const Table* const table = schema_->owner_of(tree);
+    if (table == nullptr) continue;
+    hide_in(table);
+    std::ranges::for_each(partitions_of(*schema_, *table), hide_in);
+  }
+  if (newer_than_views_.size() == known) return false;
+  rebuild();
+  return true;
+}
+
 void CatalogView::note_rewrite(TreeId from, TreeId to) {
   const auto earlier = rewritten_from_.find(from);
   rewritten_from_.emplace(to, earlier == rewritten_from_.end() ? from : earlier->second);
@@ -301,7 +323,7 @@ void CatalogView::rebuild(std::shared_ptr<const Schema> of_snapshot) {
   ObjectChanges own = changes_;
   own.insert(temporaries_.begin(), temporaries_.end());
   schema_ = own.empty() ? committed : catalog_.overlay(committed, own);
-  std::vector<ObjectId> hidden;
+  std::vector<ObjectId> hidden = newer_than_views_;
   for (const Object* object : schema_->objects()) {
     std::ranges::copy(indexes_newer_than_snapshot(*object), std::back_inserter(hidden));
     const auto* table = object->as<Table>();

@@ -125,6 +125,16 @@ class CatalogView final : public EnumCatalog {
   }
   void remove(std::span<const ObjectId> objects);
 
+  // V3 for a function that reads through its caller's view. True if that has changed schema().
+  bool hide_indexes_newer_than(const View& view, std::span<const TreeId> tables);
+  // Before each of the client's statements.
+  void forget_views() {
+    if (!newer_than_views_.empty()) [[unlikely]] {
+      newer_than_views_.clear();
+      rebuild();
+    }
+  }
+
   void note_rewrite(TreeId from, TreeId to);  // V4.
   // V4 and V7: it fails with 40001. The caller has locked the tables.
   void require_snapshot_of(std::span<const TreeId> tables);
@@ -161,6 +171,7 @@ class CatalogView final : public EnumCatalog {
   size_t committed_bytes_ = 0;
   SchemaVersion version_{};
   bool hides_indexes_ = false;
+  std::vector<ObjectId> newer_than_views_;
   ObjectChanges changes_;
   MemoryShare room_;  // The most that they have added to the schema, since ROLLBACK TO may bring that back.
   std::optional<DrawStamp> first_ddl_;

@@ -206,6 +206,7 @@ void SessionState::begin_statement(std::string_view text, Message message) {
     fail(Status(Code::cancelled, "the statement was cancelled"));
   }
   if (begins_transaction) block.begin(statement_start_);
+  catalog.forget_views();
   if (finish_cascades != nullptr && !block.has_failed() &&
       (begins_transaction || !controls_transaction_or_session(text))) [[unlikely]] {
     finish_cascades(*this, begins_transaction);

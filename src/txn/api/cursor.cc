@@ -71,6 +71,14 @@ Result<bool> View::was_written_since(TreeId tree, Bytes key) const {
   return reader.context().gate().pass(reader.was_written_since(*view_, tree, key));
 }
 
+bool View::shows(LogPosition commit) const { return raw(commit) <= raw(view_->position()); }
+
+bool View::is_older_than(TreeId tree) const {
+  const auto refusal = MemoryRefusal::forbidden();
+  const txn::Tree* const found = view_->reader().context().find_tree(tree);
+  return found != nullptr && found->creation() > view_->position();
+}
+
 Result<bool> View::was_erased_since(TreeId tree, Bytes key) const {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Reader& reader = view_->reader();
