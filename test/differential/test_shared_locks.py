@@ -114,13 +114,23 @@ def test_for_key_share_keeps_a_unique_key_that_nothing_refers_to(story):
                                     "SET id = n + 2 FROM generate_series(1, 1) n WHERE id = n"])
 @pytest.mark.parametrize("level", [READ_COMMITTED])
 def test_a_waiting_change_of_a_key_does_not_keep_the_child_from_updating_the_balance(story, update):
-    change_key_beside_a_child(story, update)
+    change_key_beside_a_child(story, f"UPDATE hermitage {update}")
+
+
+@pytest.mark.parametrize("change", [
+    "UPDATE hermitage SET id = 3 + random() WHERE id = 1",
+    "UPDATE hermitage SET id = extract(year FROM now()) WHERE id = 1",
+    "INSERT INTO hermitage VALUES (1, 3) ON CONFLICT (id) DO UPDATE SET id = excluded.value",
+    "MERGE INTO hermitage USING (VALUES (1, 3)) v (a, b) ON id = a WHEN MATCHED THEN UPDATE SET id = b"])
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_nor_do_other_changes_of_a_key(story, change):
+    change_key_beside_a_child(story, change)
 
 
 @known_bug("a key that waits", case=f"spillway_dsn-{READ_COMMITTED}")
 @pytest.mark.parametrize("level", [READ_COMMITTED])
-def test_nor_does_it_if_the_new_key_is_volatile(story):
-    change_key_beside_a_child(story, "SET id = 3 + random() WHERE id = 1")
+def test_nor_does_it_if_a_query_gives_the_new_key(story):
+    change_key_beside_a_child(story, "UPDATE hermitage SET id = (SELECT max(id) + 1 FROM hermitage) WHERE id = 1")
 
 
 @pytest.mark.parametrize("level", [READ_COMMITTED])
@@ -134,7 +144,7 @@ def test_an_assignment_that_keeps_the_key_waits_for_no_child(story):
 def change_key_beside_a_child(story, update):
     first, second = story.begin(), story.begin()
     first.run("INSERT INTO child VALUES (1, 1)")
-    waiting = second.blocks_on(Transaction.run, f"UPDATE hermitage {update}")
+    waiting = second.blocks_on(Transaction.run, update)
     assert first.write(1, 11) == 1
     assert first.commit() is None
     assert waiting() == BROKEN

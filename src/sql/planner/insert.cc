@@ -133,6 +133,8 @@ class InsertPlanner {
     if (parts_.on_conflict && parts_.on_conflict->update)
       writes.updated_columns = columns_set_by(parts_.on_conflict->update->change);
     plan_foreign_keys(parts_.writer, writes, planner_);
+    if (parts_.on_conflict && parts_.on_conflict->update)
+      expect_new_keys(parts_.on_conflict->update->lock, parts_.on_conflict->update->change, parts_.writer);
     plan_random_keys(parts_.writer, TriggerEvent::insert, parts_.rows, parts_.row);
     if (!insert_.returning.empty()) add_returning();
     parts_.is_hinted = !parts_.query && parts_.rows.size() * table_.indexes.size() <= lookahead;

@@ -44,18 +44,6 @@ bool is_decided_by_row(const RowChange& change, const TableWriter& writer) {
          std::ranges::none_of(writer.checks(), is_volatile) && !is_any_volatile(change.assignments);
 }
 
-void expect_new_keys(RowLock& lock, const RowChange& change, const TableWriter& writer) {
-  for (const auto& [slot, value] : change.assignments) {
-    const auto column = static_cast<uint16_t>(slot - change.new_row);
-    const auto refers_to_it = [&](const Reference* reference) {
-      return std::ranges::count(reference->parent_columns, column) > 0;
-    };
-    if (!value->depends_on.statement && !value->depends_on.is_volatile &&
-        std::ranges::any_of(writer.references().from_children, refers_to_it))
-      lock.expect({column, value});
-  }
-}
-
 // For SET (a, b) = (SELECT ...). The first of its columns adds the subquery to the list.
 const Expression* bind_subquery_output(const ast::SetItem& item, Clause& clause,
                                        std::vector<Assignment>& subqueries, Planner& planner) {
@@ -129,7 +117,7 @@ class ModificationPlanner {
     if (parts.change)
       plan_random_keys(parts.writer, TriggerEvent::update, {&parts.change->assignments, 1},
                        parts.change->new_row);
-    if (parts.change && parts.change->subqueries.empty() && !planner_.plan().calls_functions)
+    if (parts.change)
       expect_new_keys(parts.lock, *parts.change, parts.writer);
     if (others_.relations().empty() && where_.joins.empty()) {
       find_rows_alone(parts);
@@ -250,6 +238,28 @@ std::vector<uint16_t> columns_set_by(const RowChange& change) {
 bool is_any_volatile(std::span<const Assignment> assignments) {
   return std::ranges::any_of(assignments,
                              [](const Assignment& each) { return each.value->depends_on.is_volatile; });
+}
+
+void expect_new_keys(RowLock& lock, const RowChange& change, const TableWriter& writer) {
+  for (size_t place = 0; place < writer.partitions().size(); ++place)
+    expect_new_keys(lock.of_partition(place), change, writer.partitions()[place]);
+  for (const auto& [slot, value] : change.assignments) {
+    const auto column = static_cast<uint16_t>(slot - change.new_row);
+    const auto refers_to_it = [&](const Reference* reference) {
+      return std::ranges::count(reference->parent_columns, column) > 0;
+    };
+    if (std::ranges::none_of(writer.references().from_children, refers_to_it)) continue;
+    bool runs_query = !change.subqueries.empty();
+    sql::visit(*value, [&](const Expression& node) {
+      return !(runs_query |= node.kind == ExpressionKind::subquery || node.kind == ExpressionKind::external);
+    });
+    if (runs_query) continue;
+    if (!value->depends_on.is_volatile) {
+      lock.expect({column, value});
+    } else if (!value->depends_on.columns && value->kind != ExpressionKind::coalesce) {
+      lock.expect({column, nullptr});  // Unlike coalesce(id, gen_random_uuid()), it will hardly stay the same.
+    }
+  }
 }
 
 bool depends_on_order(const RowChange& change, const TableWriter& writer) {

@@ -37,6 +37,8 @@ bool is_any_volatile(std::span<const Assignment> assignments);
 // The order of the rows decides which gets which number from a sequence, and whether unique keys collide. An
 // application may have chosen it with care.
 bool depends_on_order(const RowChange& change, const TableWriter& writer);
+// See RowLock::expect(). The writer has its foreign keys.
+void expect_new_keys(RowLock& lock, const RowChange& change, const TableWriter& writer);
 RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& target, const Names& names,
                           Planner& planner);
 

@@ -135,7 +135,7 @@ RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string
   reader_.read(key, row, old);
   Evaluation evaluate(execution);
   for (const auto& [column, value] : new_keys_) {
-    if (!identical(slots_.table->columns[column].type, old[column], evaluate(*value)))
+    if (value == nullptr || !identical(slots_.table->columns[column].type, old[column], evaluate(*value)))
       return RowLockMode::update;
   }
   return mode_;

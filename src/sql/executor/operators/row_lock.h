@@ -57,7 +57,7 @@ class RowLock {
   // An UPDATE's new value for a column that a foreign key refers to. Computing it twice does no harm.
   struct NewKey {
     uint16_t column;
-    const Expression* value;
+    const Expression* value;  // Null if it is taken to differ.
   };
   // A row in which that changes the column is then locked in mode `update`, and so not kept during a wait for
   // its children.
@@ -68,6 +68,7 @@ class RowLock {
 
   // For a partitioned table, while it is planned. Only acquire_scanned() finds a row's partition by itself.
   void extend_to(const PartitionMap& map, const Schema& schema);
+  RowLock& of_partition(size_t place) { return partitions_[place]; }
   const RowLock& of_partition(size_t place) const { return partitions_[place]; }
 
   // Locks the row at `key`, and reads all its latest columns into the frame, by way of `buffer`.
