@@ -41,11 +41,7 @@ None of these has had an attempt, unless its file says so.
 
 | Difference | What it takes | Test |
 |---|---|---|
-| Two holders of SHARE exclude each other, and ROW SHARE is taken as ROW EXCLUSIVE. That gives a wait, `55P03` or `40P01` | The engine's modes form a chain, and one strong claim is granted at a time | two holders of SHARE |
-| FOR KEY SHARE in a table that no foreign key refers to | [Holds for every DELETE](bugs/txn-key-share-behind-an-update.md#what-remains) | a key that is skipped |
-| FETCH in a loop that may commit gets `34000` | A cursor that becomes held at COMMIT | a cursor in a loop that commits |
-| Cascades run before all AFTER triggers | One queue for both | None |
-| known-9: a `setval` may take back an ALTER's own last numbers | [See its file](bugs/txn-alter-that-draws.md) | None |
+| ROW SHARE is taken as ROW EXCLUSIVE, so FOR UPDATE waits for a holder of SHARE | A lock on a row needs the engine's mode `write` | None |
 | known-10: literals and sequences that an earlier version's ALTER TYPE changed | No fix is possible: the original was not stored | None |
 | known-20: a few statements pass that PostgreSQL refuses, or get another code. Some views, repeated subqueries and DDL beside a cursor are refused | A rule for each | None |
 | known-21: the catalog lacks operators, casts, aggregates, system columns and counters | Features | None |

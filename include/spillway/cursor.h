@@ -17,6 +17,8 @@
 
 namespace spillway {
 
+enum class LogPosition : uint64_t;
+
 namespace txn {
 class ReadView;
 class Scan;

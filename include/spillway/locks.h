@@ -33,14 +33,14 @@ class ExternalLock {
 enum class TransactionTag : uint32_t {};
 
 enum class LockKind : uint8_t {
-  row,             // One key of the tree.
-  tree_read,       // Keeps the tree from being dropped or truncated.
-  tree_write,      // May lock rows.
-  tree_alter,      // Keeps other changes of the tree as a whole out.
+  row,              // One key of the tree.
+  tree_read,        // Keeps the tree from being dropped or truncated.
+  tree_write,       // May lock rows.
+  tree_alter,       // Keeps other changes of the tree as a whole out.
   tree_no_writers,  // Keeps writers out, and may have several holders.
-  tree_all_rows,   // Keeps other writers out.
-  tree_exclusive,  // Keeps everybody out.
-  advisory,        // Only as what is awaited.
+  tree_all_rows,    // Keeps other writers out.
+  tree_exclusive,   // Keeps everybody out.
+  advisory,         // Only as what is awaited.
 };
 
 struct LockTarget {

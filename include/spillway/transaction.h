@@ -65,10 +65,10 @@ enum class LockWait : uint8_t {
 
 // Each allows all that the ones before it do.
 enum class LockMode : uint8_t {
-  shared,  // What every read takes.
-  write,   // What every write takes.
-  alter,   // Excludes only itself and the modes below, so that one transaction at a time rebuilds a tree.
-  no_writers,   // Excludes all but readers and itself. With `write` or `alter`, it becomes the next one.
+  shared,      // What every read takes.
+  write,       // What every write takes.
+  alter,       // Excludes only itself and the modes below, so that one transaction at a time rebuilds a tree.
+  no_writers,  // Excludes all but readers and itself. With `write` or `alter`, it becomes the next one.
   sole_writer,  // Excludes all but readers.
   exclusive,
 };

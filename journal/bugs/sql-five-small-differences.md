@@ -12,6 +12,4 @@ The parser notes for each loop whether its own body may end the transaction.
 
 **Test:** `test/differential/test_small_agreements.py`.
 
-## What remains
-
-A loop with a COMMIT, a ROLLBACK, a CALL or a DO in its body opens no cursor. (a cursor in a loop that commits)
+[A loop that may commit](sql-cursor-of-a-loop-that-commits.md) got its cursor later.

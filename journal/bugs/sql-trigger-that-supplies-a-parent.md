@@ -10,6 +10,4 @@
 
 **Test:** `test/differential/scripts/order_of_checks.sql`.
 
-## What remains
-
-Cascades run first, so an AFTER trigger of one row does not see the children of later rows. That has no test.
+[Cascades now take their turns too](sql-trigger-before-a-cascade.md).

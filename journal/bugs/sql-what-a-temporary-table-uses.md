@@ -9,9 +9,11 @@
 **Fix:** A commit lists its temporary objects in `TemporaryRegistry` before it releases its locks, and DROP looks there. RENAME VALUE, which cannot rewrite another session's table,
 gets `0A000` in place of leaving the old labels there. Putting them into the shared schema would outdate all plans with each temporary table.
 
-**What remains:** CASCADE still passes and leaves the column or default. Dropping those takes a transaction of the session that owns them. Refusing CASCADE would let an idle
-session stop a migration that works today.
+**CASCADE** left the column or default. The session that owns the table now finishes that cascade before its next statement: in a transaction of its own, or else
+in the open one. If that is using the table, it keeps it until it ends, as if the DROP had waited. Refusing CASCADE would have let an idle session stop a migration.
 
-**Test:** `test/differential/test_bindings.py`; the expected failure "a cascade to a temporary table".
+Testing this showed that `DROP FUNCTION ... CASCADE` got `XX001` in any table if a generated column used the function. Its emptied expression was parsed.
+
+**Test:** `test/differential/test_bindings.py` and `test/differential/test_cascades_to_temporaries.py`.
 
 **Cost:** A mutex for each commit that changes a temporary definition, and at the end of a session.

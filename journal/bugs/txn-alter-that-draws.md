@@ -24,3 +24,8 @@ TRUNCATE needs no watch. An INSERT that overtakes it has come first and loses it
 ## Cost
 
 That `40001`. A `setval` to `max(id)` gets it only if the last number that another drew is in no row.
+
+## The change's own numbers
+
+A `setval` that takes those back does what it was told, as it does after the session's own `nextval`. PostgreSQL then repeats the very same numbers, which
+`test_a_setval_may_take_back_what_its_own_migration_drew` shows. So known-9 is no bug, and refusing it would break migrations that renumber.

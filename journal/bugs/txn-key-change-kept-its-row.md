@@ -13,7 +13,11 @@ would have made ORMs wait, which assign every column.
 
 **Cost:** Such an UPDATE takes a savepoint for each row, and computes those values twice.
 
+## Other statements
+
+Upserts, MERGE, partitioned tables and tables with triggers now do the same. A volatile value that reads no column, such as `nextval`, is taken to differ.
+
 ## What remains
 
-A value that may not be computed twice is not foreseen: a volatile one, one from a subquery or a setting, or any beside functions and triggers. Nor is that of MERGE, an upsert
-or an UPDATE through a partitioned table. (a key that waits)
+A value from a subquery or a user's function is not foreseen, since the row is only being passed and no other lock may be awaited. Nor is a volatile one that reads a column,
+or that of a MERGE with several updates. Taking those to differ would make statements wait that pass today. (a key that waits)

@@ -10,7 +10,13 @@
 
 **Test:** `test_key_share_*` in `test/differential/test_shared_locks.py`.
 
+## In other tables
+
+There a DELETE leaves no hold until the first sharer has come, so that sharer could not tell it from an UPDATE. Until then, a remover now marks its lock in the engine,
+and a sharer waits only for a marked lock. Holds for every DELETE were the other option, but would have cost each bulk delete 16 bytes for a row.
+
+**Cost:** One more latch for each row of a DELETE, a FOR UPDATE or a change of a unique key.
+
 ## What remains
 
-In other tables a DELETE leaves no hold until the first sharer has come, so that sharer cannot tell it from an UPDATE. Holds for every DELETE would tell, at a cost to all
-queues and bulk deletes. That was not tried. (a key that is skipped)
+Locks that have spilled have one mark between them. So a bulk transaction that both updates rows and has removed one in a table without sharers still turns sharers away from all its rows.

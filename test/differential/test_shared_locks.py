@@ -390,3 +390,15 @@ def test_two_holders_of_share_mode_that_write_are_in_a_deadlock(story):
         assert each.run("LOCK hermitage IN SHARE MODE NOWAIT") != LOCKED
     waiting = first.blocks_on(Transaction.write, 1, 11)
     assert {second.write(2, 21), waiting()} == {DEADLOCK, 1}
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_a_stable_function_goes_without_an_index_that_is_newer_than_its_statement(story):
+    first, second = story.begin(), story.begin()
+    first.run("SELECT 1, 1 FROM pg_advisory_xact_lock(1)")
+    second.run("CREATE FUNCTION id_of(v int) RETURNS int STABLE LANGUAGE plpgsql AS"
+               " 'BEGIN RETURN (SELECT id FROM hermitage WHERE value = v); END'")
+    waiting = second.blocks_on(Transaction.run, "SELECT 20, id_of(20) FROM pg_advisory_xact_lock(1)")
+    first.run("CREATE UNIQUE INDEX ON hermitage (value)")
+    assert first.commit() is None
+    assert waiting() == {20: 2}

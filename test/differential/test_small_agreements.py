@@ -76,3 +76,10 @@ def test_statements_are_counted_and_reset_by_database(start_cluster):
         assert first.execute(counts).fetchall() == [(first.info.dbname, 1), ("other", 2)]
         first.execute("SELECT pg_stat_statements_reset(0, oid, 0) FROM pg_database WHERE datname = 'other'")
         assert other.execute(counts).fetchall() == [(first.info.dbname, 1)]
+
+
+@pytest.mark.parametrize("target", ["max(id)", "max(n)", "1"])
+def test_a_setval_may_take_back_what_its_own_migration_drew(twins, target):
+    twins.check("CREATE TABLE t (id serial); INSERT INTO t SELECT FROM generate_series(1, 3)")
+    assert not twins.check(f"ALTER TABLE t ADD n int DEFAULT nextval('t_id_seq'); SELECT setval('t_id_seq', {target}) FROM t").sqlstate
+    twins.check("INSERT INTO t DEFAULT VALUES RETURNING *")

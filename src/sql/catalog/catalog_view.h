@@ -23,6 +23,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -182,7 +183,8 @@ class CatalogView final : public EnumCatalog {
   std::optional<CommittedSchema> on_standby_;
   std::shared_ptr<const Schema> committed_;
   OnFollow on_follow_;
-  ObjectChanges temporaries_;  // The committed ones.
+  ObjectChanges temporaries_;               // The committed ones.
+  std::set<ObjectId> used_by_temporaries_;  // Ever. A regclass may also name what no schema has.
   SchemaVersion version_without_losses_{};
   uint32_t last_temporary_id_ = static_cast<uint32_t>(temporary_namespace_id);
 };

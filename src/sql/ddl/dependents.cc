@@ -164,7 +164,8 @@ class Dropper {
   void drop_columns_of_dropped_types(ObjectId id) {
     const std::shared_ptr<const Table> table = schema().table(id);
     const auto goes = [&](const Column& column) {
-      return has_type_among(column, objects_) || has_type_among(column, gone_) || (column.is_generated && column.default_text.empty());
+      return has_type_among(column, objects_) || has_type_among(column, gone_) ||
+             (column.is_generated && column.default_text.empty());
     };
     if (std::ranges::none_of(table->columns, goes)) return;
     require_no_open_query(session_, *table);
@@ -212,7 +213,7 @@ class Dropper {
   SessionState& session_;
   const bool cascade_;
   std::vector<ObjectAddress> unvisited_;
-  std::set<ObjectId> gone_;  // Targets that another session has dropped already.
+  std::set<ObjectId> gone_;                   // Targets that another session has dropped already.
   std::set<ObjectId> objects_;                // All that go as a whole. They are locked.
   std::set<ObjectId> expected_;               // Those of them that need no CASCADE.
   std::map<ObjectAddress, ObjectId> others_;  // The objects and parts that do, with their holders.

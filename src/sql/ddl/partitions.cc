@@ -111,7 +111,8 @@ void detach_table(const Table& table, const ast::PartitionClause& clause, Execut
     return found;
   };
   if (clause.finalizes && !find()->partition_of.is_leaving)
-    fail(sqlstate::object_not_in_prerequisite_state, R"(cannot complete detaching partition "{}")", named->name);
+    fail(sqlstate::object_not_in_prerequisite_state, R"(cannot complete detaching partition "{}")",
+         named->name);
   if (clause.concurrently && should_leave_first(table, session)) {
     Table leaving = *find();
     leaving.partition_of.is_leaving = true;

@@ -45,7 +45,9 @@ const Expression* TableDraft::generated_from_old_row(size_t position) {
 std::vector<std::string> TableDraft::columns_generated_from(std::string_view column) {
   std::vector<std::string> names;
   for (const Column& other : table_.columns) {
-    if (other.is_generated && mentions_column(other.default_text, column)) names.push_back(other.name);
+    // A cascade may have taken its expression already.
+    if (other.is_generated && !other.default_text.empty() && mentions_column(other.default_text, column))
+      names.push_back(other.name);
   }
   return names;
 }

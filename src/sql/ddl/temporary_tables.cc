@@ -52,7 +52,15 @@ void prepare_temporary_namespace(SessionState& session) {
 void finish_cascades_to_temporaries(SessionState& session, bool in_own_transaction) {
   const std::vector<ObjectAddress> lost = session.catalog.lost_by_temporaries();
   if (lost.empty()) return;
-  drop_with_dependents(session, lost, /*cascade=*/true, {});
+  try {
+    drop_with_dependents(session, lost, /*cascade=*/true, {});
+  } catch (const SqlError& error) {
+    // These would come again before each statement, even before the one that drops the table.
+    if (error.state == sqlstate::data_corrupted || error.state == sqlstate::feature_not_supported ||
+        error.state.code.starts_with("42"))
+      session.finish_cascades = nullptr;
+    throw;
+  }
   if (!in_own_transaction) return;
   session.block.commit();
   session.block.begin(session.block.start_time());

@@ -129,7 +129,8 @@ std::optional<PartitionMap::Place> PartitionMap::find_for_new(const Value* row) 
 
 std::optional<PartitionMap::Place> PartitionMap::find(std::span<const KeyPart> primary_key,
                                                       EvaluationContext& context) const {
-  return find_along(routes_.front(), primary_key, context);
+  const std::optional<Place> place = find_along(routes_.front(), primary_key, context);
+  return place == omitted_ ? std::nullopt : place;
 }
 
 std::optional<PartitionMap::Place> PartitionMap::find_along(const Route& route,

@@ -59,7 +59,7 @@ bool TableTriggers::before_row(Execution& execution, TriggerEvent event, const V
 }
 
 size_t TableTriggers::after_row(Execution& execution, TriggerEvent event, const Value* old_row,
-                              const Value* new_row) const {
+                                const Value* new_row) const {
   Arena arena;
   const auto is_wanted_as = [&](const std::string Trigger::* table) {
     return std::ranges::any_of(triggers_, [&](const BoundTrigger& bound) {
@@ -79,8 +79,8 @@ size_t TableTriggers::after_row(Execution& execution, TriggerEvent event, const 
         !applies(bound, execution, event, old_row, new_row))
       continue;
     queue.add_for_row({this, &bound, event, std::string(pack(new_row, arena).bytes()),
-               std::string(pack(old_row, arena).bytes())},
-              execution);
+                       std::string(pack(old_row, arena).bytes())},
+                      execution);
     if (bound.trigger.name < name_of_foreign_keys) before_foreign_keys = queue.queued();
   }
   return before_foreign_keys;

@@ -30,13 +30,15 @@ class TableTriggers {
 
   const Table& table() const { return table_; }
 
-  // Fires those for the whole statement, or queues them. See TQ3 and TQ4 in trigger_queue.h for a second call.
+  // Fires those for the whole statement, or queues them. See TQ3 and TQ4 in trigger_queue.h for a second
+  // call.
   void begin_statement(Execution& execution, TriggerEvent event) const;
   // False if a trigger has the row skipped. The new row may be changed, to values that lie in the arena.
   bool before_row(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                   Arena& arena) const;
   // Returns how many of the queue's events come before the row's work for foreign keys.
-  size_t after_row(Execution& execution, TriggerEvent event, const Value* old_row, const Value* new_row) const;
+  size_t after_row(Execution& execution, TriggerEvent event, const Value* old_row,
+                   const Value* new_row) const;
 
   // The rows are NEW and OLD, as records.
   Value fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,

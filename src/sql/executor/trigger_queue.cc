@@ -36,9 +36,13 @@ void TriggerQueue::Event::pack(Encoder& out) const {
 }
 
 TriggerQueue::Event TriggerQueue::Event::unpack(Decoder& in) {
-  return {
-      unpack_pointer<TableTriggers>(in), unpack_pointer<BoundTrigger>(in), in.get<TriggerEvent>(),
-      std::string(in.get_sized()),       std::string(in.get_sized()),      unpack_pointer<std::string>(in), in.get<size_t>()};
+  return {unpack_pointer<TableTriggers>(in),
+          unpack_pointer<BoundTrigger>(in),
+          in.get<TriggerEvent>(),
+          std::string(in.get_sized()),
+          std::string(in.get_sized()),
+          unpack_pointer<std::string>(in),
+          in.get<size_t>()};
 }
 
 size_t TriggerQueue::open_change(ObjectId table, TriggerEvent event) {
@@ -66,7 +70,8 @@ void TriggerQueue::add_for_row(Event event, const Execution& execution) {
 
 bool TriggerQueue::begin_writes(const Event& event, const Execution& execution) {
   Change& change = *statement_.changes[open_change(event.source->table().id, event.event)];
-  const auto [entry, is_first] = change.for_statement.try_emplace(event.bound->trigger.id, ForStatement{event});
+  const auto [entry, is_first] =
+      change.for_statement.try_emplace(event.bound->trigger.id, ForStatement{event});
   if (event.bound->trigger.is_before()) return is_first;
   if (is_first) complete(entry->second.event, execution);
   if (std::ranges::count(statement_.due_after_writes, &entry->second) == 0)

@@ -45,7 +45,8 @@ class TriggerQueue {
   // What a statement and its actions do to one table by one kind of event.
   struct Change {
     TransitionRows rows;
-    std::map<ObjectId, ForStatement> for_statement;  // By trigger. A BEFORE trigger is here once it has fired.
+    std::map<ObjectId, ForStatement>
+        for_statement;  // By trigger. A BEFORE trigger is here once it has fired.
     size_t last_event = 0;
     bool is_closed = false;  // TQ4.
   };

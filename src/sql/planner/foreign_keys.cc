@@ -95,8 +95,8 @@ class ForeignKeyPlanner {
     return references;
   }
 
-  // The oldest key acts first. The copies of one key lie together. Its action may move a child to any partition, where the next key's
-  // must find it.
+  // The oldest key acts first. The copies of one key lie together. Its action may move a child to any
+  // partition, where the next key's must find it.
   std::vector<std::pair<const Table*, const ForeignKey*>> keys_to(const Table& table) const {
     auto keys = planner_.schema().foreign_keys_to(table.id);
     std::ranges::sort(keys, {}, [](const auto& each) {
@@ -137,7 +137,8 @@ class ForeignKeyPlanner {
 
   // A partitioned table and its partitions share one for an inherited key.
   std::shared_ptr<TableWriter> writer_for(const Reference& reference, bool is_update, bool deletes) {
-    const bool is_inherited = reference.key.inherited_from != ObjectId{} && !planner_.schema().omits(reference.child);
+    const bool is_inherited =
+        reference.key.inherited_from != ObjectId{} && !planner_.schema().omits(reference.child);
     std::shared_ptr<TableWriter>& writer =
         writers_[{is_inherited ? reference.key.inherited_from : reference.key.id, is_update}];
     if (writer) return writer;

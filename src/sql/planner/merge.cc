@@ -69,7 +69,8 @@ std::unique_ptr<Command> plan_merge(const ast::MergeStmt& merge, Planner& planne
   // Its updates share one lock, which cannot tell which of them a row is for.
   constexpr auto update = ast::MergeAction::Kind::update;
   if (std::ranges::count(parts.actions, update, &MergeAction::kind) == 1)
-    expect_new_keys(parts.lock_to_update, std::ranges::find(parts.actions, update, &MergeAction::kind)->change, parts.writer);
+    expect_new_keys(parts.lock_to_update,
+                    std::ranges::find(parts.actions, update, &MergeAction::kind)->change, parts.writer);
   planner.mark_used(target.slots.key());
   planner.mark_used(target.slots.value());
   from.join_target(target.slots, target.alias, on, /*keeps_unmatched=*/writes.inserts);

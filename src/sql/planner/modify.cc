@@ -117,8 +117,7 @@ class ModificationPlanner {
     if (parts.change)
       plan_random_keys(parts.writer, TriggerEvent::update, {&parts.change->assignments, 1},
                        parts.change->new_row);
-    if (parts.change)
-      expect_new_keys(parts.lock, *parts.change, parts.writer);
+    if (parts.change) expect_new_keys(parts.lock, *parts.change, parts.writer);
     if (others_.relations().empty() && where_.joins.empty()) {
       find_rows_alone(parts);
     } else {
@@ -257,7 +256,8 @@ void expect_new_keys(RowLock& lock, const RowChange& change, const TableWriter& 
     if (!value->depends_on.is_volatile) {
       lock.expect({column, value});
     } else if (!value->depends_on.columns && value->kind != ExpressionKind::coalesce) {
-      lock.expect({column, nullptr});  // Unlike coalesce(id, gen_random_uuid()), it will hardly stay the same.
+      lock.expect(
+          {column, nullptr});  // Unlike coalesce(id, gen_random_uuid()), it will hardly stay the same.
     }
   }
 }

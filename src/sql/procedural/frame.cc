@@ -260,10 +260,10 @@ Frame::Prepared Frame::prepare(FragmentId fragment, const FragmentPlan::Dynamic*
   }
   const FragmentPlan* planned = nullptr;
   do {
-  session_.plan_and_lock([&]() -> const Plan& {
-    planned = &plan(fragment, dynamic);
-    return *planned->plan;
-  });
+    session_.plan_and_lock([&]() -> const Plan& {
+      planned = &plan(fragment, dynamic);
+      return *planned->plan;
+    });
   } while (view_ != nullptr && session_.catalog.hide_indexes_newer_than(*view_, planned->plan->tables));
   const std::string_view writes_as = planned->plan->writes_as;
   if (!writes_as.empty() && parsed_.function.volatility != Volatility::is_volatile) {

@@ -146,8 +146,11 @@ void Interpreter::repeat(const Loop& loop, const Loop::OverCursor& control, Flow
   const Frame::Retained retained = frame_.retain_plans();
   const bool had_name = !frame_[control.cursor].is_null();
   Cursors& cursors = frame_.session().cursors;
-  const absl::Cleanup even_after_a_failure = [&, before = cursors.mark()] { cursors.end_loops_after(before); };
-  const std::string name = open_cursor(control.cursor, prepared, may_end_transaction_ && loop.may_end_transaction);
+  const absl::Cleanup even_after_a_failure = [&, before = cursors.mark()] {
+    cursors.end_loops_after(before);
+  };
+  const std::string name =
+      open_cursor(control.cursor, prepared, may_end_transaction_ && loop.may_end_transaction);
   bool has_rows = false;
   cursors.while_fetching(name, [&] {
     while (const std::optional<std::span<const Value>> outputs = frame_.fetch_outputs(name, planned)) {
@@ -265,7 +268,8 @@ Interpreter::Flow Interpreter::run(const OpenCursor& statement) {
   return {};
 }
 
-std::string Interpreter::open_cursor(VariableId cursor, const Frame::Prepared& prepared, bool outlasts_transaction) {
+std::string Interpreter::open_cursor(VariableId cursor, const Frame::Prepared& prepared,
+                                     bool outlasts_transaction) {
   const Value given = frame_[cursor];
   std::string name = given.is_null() ? fmt::format("<unnamed portal {}>",
                                                    static_cast<uint64_t>(frame_.session().cursors.mark()) + 1)

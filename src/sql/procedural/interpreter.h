@@ -50,7 +50,8 @@ class Interpreter {
   // False if the loop is over.
   bool run_round(const Loop& loop, Flow& flow);
   // Gives its name.
-  std::string open_cursor(VariableId cursor, const Frame::Prepared& prepared, bool outlasts_transaction = false);
+  std::string open_cursor(VariableId cursor, const Frame::Prepared& prepared,
+                          bool outlasts_transaction = false);
   Frame::Prepared prepare(const Source& source);
   std::optional<uint64_t> run_into(const Frame::Prepared& prepared, RunSql::Kind kind);
   void describe_firing(const TriggerFiring& firing);

@@ -109,7 +109,7 @@ Status Context::acquire(TreeLock& lock, TreeMode mode, LockWait wait, const Inte
   const size_t holds = locker_->trees.size();
   RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, lock, mode, wait, interrupt_, interlude));
   if (locker_->trees.size() == holds) return {};  // It was held already.
-  if (mode >= TreeMode::no_writers) note_lock();    // Weak holders leave no position behind.
+  if (mode >= TreeMode::no_writers) note_lock();  // Weak holders leave no position behind.
   Lsn commit = lock.last_conflicting_commit(mode);
   // An ExternalLock may have been used with another database.
   if (commit != no_lsn && lock.tree() == TreeId{} && commit > tail().durable())

@@ -78,11 +78,13 @@ bool ReadSet::is_plainly_unchanged(btree::Forest& forest, Lsn position) const {
          });
 }
 
-Status ReadSet::validate(btree::History& history, Lsn from, Lsn to, std::optional<IsNoChange> is_no_change) const {
+Status ReadSet::validate(btree::History& history, Lsn from, Lsn to,
+                         std::optional<IsNoChange> is_no_change) const {
   return btree::for_each_changed_key(history, from, to, [&](RootId root, Bytes key) -> Status {
     if (!covers_when_prepared(root, key)) return {};
     ASSIGN_OR_RETURN(const bool is_excused, is_no_change ? (*is_no_change)(root, key) : Result<bool>(false));
-    return is_excused ? Status() : error(Code::conflict, "a concurrent transaction changed what this one has read");
+    return is_excused ? Status()
+                      : error(Code::conflict, "a concurrent transaction changed what this one has read");
   });
 }
 

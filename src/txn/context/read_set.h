@@ -43,7 +43,8 @@ class ReadSet {
   // Fails as a conflict if the log between the two positions changes one of the keys.
   // `is_no_change` may excuse the edits of a key.
   using IsNoChange = absl::FunctionRef<Result<bool>(RootId, Bytes)>;
-  Status validate(btree::History& history, Lsn from, Lsn to, std::optional<IsNoChange> is_no_change = {}) const;
+  Status validate(btree::History& history, Lsn from, Lsn to,
+                  std::optional<IsNoChange> is_no_change = {}) const;
 
  private:
   struct Range {

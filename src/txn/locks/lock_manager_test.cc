@@ -689,7 +689,8 @@ TEST_F(Locks, SharersOfATreeDoNotStarveAWriter) {
 
 TEST_F(Locks, RandomRequestsForTreesAllEndAndExcludeEachOther) {
   // By mode, from `read` on.
-  constexpr std::array<std::string_view, 6> conflicts = {".....X", "...XXX", "..XXXX", ".XX.XX", ".XXXXX", "XXXXXX"};
+  constexpr std::array<std::string_view, 6> conflicts = {".....X", "...XXX", "..XXXX",
+                                                         ".XX.XX", ".XXXXX", "XXXXXX"};
   struct Held {
     const Client* client;
     uint64_t tree;
@@ -701,12 +702,14 @@ TEST_F(Locks, RandomRequestsForTreesAllEndAndExcludeEachOther) {
   const auto transact = [&](Client& client) {
     for (int step = 0; step < 3; ++step) {
       const Held wanted{&client, random() % trees.size(), std::min(random() % 6, random() % 12)};
-      const Status status = table_.locks.lock_tree(*client.locker, trees.at(wanted.tree), static_cast<TreeMode>(wanted.mode + 1),
-                                                   LockWait::wait, client.interrupt);
+      const Status status =
+          table_.locks.lock_tree(*client.locker, trees.at(wanted.tree),
+                                 static_cast<TreeMode>(wanted.mode + 1), LockWait::wait, client.interrupt);
       if (status.is(Code::deadlock)) break;
       EXPECT_OK(status);
       for (const Held& other : holds)
-        EXPECT_FALSE(other.client != &client && other.tree == wanted.tree && conflicts.at(other.mode)[wanted.mode] == 'X');
+        EXPECT_FALSE(other.client != &client && other.tree == wanted.tree &&
+                     conflicts.at(other.mode)[wanted.mode] == 'X');
       holds.push_back(wanted);
       EXPECT_OK(io::sleep_for(std::chrono::milliseconds(random() % 10)));
     }

@@ -155,7 +155,8 @@ Status LockWaits::search_from(Wait& wait) {
   const uint64_t last_member = wait.seeks_cycle ? locker.member_number : members_joined_;  // W4.
   Lockers blockers =
       locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search, last_member);
-  if (wait.seeks_cycle && search.has_met_queue && blockers.contains(&locker)) blockers = pass_queues(wait, search);
+  if (wait.seeks_cycle && search.has_met_queue && blockers.contains(&locker))
+    blockers = pass_queues(wait, search);
   if (wait.awaits_turn) {
     next_large_search_ = io::after(pause_for_each_step * static_cast<int64_t>(search.steps));
     pass_turn_on(wait);

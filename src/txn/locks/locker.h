@@ -25,12 +25,12 @@ class TreeLock;
 // Each mode allows all that the ones before it do, except that `no_writers` allows only reading.
 enum class TreeMode : uint8_t {
   none,
-  read,       // Keeps the tree from being dropped or truncated.
-  write,      // May lock rows.
-  alter,      // Keeps others from the stronger modes, and from this one. Readers and writers go on.
+  read,        // Keeps the tree from being dropped or truncated.
+  write,       // May lock rows.
+  alter,       // Keeps others from the stronger modes, and from this one. Readers and writers go on.
   no_writers,  // Keeps out all but readers and other holders of this mode.
-  all_rows,   // As if it had locked every row. Readers go on.
-  exclusive,  // Nobody else uses the tree.
+  all_rows,    // As if it had locked every row. Readers go on.
+  exclusive,   // Nobody else uses the tree.
 };
 
 inline LockKind kind_of(TreeMode mode) {
@@ -130,7 +130,7 @@ struct alignas(cache_line_bytes) Locker {
   std::atomic<bool> has_turned_away = false;  // Somebody has given up on a lock of its transaction.
 
   std::atomic<bool> has_marked_rows = false;  // In this transaction.
-  std::atomic<RowName> passing_row{};  // Q5 in row_locks.h.
+  std::atomic<RowName> passing_row{};         // Q5 in row_locks.h.
 
   // These belong to AdvisoryLocks. They are changed, or read by others, only under `latch`.
   std::set<AdvisoryLock> advisory;

@@ -329,7 +329,8 @@ class TreeLocks::StrongRequest {
 
 Status TreeLocks::acquire(Locker& locker, TreeLock& lock, TreeMode mode, LockWait wait,
                           const Interrupt& interrupt, const Interlude* interlude) {
-  if (const TreeMode own = held(locker, lock); std::max(own, mode) == TreeMode::no_writers && conflict(own, mode)) [[unlikely]] {
+  if (const TreeMode own = held(locker, lock);
+      std::max(own, mode) == TreeMode::no_writers && conflict(own, mode)) [[unlikely]] {
     mode = TreeMode::all_rows;
   } else if (own >= mode) {
     return {};

@@ -80,7 +80,7 @@ class TreeLock {
     TreeMode mode;
     TreeMode held;  // What the locker had when it asked.
     Stage stage = Stage::open;
-    bool waits = false;  // It was not granted at once, and will not just give up.
+    bool waits = false;   // It was not granted at once, and will not just give up.
     bool shares = false;  // TL11.
   };
 

@@ -29,10 +29,11 @@ Status SeenFolds::find_layouts() {
   for (const TreeHold& hold : context_.locker().trees) {
     const Tree* const tree = hold.lock->tree() == TreeId{} ? nullptr : context_.find_tree(hold.lock->tree());
     if (tree == nullptr || tree->sole_root_at(snapshot_)) continue;
-    ASSIGN_OR_RETURN(Layout then, context_.engine().catalog().layout_at(*tree, snapshot_, context_.deadline()));
+    ASSIGN_OR_RETURN(Layout then,
+                     context_.engine().catalog().layout_at(*tree, snapshot_, context_.deadline()));
     if (!then.overlays.empty()) layouts_.emplace_back(tree->id(), std::move(then));
   }
-  changed_keys_.emplace(context_.forest(), context_.engine().budget(), btree::Changes::all);
+  changed_keys_.emplace(context_.forest(), context_.engine().memory(), btree::Changes::all);
   return {};
 }
 
@@ -45,7 +46,8 @@ Result<bool> SeenFolds::explain(RootId root, Bytes stored_key) {
                              context_.deadline());
     }
     for (const RootId overlay : then.overlays) {
-      if (root == catalog_root && stored_key == overlay_key(tree, overlay)) return true;
+      if (root == catalog_root && stored_key == overlay_key(tree, overlay))
+        return left_.insert(overlay).second;
     }
   }
   return false;

@@ -1,6 +1,10 @@
 // Tells the fold of a large commit that a snapshot has seen from a change that it has not.
 #pragma once
 
+#include <optional>
+#include <set>
+#include <vector>
+
 #include "btree/forest.h"
 #include "txn/context/context.h"
 #include "txn/reads/changed_keys.h"
@@ -28,7 +32,8 @@ class SeenFolds {
   Context& context_;
   const Lsn snapshot_;
   std::vector<std::pair<TreeId, Layout>> layouts_;  // Those with overlays.
-  std::optional<ChangedKeys> changed_keys_;         // Once they have been found.
+  std::set<RootId> left_;                    // A second edit of an overlay's entry would be another overlay.
+  std::optional<ChangedKeys> changed_keys_;  // Once they have been found.
 };
 
 }  // namespace spillway::txn

@@ -226,7 +226,8 @@ Result<Lsn> Committer::validate_and_write(std::span<const btree::Mutation> mutat
   if (!validate_since) return engine.store().write(mutations, io::no_deadline);  // Unbounded: K3.
 
   Lsn validated = *validate_since;
-  const auto validate_until = [&](btree::History& history, Lsn end, std::optional<ReadSet::IsNoChange> is_no_change = {}) {
+  const auto validate_until = [&](btree::History& history, Lsn end,
+                                  std::optional<ReadSet::IsNoChange> is_no_change = {}) {
     const Status status = reads.validate(history, std::exchange(validated, end), end, is_no_change);
     return status.is(Code::conflict) ? context_.conflict(status.message()) : status;
   };

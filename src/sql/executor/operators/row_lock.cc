@@ -112,7 +112,8 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std:
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
   if (mode_ == RowLockMode::key_share &&
- (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key)))) return hold_key(execution, key, buffer);
+      (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key))))
+    return hold_key(execution, key, buffer);
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };

@@ -17,8 +17,9 @@
 //   row, each
 //        read would have to undo the changes of all who were ahead, under that very lock.
 //   LR7. Whoever may remove a key leaves a hold (RS2 in row_shares.h). So FOR KEY SHARE needs no lock of the
-//        engine, and passes a change of other columns. A table that has had no sharer, and that no foreign key
-//        refers to, is spared the holds: its removers only mark their locks, and a sharer waits for those.
+//        engine, and passes a change of other columns. A table that has had no sharer, and that no foreign
+//        key refers to, is spared the holds: its removers only mark their locks, and a sharer waits for
+//        those.
 #pragma once
 
 #include <string>

@@ -13,9 +13,7 @@ struct ChildChange final : ReferentialAction {
       : reference(its_reference), lock(std::move(its_lock)), writer(std::move(its_writer)) {}
 
   TriggerEvent event() const { return values.empty() ? TriggerEvent::erase : TriggerEvent::update; }
-  void begin(Execution& execution) const override {
-    writer->begin_statement(execution, event());
-  }
+  void begin(Execution& execution) const override { writer->begin_statement(execution, event()); }
   Outcome apply(Execution& execution, Bytes key, Bytes parent_key,
                 std::span<const Value> new_values) const override;
 

@@ -98,7 +98,8 @@ bool TableWriter::update_partitioned(EntryQueue& entries, Bytes key, const Value
   // To whoever waits for the row, this is like a change of its primary key (LR2 in operators/row_lock.h).
   const Table& left = source.table_;
   if (!*left.has_moved_rows) *left.has_moved_rows = true;
-  if (removal_needs_hold(entries.execution().transaction(), left, key) || !source.references_.from_children.empty())
+  if (removal_needs_hold(entries.execution().transaction(), left, key) ||
+      !source.references_.from_children.empty())
     entries.execution().session().block.row_shares().acquire(left, key, RowLockMode::update);
   if (!source.admits(entries.execution(), TriggerEvent::erase, old_row, nullptr, arena)) return false;
   source.erase(entries, key, old_row);

@@ -207,8 +207,8 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
     add_entry(entries, TriggerEvent::update, index, new_key, value, new_row);
   }
   // FOR KEY SHARE keeps every key that a foreign key could refer to, whether or not one does.
-  if (changes_key &&
-      (removal_needs_hold(execution.transaction(), table_, key) || !execution.plan().schema->foreign_keys_to(table_.id).empty()))
+  if (changes_key && (removal_needs_hold(execution.transaction(), table_, key) ||
+                      !execution.plan().schema->foreign_keys_to(table_.id).empty()))
     execution.session().block.row_shares().acquire(table_, key, RowLockMode::update);
   finish_row(entries, TriggerEvent::update, old_row, new_row);
   if (!references_.is_empty()) references_.note_update(entries, table_, key, old_row, buffers.key, new_row);
