@@ -6,7 +6,7 @@
 
 **Cause:** The search did not tell a holder from a request that is merely ahead.
 
-**Fix:** If a search finds a cycle and has met a queue, a second one follows only holders. If that finds none, all whom it has reached pass their queues (W8). Any cycle leaves that set through a queue, so none stays.
-Letting every request pass that the first search had reached was the other option, but would have woken a whole crowd.
+**Fix:** A search follows holders first, and then queues. If only the second part finds a cycle, all whom the first has reached pass their queues (W8). Any cycle leaves that set through a queue, so none stays.
+Letting every request pass that the search had reached would have woken a whole crowd. Two separate searches took more steps than the tests allow.
 
 **Test:** `TheOrderOfAQueueAloneMakesNoDeadlock` in `src/txn/locks/lock_manager_test.cc`.

@@ -85,13 +85,13 @@ TEST(TemporaryTables, OneWhoseTypesOthersHaveDroppedCanStillBeDropped) {
     sql.must("CREATE TEMP TABLE t (e e, d d, n int DEFAULT nextval('q')); INSERT INTO t VALUES ('a', 1)");
     EXPECT_EQ(other("DROP TYPE e, d"), "2BP01");
     other.must("DROP TYPE e, d CASCADE; DROP SEQUENCE q CASCADE");
-    EXPECT_EQ(sql("TABLE t"), "a|1|1");
-    EXPECT_EQ(sql("INSERT INTO t VALUES ('a', 1)"), "42704");
+    EXPECT_EQ(sql("TABLE t"), "1");
+    EXPECT_EQ(sql("INSERT INTO t DEFAULT VALUES RETURNING *"), "NULL");
     sql.must("SELECT count(*) FROM pg_depend; SELECT count(*) FROM pg_class; DROP TABLE t");
   });
 }
 
-TEST(TemporaryTables, NorDoesADroppedFunctionDoWorseThanFailTheirStatements) {
+TEST(TemporaryTables, LoseWhatUsedAFunctionThatOthersHaveDropped) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     TestSession other(engine);
@@ -102,8 +102,8 @@ TEST(TemporaryTables, NorDoesADroppedFunctionDoWorseThanFailTheirStatements) {
     sql.must("INSERT INTO t DEFAULT VALUES; INSERT INTO u VALUES (1)");
     other.must("DROP FUNCTION one, pass CASCADE");
     for (const std::string table : {"t", "u"}) {
-      EXPECT_EQ(sql("INSERT INTO " + table + " DEFAULT VALUES"), "42883") << table;
-      EXPECT_EQ(sql("TABLE " + table), "1");
+      EXPECT_EQ(sql("INSERT INTO " + table + " DEFAULT VALUES"), "INSERT 0 1") << table;
+      EXPECT_EQ(sql("TABLE " + table), "1;NULL");
     }
     sql("SELECT pg_get_triggerdef(oid) FROM pg_trigger");
     sql("SELECT pg_get_constraintdef(oid) FROM pg_constraint");

@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -39,10 +40,9 @@ struct Blockers {
   }
 
   uint64_t most_steps = no_limit;
-  bool skips_queues = false;  // It leaves out those who are merely ahead in a queue.
-  bool has_met_queue = false;
   bool is_complete = true;
-  std::vector<Locker*> lockers;  // One may be there several times.
+  std::vector<Locker*> lockers;               // One may be there several times.
+  std::optional<std::vector<Locker*>> ahead;  // If set, it takes those who are merely ahead in a queue.
   const io::Instant began = io::now();
   absl::flat_hash_map<std::pair<const TreeLock*, TreeMode>, Covered> covered;
   uint64_t steps = 0;         // How many claims and lockers were looked at.

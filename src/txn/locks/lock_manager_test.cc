@@ -1,7 +1,6 @@
 #include "txn/locks/lock_manager.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -513,7 +512,7 @@ TEST_F(Locks, ACycleThroughARequestThatHoldsNothingIsFound) {
     others.spawn([&] { EXPECT_OK(Client(table_).lock_tree(TreeMode::alter)); });
     let_others_run();
     carol_.interrupt.begin_statement({.lock_timeout = 1s});
-    EXPECT_CODE(carol_.lock_tree(TreeMode::alter), Code::deadlock);
+    EXPECT_OK(carol_.lock_tree(TreeMode::alter));  // W8. She would time out if it were not found.
     carol_.release();
   });
 }

@@ -152,11 +152,9 @@ Status LockWaits::search_from(Wait& wait) {
   if (!may_search(wait)) return {};
 
   Blockers search{.most_steps = wait.awaits_turn ? Blockers::no_limit : most_steps_of_a_small_search};
-  const uint64_t last_member = wait.seeks_cycle ? locker.member_number : members_joined_;  // W4.
-  Lockers blockers =
-      locker.is_bystander ? Lockers() : all_in_the_way(wait.list_blockers, search, last_member);
-  if (wait.seeks_cycle && search.has_met_queue && blockers.contains(&locker))
-    blockers = pass_queues(wait, search);
+  Lockers blockers;
+  if (!locker.is_bystander)
+    blockers = wait.seeks_cycle ? seek_cycle(wait, search) : all_in_the_way(wait.list_blockers, search);
   if (wait.awaits_turn) {
     next_large_search_ = io::after(pause_for_each_step * static_cast<int64_t>(search.steps));
     pass_turn_on(wait);
@@ -186,10 +184,15 @@ Status LockWaits::search_from(Wait& wait) {
 
 // Those that a request waits for, and those that they wait for in turn, as far as the frontier's limit
 // allows.
-LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier,
-                                             uint64_t last_member) {
+LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier) {
   Lockers found;
   list_blockers(frontier);
+  follow(frontier, members_joined_, found);
+  search_steps_ += frontier.steps + frontier.shared_steps;
+  return found;
+}
+
+void LockWaits::follow(Blockers& frontier, uint64_t last_member, Lockers& found) {
   found.reserve(frontier.lockers.size());
   while (!frontier.lockers.empty()) {
     Locker* blocker = frontier.lockers.back();
@@ -199,24 +202,28 @@ LockWaits::Lockers LockWaits::all_in_the_way(const ListBlockers& list_blockers, 
       (*blocker->long_wait)(frontier);
     }
   }
-  search_steps_ += frontier.steps + frontier.shared_steps;
-  return found;
 }
 
-// W8. Returns those who are in the way whatever the order of the queues.
-LockWaits::Lockers LockWaits::pass_queues(Wait& wait, Blockers& search) {
-  Blockers second{.most_steps = search.most_steps, .skips_queues = true};
-  Lockers holders = all_in_the_way(wait.list_blockers, second, wait.locker.member_number);
-  search.steps += second.steps;
-  search.is_complete = second.is_complete;
-  if (!second.is_complete || holders.contains(&wait.locker)) return holders;
-  std::vector<Locker*> passing(holders.begin(), holders.end());
-  passing.push_back(&wait.locker);
+// The same, but holders come first. It includes the searcher only if they alone make a cycle (W8).
+LockWaits::Lockers LockWaits::seek_cycle(Wait& wait, Blockers& frontier) {
+  Locker* const searcher = &wait.locker;
+  const absl::Cleanup count = [&] { search_steps_ += frontier.steps + frontier.shared_steps; };
+  Lockers found;
+  frontier.ahead.emplace();
+  wait.list_blockers(frontier);
+  follow(frontier, searcher->member_number, found);  // W4.
+  frontier.lockers = std::exchange(frontier.ahead, std::nullopt).value();
+  if (found.contains(searcher) || frontier.lockers.empty()) return found;
+
+  std::vector<Locker*> passing(found.begin(), found.end());
+  follow(frontier, searcher->member_number, found);
+  if (found.erase(searcher) == 0 || !frontier.is_complete) return found;
+  passing.push_back(searcher);
   std::ranges::sort(passing, {}, &Locker::member_number);  // A simulation must be repeatable.
   for (Locker* locker : passing) {
     if (locker->long_wait != nullptr && !locker->passes_queue.exchange(true)) locker->wakeup.wake();
   }
-  return holders;
+  return found;
 }
 
 // If not, it says when to ask again.

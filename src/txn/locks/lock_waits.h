@@ -94,9 +94,9 @@ class LockWaits {
   void leave_graph(Wait& wait);
 
   // These need the graph's latch.
-  Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier,
-                         uint64_t last_member = UINT64_MAX);
-  Lockers pass_queues(Wait& wait, Blockers& search);
+  Lockers all_in_the_way(const ListBlockers& list_blockers, Blockers& frontier);
+  Lockers seek_cycle(Wait& wait, Blockers& frontier);
+  static void follow(Blockers& frontier, uint64_t last_member, Lockers& found);
   bool may_search(Wait& wait);
   void pass_turn_on(Wait& wait);
 

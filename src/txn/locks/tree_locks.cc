@@ -158,7 +158,7 @@ class TreeLocks::StrongRequest {
     const std::lock_guard guard(locks_.latch_);
     if (claim().stage == Stage::granted) return;
     list_holders(blockers);
-    if (!blockers.skips_queues && !locker_.passes_queue) list_queue(blockers);
+    if (!locker_.passes_queue) list_queue(blockers);
   }
 
  private:
@@ -196,8 +196,7 @@ class TreeLocks::StrongRequest {
     for (auto other = first_claim_from(std::min(queue_end, ticket_)); other->ticket < ticket_; ++other) {
       if (!blockers.take_steps(1)) return;
       if (other->locker == &locker_ || !queues_behind(own, *other)) continue;
-      blockers.lockers.push_back(other->locker);
-      blockers.has_met_queue = true;
+      (blockers.ahead ? *blockers.ahead : blockers.lockers).push_back(other->locker);
     }
     queue_end = std::max(queue_end, ticket_);
   }

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "page/page_editor.h"
 #include "spillway/online.h"
