@@ -20,11 +20,12 @@ bool is_withdrawal_stored(Bytes stage) {
 }
 
 // 0.3.0 read some patterns and templates otherwise, rounded some numbers otherwise, and did not round an
-// argument to the scale of its domain. A stored function may do any of these. Stored text names one by its
-// id.
+// argument to the scale of its domain, nor check the domains in a ROW that is cast. A stored function may do
+// any of these. Stored text names one by its id.
 bool may_have_other_value(std::string_view stored_text) {
   static const LazyRE2 changed = {
-      R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt|to_char|to_number|decode|epoch)\b|"\d+"\s*\()"};
+      R"((?i)~|\|/|\b(similar|regexp_\w+|substring|sqrt|to_(char|number|date|timestamp)|decode|epoch)\b|"\d+"\s*\()"
+      R"(|CAST\(ROW\()"};
   return RE2::PartialMatch(stored_text, *changed);
 }
 
