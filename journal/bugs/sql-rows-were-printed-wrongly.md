@@ -11,6 +11,7 @@
 | `ROW(a, b) IS DISTINCT FROM NULL` | `IS NOT NULL`, which asks about the fields |
 | A cast to an enum or a row type, at the top or under another cast | No cast |
 | A named, variadic or domain argument | No conversion, so a later overload took the call |
+| `DEFAULT NULL` over a domain's default | No default |
 | Anything that the analyzer could not type | The stored text, with numbers for functions and types |
 
 **Cause:** The analyzer that prints stored text types it by rules of its own, which had not followed those of the binder.

@@ -81,7 +81,8 @@ StoredFunction StoredFunction::instance_for(DeclaredType element_type) const {
   instance.element = element_type;
   const auto settle = [&](DeclaredType& declared) {
     if (declared.is_polymorphic())
-      declared = declared.type.is_array ? DeclaredType{element_type.type.array()} : element_type;
+      declared = declared.type.is_array ? DeclaredType{element_type.type.array(), {}, element_type.domain}
+                                        : element_type;
   };
   std::ranges::for_each(instance.parameters, settle, &FunctionParameter::declared);
   settle(instance.result);

@@ -34,6 +34,7 @@ struct DeclaredType {
 
   Type type;
   ObjectId domain{};
+  ObjectId element_domain{};  // Only for anyarray in the instance of a function. It is not stored.
 };
 
 struct UserType final : ObjectOfKind<UserType, ObjectKind::type> {

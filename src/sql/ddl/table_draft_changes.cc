@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "sql/catalog/stored_function.h"
+#include "sql/catalog/user_type.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
+#include "sql/parser/identifiers.h"
 #include "sql/planner/definitions.h"
 #include "sql/planner/table_rules.h"
 
@@ -39,6 +42,49 @@ bool is_widening(Type from, Type to) {
   }
   const bool is_time = to.is(TypeId::timestamp) || to.is(TypeId::timestamp_tz);
   return (to.is(TypeId::varchar) || is_time) && from.modifier <= to.modifier;
+}
+
+// Stored text names a field as in (f(x)).amount, and would read another one once that has taken the name.
+void require_unselected_field(const Schema& schema, const Table& owner, std::string_view field) {
+  const auto makes_its_rows = [&](const ast::Expr& row) {
+    bool does = false;
+    walk(row, [&](const ast::Expr& node) {
+      if (const auto* cast = node.as<ast::TypeCast>()) does |= stored_type_id(cast->type.name) == owner.id;
+      if (const auto* call = node.as<ast::FunctionCall>()) {
+        const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
+        does |= function != nullptr && function->result.definition() == owner.id;
+      }
+      return !does;
+    });
+    return does;
+  };
+  const auto refuse_selection = [&](const std::string& text) {
+    if (text.find(")." + quote_identifier(field)) == std::string::npos) return;
+    walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
+      const auto* selection = node.as<ast::FieldSelect>();
+      reject(selection != nullptr && selection->field == field && makes_its_rows(*selection->row),
+             "renaming a column that a stored expression selects as a field");
+      return true;
+    });
+  };
+  std::set<const Object*> seen{&owner};
+  for (std::vector<const Object*> waiting{&owner}; !waiting.empty();) {
+    const Object& user = *waiting.back();
+    waiting.pop_back();
+    if (const auto* table = user.as<Table>()) {
+      std::ranges::for_each(table->columns, refuse_selection, &Column::default_text);
+      std::ranges::for_each(table->checks, refuse_selection, &Check::text);
+      std::ranges::for_each(table->triggers, refuse_selection, &Trigger::condition);
+      for (const Index& index : table->indexes) for_each_text_of(index, refuse_selection);
+      if (table != &owner) continue;  // No column has a table's row type.
+    } else if (const auto* domain = user.as<UserType>()) {
+      refuse_selection(domain->default_text);
+      std::ranges::for_each(domain->checks, refuse_selection, &Check::text);
+    }
+    for (const Object* dependent : schema.dependents_of(user.id)) {
+      if (seen.insert(dependent).second) waiting.push_back(dependent);
+    }
+  }
 }
 
 void refuse_identity(const Column& column, const Table& table) {
@@ -86,6 +132,7 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
 void TableDraft::rename_column(std::string_view old_name, std::string_view new_name) {
   const size_t position = target_column(table_, old_name);
   require_unused_column_name(new_name);
+  require_unselected_field(*execution_.session().catalog.schema(), table_, old_name);
   rename_in_expressions(old_name, new_name);
   table_.columns[position].name = new_name;
 }

@@ -437,7 +437,8 @@ const Expression* Clause::stored_call(const ast::FunctionCall& call, Expressions
   if (chosen->is_procedure)
     fail(sqlstate::wrong_object_type, "{} is a procedure, and needs CALL", chosen->name);
   const Expression* node = make_stored_call(*chosen, call, arguments, *this, planner_);
-  return chosen->returns_set ? set_call({node, nullptr}) : node;
+  return chosen->returns_set ? with_domains(set_call({node, nullptr}), node->domains(), planner_.arena())
+                             : node;
 }
 
 }  // namespace spillway::sql

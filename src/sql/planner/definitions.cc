@@ -23,7 +23,8 @@ std::optional<std::string> DefinitionWriter::default_of(const Column& column) co
     return fmt::format("nextval({}::regclass)", quote_literal(relation_name(text_of(*sequence))));
   }
   const TermPointer term = analyze(column.default_text, column.type);
-  if (term->kind == TermKind::null && !column.is_generated) return std::nullopt;
+  if (term->kind == TermKind::null && !column.is_generated && column.domain == ObjectId{})
+    return std::nullopt;
   return print_term(*term, brackets_);
 }
 

@@ -200,8 +200,10 @@ IndexFormat use_index_format(const Table& table, const Index& index, Plan& plan)
 }
 
 const Expression& without_relabelling(const Expression& value) {
-  const bool relabels = value.kind == ExpressionKind::cast && value.type.is(TypeId::text) &&
-                        value.argument(0).type.is(TypeId::varchar);
+  if (value.kind != ExpressionKind::cast) return value;
+  const Type from = value.argument(0).type;
+  const bool relabels =
+      (value.type.is(TypeId::text) && from.is(TypeId::varchar)) || value.type == from.unmodified();
   return relabels ? value.argument(0) : value;
 }
 

@@ -21,7 +21,8 @@ IndexFormat use_index_format(const Table& table, const Index& index, Plan& plan)
 // A write that may make an entry needs the right to execute the functions that compute it.
 void require_index_functions(const Table& table, const RowWrites& writes, Planner& planner);
 
-// pg_dump writes lower(email::text) where the application writes lower(email).
+// pg_dump writes lower(email::text) where the application writes lower(email), and likewise
+// abs(price::numeric) for a domain that has a scale.
 const Expression& without_relabelling(const Expression& value);
 
 // Whether the two always have the same value, if the row that `of_index` reads begins at slot `first`.

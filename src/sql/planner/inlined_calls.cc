@@ -41,14 +41,16 @@ const Expression* bind_body(const StoredFunction& function, ParseTree::Origin or
   NamedValues parameters;
   for (const FunctionParameter* input : function.inputs()) {
     const ObjectId domain = origin == ParseTree::Origin::client ? input->declared.domain : ObjectId{};
-    types.declare(types.types.size(), {input->declared.type, static_cast<uint32_t>(domain)});
+    types.declare(types.types.size(), {input->declared.type, static_cast<uint32_t>(domain),
+                                       static_cast<uint32_t>(input->declared.element_domain)});
     parameters.push_back({input->name, planner.binder().parameter(static_cast<int32_t>(types.types.size()))});
   }
   const Expression* body = planner.binder().coerce(bind_over_names(*written, {{}, parameters}, planner),
                                                    function.result.type, Coercion::assignment);
   if (body != nullptr) body = with_immutable_labels(*body, planner.arena());
   if (body == nullptr || body->depends_on.statement || body->depends_on.is_volatile) return nullptr;
-  if (const auto* domain = planner.schema().find<UserType>(function.result.domain)) {
+  if (const auto* domain = planner.schema().find<UserType>(function.result.domain);
+      domain != nullptr && ObjectId{body->domain} != domain->id) {
     body = make_cast(body, domain->type, Coercion::assignment, planner.arena());
     if (const Expression* check = planner.domain_check(domain->type, static_cast<uint32_t>(domain->id)))
       body = make_checked(body, check, planner.arena());

@@ -86,10 +86,10 @@ NamedType Planner::find_type(const ast::TypeName& written) {
   if (found == nullptr) found = find_user_type(schema(), plan_.search_path, written.name);
   if (found != nullptr && view_context_.uses != nullptr)
     view_context_.uses->types.push_back({offset, found->id});
-  const auto [type, domain] = type_written_as(written, found);
-  if (domain != ObjectId{} && written.name.schema.empty() && view_context_.view == nullptr)
+  const DeclaredType declared = type_written_as(written, found);
+  if (declared.domain != ObjectId{} && written.name.schema.empty() && view_context_.view == nullptr)
     plan_.found_by_path.insert(found);
-  return {type, static_cast<uint32_t>(domain)};
+  return {declared.type, static_cast<uint32_t>(declared.domain)};
 }
 
 const Table& Planner::use_table(const ast::ObjectName& name) {

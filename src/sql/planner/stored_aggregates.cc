@@ -76,10 +76,10 @@ const Expression* bind_aggregate_part(const StoredFunction& aggregate, Aggregate
   const auto add = [&](const DeclaredType& declared) {
     const std::string_view name = planner.arena().copy(std::to_string(frame.size()));
     const Expression* value = make_column(frame.size(), declared.type, name, planner.arena());
+    const Domains domains{static_cast<uint32_t>(declared.domain),
+                          static_cast<uint32_t>(declared.element_domain)};
     frame.push_back(
-        {std::string(name),
-         with_domain(value, static_cast<uint32_t>(aggregate.element ? declared.domain : ObjectId{}),
-                     planner.arena())});
+        {std::string(name), with_domains(value, aggregate.element ? domains : Domains(), planner.arena())});
     arguments.push_back({{planner.arena().make(ast::ColumnRef{.column = name})}});
   };
   add(aggregate.aggregate.state);
@@ -132,13 +132,13 @@ const Expression* bind_stored_aggregate(const ast::FunctionCall& call,
     planner.plan().found_by_path.insert(chosen);
   planner.note_stored_code(fold->step);
   if (fold->finish != nullptr) planner.note_stored_code(fold->finish);
-  const Type type = (fold->finish != nullptr ? fold->finish : fold->step)->type;
+  const Expression& last = fold->finish != nullptr ? *fold->finish : *fold->step;
   Expression node = *make_external(*planner.plan().externals.emplace_back(std::move(fold)), chosen->name,
-                                   type, {&collected, 1}, planner.arena());
+                                   last.type, {&collected, 1}, planner.arena());
   node.index = static_cast<uint32_t>(chosen->id);
   node.stability = Stability::stable;
   planner.plan().calls_functions = true;
-  return make_node(node, {&collected, 1}, planner.arena());
+  return with_domains(make_node(node, {&collected, 1}, planner.arena()), last.domains(), planner.arena());
 }
 
 }  // namespace spillway::sql

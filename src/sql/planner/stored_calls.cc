@@ -206,7 +206,8 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   const ArgumentMatch match = ArgumentMatch::of(function, call).value();
   std::vector<const Expression*> inputs;
   for (size_t place = 0; const FunctionParameter* parameter : function.arguments()) {
-    const auto [type, domain] = parameter->declared;
+    const Type type = parameter->declared.type;
+    const ObjectId domain = parameter->declared.domain;
     std::vector<const Expression*> given;
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (match.places[i] != place) continue;
@@ -249,6 +250,9 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
   node.index = static_cast<uint32_t>(function.id);
   node.domain = static_cast<uint32_t>(function.result.domain);
+  // Nothing checks the elements that a body in PL/pgSQL assigns.
+  if (function.language == Language::sql)
+    node.element_domain = static_cast<uint32_t>(function.result.element_domain);
   // Even an immutable one needs the session, which the planner's folding of constants lacks.
   if (function.volatility != Volatility::is_volatile) node.stability = Stability::stable;
   return make_node(node, inputs, planner.arena());

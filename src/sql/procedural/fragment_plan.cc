@@ -47,9 +47,10 @@ class FragmentPlanner final : public Variables {
       parameters.types = dynamic->types;
     }
     for (VariableId id = 0; dynamic == nullptr && id < program_.parameters; ++id) {
-      const auto [type, domain] = program_.variables[id].declared;
+      const auto [type, domain, element_domain] = program_.variables[id].declared;
       parameters.types.push_back(type);
-      if (domain != ObjectId{}) parameters.domains[id] = {type, static_cast<uint32_t>(domain)};
+      if (domain != ObjectId{} || element_domain != ObjectId{})
+        parameters.domains[id] = {type, static_cast<uint32_t>(domain), static_cast<uint32_t>(element_domain)};
       made_.used_variables.push_back(id);
     }
     const std::string& text = dynamic != nullptr ? dynamic->text : fragment_.text;
@@ -173,11 +174,12 @@ class FragmentPlanner final : public Variables {
   const Expression* reference_to(VariableId id, Arena& arena, bool to_held_row = false) {
     const VariableId place = to_held_row ? place_of_held_row(program_, id) : id;
     made_.used_variables.push_back(place);
-    const auto [type, domain] = program_.variables[id].declared;
+    const auto [type, domain, element_domain] = program_.variables[id].declared;
     return make_node({.kind = ExpressionKind::parameter,
                       .index = place,
                       .type = type,
-                      .domain = static_cast<uint32_t>(domain)},
+                      .domain = static_cast<uint32_t>(domain),
+                      .element_domain = static_cast<uint32_t>(element_domain)},
                      {}, arena);
   }
 

@@ -20,6 +20,7 @@ void plan_domain_parameters(Planner& planner) {
   if (!planner.parameters().may_grow) return;  // They do not come from a client.
   const Names none;
   for (const auto& [index, named] : planner.parameters().domains) {
+    if (named.domain == 0) continue;
     const Expression* value = planner.binder().parameter(static_cast<int32_t>(index + 1));
     planner.plan().domain_parameters.push_back(
         {index, named.domain, Clause(planner, none, "parameters").constrain(value, named.domain)});

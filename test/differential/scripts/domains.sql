@@ -16,6 +16,14 @@ CREATE FUNCTION total(VARIADIC anyarray) RETURNS anyelement LANGUAGE plpgsql AS 
 SELECT abs(total(c, c)), abs(total(VARIADIC ARRAY[c, c])) FROM t
 CREATE TABLE firsts AS SELECT a[1] FROM lists
 INSERT INTO firsts VALUES (0)
+CREATE FUNCTION listed(anyelement) RETURNS anyarray LANGUAGE sql AS 'SELECT ARRAY[$1]'; CREATE FUNCTION size(anyarray) RETURNS int LANGUAGE sql AS 'SELECT abs($1[1])'
+CREATE FUNCTION each(anyarray) RETURNS SETOF anyelement LANGUAGE sql AS 'SELECT unnest($1)'
+SELECT abs((listed(c))[1]), size(ARRAY[c]), abs(each(ARRAY[c])), abs(e) FROM t, each(ARRAY[c]) e
+CREATE FUNCTION second(anyarray) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1[2]'; CREATE FUNCTION third(l anyarray) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN l[3]; END'
+CREATE DOMAIN present AS int NOT NULL; CREATE TABLE sure (n present); CREATE INDEX ON sure (second(ARRAY[n]))
+INSERT INTO sure VALUES (1) RETURNING second(ARRAY[n]), third(ARRAY[n])
+CREATE FUNCTION longer(anyarray, anyelement) RETURNS anyarray LANGUAGE sql AS 'SELECT $1 || $2'; CREATE AGGREGATE runner_up(anyelement) (sfunc = longer, stype = anyarray, finalfunc = second)
+SELECT abs(runner_up(c)), runner_up(n) FILTER (WHERE g = 1) FROM t, sure, generate_series(1, 2) g
 -- So does the key of an index.
 CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'
 CREATE INDEX ON t (tens(c))

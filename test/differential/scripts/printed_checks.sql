@@ -30,3 +30,7 @@ CREATE TABLE loan (days int CHECK (make_interval(days => days) < '1 year'), grac
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
 ALTER TABLE loan ALTER days TYPE smallint
 INSERT INTO loan VALUES (30) RETURNING grace
+CREATE DOMAIN price AS numeric(9, 2) DEFAULT 4; CREATE TABLE item (p price DEFAULT NULL CHECK (abs(p) < 9)); CREATE UNIQUE INDEX ON item (round(p::numeric))
+CREATE FUNCTION abs(price) RETURNS numeric LANGUAGE sql AS 'SELECT 77'
+SELECT pg_get_constraintdef(oid), (SELECT count(*) FROM pg_attrdef WHERE adrelid = conrelid) FROM pg_constraint WHERE conrelid = 'item'::regclass
+INSERT INTO item VALUES (1), (1.1), (DEFAULT) ON CONFLICT (round(p)) DO NOTHING RETURNING p

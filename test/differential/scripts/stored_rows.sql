@@ -39,3 +39,7 @@ INSERT INTO x VALUES (1, 2)
 CREATE TABLE parts (a int, b int, CHECK (ROW(parts.*) <> ROW(0, 0))) PARTITION BY LIST (a); CREATE TABLE part PARTITION OF parts DEFAULT
 INSERT INTO part VALUES (0, 0)
 INSERT INTO part VALUES (0, 1)
+-- Stored text would not follow the rename of a field.
+CREATE TABLE point (x int, y int); CREATE FUNCTION at(int) RETURNS public.point LANGUAGE sql AS 'SELECT $1, 0'; CREATE TABLE mark (a int CHECK ((at(a)).x > 0))
+ALTER TABLE point RENAME y TO height
+ALTER TABLE point RENAME x TO width -- 0A000

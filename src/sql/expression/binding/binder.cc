@@ -46,7 +46,7 @@ const Expression* Scope::window_call(const WindowCall& /*call*/) {
 void ParameterTypes::declare(uint32_t index, NamedType named) {
   if (index >= types.size()) types.resize(index + 1);
   types[index] = named.type.unmodified();
-  if (named.domain != 0) domains[index] = named;
+  if (named.domain != 0 || named.element_domain != 0) domains[index] = named;
 }
 
 void ParameterTypes::check_all_known() const {
@@ -68,8 +68,8 @@ const Expression* Binder::parameter(int32_t number) {
   const auto named = parameters_.domains.find(index);
   if (named == parameters_.domains.end()) return value;
   // As for a column, so a text that is too long is refused and not cut. Run checks the constraints.
-  const auto [type, domain] = named->second;
-  return with_domain(make_cast(value, type, Coercion::assignment, arena_), domain, arena_);
+  const auto [type, domain, element_domain] = named->second;
+  return with_domains(make_cast(value, type, Coercion::assignment, arena_), {domain, element_domain}, arena_);
 }
 
 const Expression* Binder::infer_domain(const Expression* operand, NamedType named) {

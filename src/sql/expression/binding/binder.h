@@ -28,6 +28,7 @@ namespace spillway::sql {
 struct NamedType {
   Type type;
   uint32_t domain = 0;
+  uint32_t element_domain = 0;
 };
 
 struct RowMember {

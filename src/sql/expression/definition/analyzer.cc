@@ -409,7 +409,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
                                 stand_ins(term.arguments, arena_))) {
     term.type = routine->result;
     for (size_t i = 0; i < term.arguments.size(); ++i) {
-      term.arguments[i] = converted(term.arguments[i], routine->parameters[i]);
+      term.arguments[i] = passed_as(term.arguments[i], {routine->parameters[i], ""});
     }
   }
   return make(std::move(term));
