@@ -5,6 +5,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 from .twins import Statement, outcome_of
 
@@ -96,6 +97,24 @@ def test_an_index_that_would_hide_an_overload_is_refused(twins):
     twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
     assert outcome_of(twins.spillway, Statement("CREATE INDEX ON t (size(c))")).sqlstate == "0A000"
     twins.check("SELECT size(c) FROM t")
+
+
+@known_bug("old keys under a domain that calls a function")
+def test_a_build_checks_a_key_whose_domain_calls_a_function(twins):
+    twins.check("""CREATE FUNCTION is_positive(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
+        CREATE DOMAIN d AS int CHECK (is_positive(VALUE)); CREATE TABLE t (v d); INSERT INTO t VALUES (5);
+        CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'""")
+    twins.check("CREATE INDEX ON t (tens(v))")
+
+
+@known_bug("a stored array of a domain")
+def test_a_stored_array_keeps_the_domain_of_its_elements(twins):
+    twins.check(CENTS + "; CREATE TABLE lists AS SELECT ARRAY[c] a FROM t; SELECT abs(a[1]) FROM lists")
+
+
+@known_bug("an unknown function that no row needs")
+def test_an_unknown_regproc_fails_without_a_row(twins):
+    twins.check("SELECT CASE WHEN false THEN 'absent'::regproc END")
 
 
 def test_copy_checks_a_domain_before_the_triggers(twins):
