@@ -140,6 +140,22 @@ TEST(Confirmation, ARefusedDiscardAllEndsTheConnection) {
   });
 }
 
+TEST(Confirmation, AChannelThatATransactionLeavesAndJoinsAgainLosesNothing) {
+  with_table([](TestServer& server, TestClient& sender) {
+    TestClient listener = server.log_in();
+    const auto heard_across = [&](std::string_view change) {
+      listener.query("LISTEN jobs; LISTEN other");
+      listener.query("BEGIN");
+      sender.query("NOTIFY jobs; NOTIFY other");
+      listener.query(change);
+      return std::ranges::count(listener.query("COMMIT"), 'A');
+    };
+    EXPECT_EQ(heard_across("UNLISTEN jobs; LISTEN jobs"), 2);
+    EXPECT_EQ(heard_across("UNLISTEN *; LISTEN jobs"), 1);
+    EXPECT_EQ(heard_across("LISTEN jobs; UNLISTEN *"), 0);
+  });
+}
+
 TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient other = server.log_in();

@@ -1,6 +1,7 @@
 #include "sql/executor/notifications.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/memory_account.h"
 #include "base/units.h"
@@ -52,7 +53,7 @@ void NotificationQueue::expire() {
 Notifier::~Notifier() {
   const auto refusal = MemoryRefusal::forbidden();
   const std::lock_guard held(queue_.mutex_);
-  unlisten({});
+  unlisten([](std::string_view /*channel*/) { return true; });
 }
 
 void Notifier::request(Verb verb, std::string_view channel, std::string_view payload) {
@@ -84,10 +85,8 @@ LogPosition Notifier::publish(LogPosition commit) {
   for (const auto& [verb, channel, payload] : requests_) {
     if (verb == Verb::notify) queue_.last_commit_ = std::max(queue_.last_commit_, commit);
     if (verb == Verb::listen) seen = std::max(seen, queue_.last_commit_);
-    if (verb == Verb::unlisten) unlisten(channel);
-    if (verb == Verb::listen && since_.try_emplace(channel, queue_.end_).second)
-      ++queue_.channels_[{database_, channel}].listeners;
   }
+  change_channels();
   distinct_.clear();
   std::erase_if(requests_, [this](const Request& request) {
     return request.verb != Verb::notify || !queue_.channels_.contains({database_, request.channel});
@@ -113,8 +112,32 @@ LogPosition Notifier::publish(LogPosition commit) {
   return seen;
 }
 
-void Notifier::unlisten(std::string_view channel) {
-  const auto goes = [&](std::string_view own) { return channel.empty() || own == channel; };
+// Only the last word on a channel counts, so `UNLISTEN *; LISTEN jobs` drops nothing that has come for jobs.
+void Notifier::change_channels() {
+  std::map<std::string_view, Verb> last_words;
+  bool ends_all_others = false;
+  for (const auto& [verb, channel, payload] : requests_) {
+    if (verb == Verb::notify) continue;
+    if (channel.empty()) {
+      last_words.clear();
+      ends_all_others = true;
+    } else {
+      last_words[channel] = verb;
+    }
+  }
+  if (ends_all_others || std::ranges::count(last_words | std::views::values, Verb::unlisten) > 0) {
+    unlisten([&](std::string_view channel) {
+      const auto word = last_words.find(channel);
+      return word == last_words.end() ? ends_all_others : word->second == Verb::unlisten;
+    });
+  }
+  for (const auto& [channel, verb] : last_words) {
+    if (verb == Verb::listen && since_.emplace(channel, queue_.end_).second)
+      ++queue_.channels_[{database_, std::string(channel)}].listeners;
+  }
+}
+
+void Notifier::unlisten(absl::FunctionRef<bool(std::string_view)> goes) {
   for (uint64_t number = std::max(next_, queue_.first_); is_listening() && number < queue_.end_; ++number) {
     const NotificationQueue::Entry& entry = queue_.entries_[number - queue_.first_];
     if (goes(entry.notification.channel) && is_for_me(entry, number)) queue_.drop_reader_of(number);

@@ -110,7 +110,8 @@ class Notifier {
     std::string payload;
   };
 
-  void unlisten(std::string_view channel);
+  void change_channels();
+  void unlisten(absl::FunctionRef<bool(std::string_view channel)> goes);
   bool is_for_me(const NotificationQueue::Entry& entry, uint64_t number) const;
 
   NotificationQueue& queue_;
