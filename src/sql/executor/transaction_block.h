@@ -142,8 +142,11 @@ class TransactionBlock {
   void abort();
   void note_refusal() { is_refused_ = true; }  // B4.
   bool is_refused() const { return is_refused_; }
-  // For DISCARD ALL, until its reply may leave.
-  void note_reset(bool is_unanswered = true) { has_unanswered_reset_ = is_unanswered; }
+  // DISCARD ALL and PREPARE are unanswered until their replies may leave.
+  void note_reset() { has_unanswered_reset_ = true; }
+  void note_preparation() { has_unanswered_preparation_ = true; }
+  void note_answer() { has_unanswered_reset_ = has_unanswered_preparation_ = false; }
+  bool has_unanswered_preparation() const { return has_unanswered_preparation_; }
   bool has_unanswered_reset() const { return has_unanswered_reset_; }
   // B3.
   void note_torn_call(const SqlError& error) { torn_call_ = std::make_unique<SqlError>(error); }
@@ -277,6 +280,7 @@ class TransactionBlock {
   bool has_unconfirmed_channel_change_ = false;
   bool is_refused_ = false;
   bool has_unanswered_reset_ = false;
+  bool has_unanswered_preparation_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;
   int64_t start_time_ = 0;

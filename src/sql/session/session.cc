@@ -329,6 +329,9 @@ void Session::disown_unconfirmed() {
   state_->block.abort();
   state_->settings.revert_to_confirmed();
   state_->block.advisory_locks().release_unconfirmed();
+  if (state_->block.has_unanswered_preparation()) {
+    for (const std::string& name : state_->latest_preparations) state_->prepared_queries.erase(name);
+  }
   // Whether a number was drawn may have depended on a row that is not durable (R5).
   state_->sequence_values.clear();
   state_->last_sequence.reset();
@@ -375,7 +378,7 @@ Failure Session::confirm(Dependency of_replies) {
       !has_changed_channels) {
     state_->settings.confirm();
     state_->block.advisory_locks().confirm();
-    state_->block.note_reset(/*is_unanswered=*/false);
+    state_->block.note_answer();
     return nullptr;
   }
   state_->activity.show_wait(WaitEvent::log);
@@ -393,7 +396,7 @@ Failure Session::confirm(Dependency of_replies) {
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   state_->settings.confirm();
   state_->block.advisory_locks().confirm();
-  state_->block.note_reset(/*is_unanswered=*/false);
+  state_->block.note_answer();
   return nullptr;
 }
 
