@@ -169,6 +169,24 @@ TEST(Confirmation, ARefusedPrepareCanBeRetried) {
   });
 }
 
+TEST(Confirmation, WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction) {
+  for (const char* lock : {"SELECT pg_advisory_xact_lock(1)", "LOCK t IN SHARE MODE",
+                           "SELECT FROM mutex WHERE id = 1 FOR UPDATE"}) {
+    for (const char* end : {"COMMIT", "ROLLBACK"}) {
+      with_table([&](TestServer& server, TestClient& writer) {
+        writer.query("CREATE TABLE mutex (id int PRIMARY KEY); INSERT INTO mutex VALUES (1)");
+        TestClient reader = server.log_in();
+        server.database.storage().pause();
+        EXPECT_EQ(writer.query("SELECT pg_advisory_xact_lock(1) FROM mutex FOR UPDATE; UPDATE t SET n = 7"),
+                  "silence");
+        EXPECT_EQ(reader.query(fmt::format("BEGIN; {}; {}; SELECT n FROM t", lock, end)), "silence");
+        server.database.storage().resume();
+        EXPECT_THAT(reader.replies(), testing::EndsWith("D(7) C(SELECT 1) Z(I)"));
+      });
+    }
+  }
+}
+
 TEST(Confirmation, ADeposedPrimaryShowsNeitherRowsNorTheCatalog) {
   with_table([](TestServer& server, TestClient& client) {
     TestClient other = server.log_in();

@@ -14,10 +14,10 @@ bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
   or_fail(locked);
   const auto refusal = MemoryRefusal::forbidden();  // Or nothing would release it.
   const Holds::iterator hold = holds_.try_emplace(lock).first;
+  // The last holder's commit may not be durable yet. The client must find it all the same, on any connection.
+  transaction_.depend_on(transaction_.visible_position());
   if (scope == Scope::session) {
     set_count(hold, hold->second.by_session + 1);
-    // The last holder's commit may not be durable yet. Our next transaction must see it all the same.
-    transaction_.depend_on(transaction_.visible_position());
   } else if (!std::exchange(hold->second.by_transaction, true)) {
     of_transaction_.push_back(hold);
   }

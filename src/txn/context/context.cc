@@ -46,6 +46,8 @@ void Context::open(const TransactionOptions& options) {
 }
 
 void Context::close() {
+  // It may have locked only to wait for the holders, and read in its next transaction.
+  if (has_locked_) gate_.depend_without_excuse_on(tail().end());
   row_locker_.release_all_layers();
   engine_.locks().release_since(*locker_, {});
   if (external_locks_.size() > external_locks_kept_between_transactions) external_locks_.clear();

@@ -96,6 +96,7 @@ class Context {
   // A lock may have come from a transaction that is not durable yet, and whoever holds it expects to
   // see all that the last holder did.
   void note_lock() { has_locked_ = true; }
+  void note_commit() { has_locked_ = false; }  // Its place in the log is behind theirs.
   bool has_locked() const { return has_locked_; }
 
   Status conflict(std::string_view reason);

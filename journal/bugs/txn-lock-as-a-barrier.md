@@ -1,0 +1,25 @@
+# Who had waited for a lock missed the holder's commit in its next transaction
+
+## How it showed
+
+An independent test of the drivers took a lock for a moment, to wait for the writers under way, and then read. Without any fault, it missed up to 185 of 200 commits. PostgreSQL missed none.
+
+## Cause
+
+Locks go before their commit is durable. The taker's snapshots reach to the end of the log, but only until its transaction ends. If it read nothing that the holder had written, its session depended on nothing.
+
+## Fix
+
+A transaction that has locked, and ends without a place in the log, depends on the log's end. So does the reply to any advisory lock, since the client may read on another connection.
+
+## What is left
+
+The reply to a ROLLBACK waits for nothing. So after one, only the same connection is sure to see that commit. The same goes for a lock on a table or row while its transaction is open.
+
+## Tests
+
+`Confirmation.WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction`.
+
+## Cost
+
+Such a transaction, a write that fails, and `pg_advisory_xact_lock` may each wait for one sync of the log. A payment that commits waits no longer than before.
