@@ -69,12 +69,12 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
     context_.gate().note_refused_commit();
   } else if (*placed != no_lsn) {
     context_.gate().note_commit(*placed, begun_at);
+    context_.note_commit();
     engine.counters().commits.add();
   }
   if (placed.ok()) note_commit_on_locks(*placed);
   if (placed.ok() && on_placed) (*on_placed)(*placed);
   committer_.forget_dropped_trees();
-  if (placed.ok() && *placed != no_lsn) context_.note_commit();
   rollback();
   if (placed.ok() && *placed != no_lsn && committer_.was_staged())
     engine.tail().bulk_pace().note_large_commit();
