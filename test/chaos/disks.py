@@ -42,6 +42,7 @@ class Directory:
     def roll_back(self):
         shutil.rmtree(self.data)
         shell("mv", self._copy, self.data)
+        shell("sync", self.root, self.data, *self.data.rglob("*"))  # Or a later power cut would take what the node had synced.
 
     def damage(self, random):
         """Flips a bit, or overwrites a sector or a block, in a few places of about half of the files."""
