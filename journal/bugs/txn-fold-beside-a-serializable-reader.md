@@ -12,4 +12,4 @@
 
 ## What remains
 
-The last 4 KiB of log are checked under the log's latch, where no page can be read. A fold's edit that lies there is still a conflict. Waiting for the fold would hold the transaction's locks for all that time.
+What is logged during the commit itself is checked under the log's latch, where no page can be read. A fold's edit that lies there is still a conflict. Waiting for the fold would hold the transaction's locks for all that time.

@@ -19,4 +19,4 @@ and a sharer waits only for a marked lock. Holds for every DELETE were the other
 
 ## What remains
 
-Locks that have spilled have one mark between them. So a bulk transaction that both updates rows and has removed one in a table without sharers still turns sharers away from all its rows.
+Locks that have spilled have one mark between them. So a bulk transaction that both updates rows and has removed one in a table without sharers still turns sharers away from all its rows. (a key that is skipped)

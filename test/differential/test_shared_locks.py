@@ -9,6 +9,9 @@ from harness.marks import known_bug
 from .test_isolation import CONFLICT, DEADLOCK, READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE, Story, Transaction
 
 BROKEN, LOCKED = "23503", "55P03"
+# Dropping its foreign keys would not do, since a former parent counts as having had sharers.
+NEVER_SHARED = ("DROP TABLE hermitage CASCADE; CREATE TABLE hermitage (id int PRIMARY KEY, value int);"
+                "INSERT INTO hermitage VALUES (1, 10), (2, 20)")
 MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
 
 
@@ -258,17 +261,29 @@ def test_key_share_does_not_skip_such_a_row_where_no_foreign_key_refers(story):
 @pytest.mark.parametrize("level, rows", [(READ_COMMITTED, 2), (READ_COMMITTED, 30000)])
 def test_the_first_key_share_of_a_table_tells_a_removal_from_an_update(story, removal, rows):
     setup = story.begin()
-    setup.run("ALTER TABLE child DROP kept, DROP follows, ADD filler text")
+    setup.run(f"{NEVER_SHARED}; ALTER TABLE child DROP kept, DROP follows, ADD filler text")
     setup.commit()
     first, second = story.begin(), story.begin()
     first.write(2, 21)
-    first.run(f"INSERT INTO child SELECT n, repeat('x', 300) FROM generate_series(1, {rows}) n")
+    first.run("INSERT INTO child SELECT generate_series(-300, 0)")  # The first locks never spill.
     first.run(removal)
-    first.run("UPDATE child SET filler = filler || 'x'")  # The lock spills with these.
+    first.run(f"INSERT INTO child SELECT n, repeat('x', 900) FROM generate_series(1, {rows}) n")
     assert second.read("true FOR KEY SHARE SKIP LOCKED") == {2: 20}
     waiting = second.blocks_on(Transaction.read, "id = 1 FOR KEY SHARE")
     first.run("ROLLBACK")
     assert waiting() == {1: 10}
+
+
+@pytest.mark.parametrize("also", ["SELECT 1, 1", pytest.param("DELETE FROM hermitage WHERE id = 1", marks=known_bug("a key that is skipped"))])
+@pytest.mark.parametrize("story, level", [("spillway_dsn", READ_COMMITTED)], indirect=["story"])
+def test_key_share_does_not_skip_a_row_of_a_bulk_update(story, also):
+    setup = story.begin()
+    setup.run(f"{NEVER_SHARED}; ALTER TABLE hermitage ADD filler text;"
+              "INSERT INTO hermitage SELECT generate_series(3, 35000), 0")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run(f"{also}; UPDATE hermitage SET filler = repeat('x', 900)")
+    assert second.run("SELECT id, value FROM hermitage WHERE id = 10000 FOR KEY SHARE SKIP LOCKED") == {10000: 0}
 
 
 @pytest.mark.parametrize("many, other", [

@@ -44,7 +44,8 @@ Result<bool> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
   if (SpilledLocks::is_empty_at(tree.spilled_locks().version())) return false;
   ASSIGN_OR_RETURN(const SpilledLocks::Set set,
                    tree.spilled_locks().find(engine_.forest(), stored_key, interrupt_.deadline()));
-  return set != nullptr && set->owner->has_marked_rows;
+  // The first locks stay in the table, with their own marks (RL1).
+  return set != nullptr && set->owner->has_marked_rows && engine_.locks().holder_of(name) != set->owner;
 }
 
 void RowLocker::hand_over_to_layers() {

@@ -55,6 +55,7 @@ class LockManager {
   bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
   void mark_row(Locker& locker, RowName name) { rows_.mark(locker, name); }
   bool is_marked(RowName name) { return rows_.is_marked(name); }
+  const Locker* holder_of(RowName name) { return rows_.holder_of(name); }
   bool take_demand_for_rows() { return rows_.take_demand(); }
   LockToken new_token(Locker& locker);
 

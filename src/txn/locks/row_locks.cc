@@ -270,6 +270,12 @@ bool RowLocks::is_marked(RowName name) {
   return hold != nullptr && hold->is_marked;
 }
 
+const Locker* RowLocks::holder_of(RowName name) {
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  return bucket.holder_of(name);
+}
+
 void RowLocks::release(Locker& locker, size_t kept) {
   CHECK(kept <= locker.rows.size());
   // Newest first: transactions tend to lock their hottest row last.

@@ -63,6 +63,7 @@ class RowLocks {
   // See Transaction::mark_lock(). The lock need not be in this table.
   void mark(Locker& locker, RowName name);
   bool is_marked(RowName name);
+  const Locker* holder_of(RowName name);
 
   // For a hold that is none of its owner's `rows`.
   bool try_acquire(RowHold& hold) { return try_acquire(bucket_of(hold.name), hold) == nullptr; }

@@ -37,6 +37,11 @@ Status SeenFolds::find_layouts() {
   return {};
 }
 
+Result<bool> SeenFolds::exist() {
+  if (!changed_keys_) RETURN_IF_ERROR(find_layouts());
+  return !layouts_.empty();
+}
+
 // If an overlay leaves the catalog because its tree is truncated, the entry of the base changes too.
 Result<bool> SeenFolds::explain(RootId root, Bytes stored_key) {
   if (!changed_keys_) RETURN_IF_ERROR(find_layouts());

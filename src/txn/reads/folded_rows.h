@@ -23,6 +23,7 @@ class SeenFolds {
  public:
   SeenFolds(Context& context, Lsn snapshot) : context_(context), snapshot_(snapshot) {}
 
+  Result<bool> exist();
   // Whether they explain all edits of the key since the snapshot. It may have to fetch pages.
   Result<bool> explain(RootId root, Bytes stored_key);
 

@@ -143,6 +143,26 @@ TEST_F(Folding, IsNoConflictForASerializableReader) {
   });
 }
 
+TEST_F(Folding, OfOneRowByItsLockerIsNoConflictEither) {
+  for (const bool changes : {false, true}) {
+    tell(options_, [&] {
+      const TreeId other = commit_new_tree();
+      const TreeId tree = commit_new_tree();
+      commit_with_a_stuck_fold(tree);
+      let_others_run();
+      leave_room(1 * GiB);  // The fold rests before its next attempt.
+      Client reader = impatient_client(Isolation::serializable), locker = impatient_client();
+      EXPECT_EQ(reader.value(key_of(851), tree), loaded_.at(key_of(851)));
+      std::string value;
+      ASSERT_OK(locker.get_for_update(tree, key_of(851), value));
+      if (changes) ASSERT_OK(locker.put(tree, key_of(851), "changed"));
+      ASSERT_OK(locker.commit());
+      ASSERT_OK(reader.put(other, "reader", ""));
+      EXPECT_EQ(reader.commit().code(), changes ? Code::conflict : Code::ok);
+    });
+  }
+}
+
 TEST_F(Folding, HidesNoChangeFromASerializableReader) {
   for (const std::string_view change : {"put", "put back", "erase", "insert"}) {
     tell(options_, [&] {

@@ -236,18 +236,22 @@ Result<Lsn> Committer::validate_and_write(std::span<const btree::Mutation> mutat
   if (mutations.size() <= mutations_of_a_small_commit) {
     RETURN_IF_ERROR(engine.forest().make_room(mutations, io::no_deadline));  // Unbounded: K3.
   }
+  SeenFolds folds(context_, *validate_since);
+  uint64_t bytes_left_for_latch = bytes_validated_under_latch;
   // The log since the snapshot grows with the number of clients, and the read set does not.
   if (const Lsn end = engine.tail().end(); reads.is_plainly_unchanged(engine.forest(), validated)) {
     validated = end;
+  } else {
+    ASSIGN_OR_RETURN(const bool has_folds, folds.exist());
+    if (has_folds) bytes_left_for_latch = 0;  // There, no page can be read to tell a fold from a change.
   }
-  SeenFolds folds(context_, *validate_since);
   const auto is_fold = [&](RootId root, Bytes key) { return folds.explain(root, key); };
   btree::TailHistory recent(engine.tail());
   const auto validate_the_rest = [&](Lsn end) { return validate_until(recent, end); };
   // While the write waits, others may log more than the tail holds. The history still has that.
   for (int attempt = 0; attempt < max_attempts_to_write; ++attempt) {
     for (int round = 0; round < max_validation_rounds; ++round) {
-      if (engine.tail().end() - validated <= bytes_validated_under_latch) break;
+      if (engine.tail().end() - validated <= bytes_left_for_latch) break;
       RETURN_IF_ERROR(validate_until(engine.history(), engine.tail().end(), is_fold));
     }
     const Lsn validated_before = validated;
