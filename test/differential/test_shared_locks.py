@@ -274,7 +274,8 @@ def test_the_first_key_share_of_a_table_tells_a_removal_from_an_update(story, re
     assert waiting() == {1: 10}
 
 
-@pytest.mark.parametrize("also", ["SELECT 1, 1", pytest.param("DELETE FROM hermitage WHERE id = 1", marks=known_bug("a key that is skipped"))])
+@pytest.mark.parametrize("also", ["SELECT 1, 1",
+                                  pytest.param("DELETE FROM hermitage WHERE id = 1", marks=known_bug("a key that is skipped"))])
 @pytest.mark.parametrize("story, level", [("spillway_dsn", READ_COMMITTED)], indirect=["story"])
 def test_key_share_does_not_skip_a_row_of_a_bulk_update(story, also):
     setup = story.begin()
