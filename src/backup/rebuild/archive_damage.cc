@@ -109,14 +109,14 @@ Result<std::optional<std::string>> find_lone_end(const ArchivedLog& log, const s
 
 // Without a trailer, a node that has lost its newest files would look like one that was stopped.
 Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, const ArchiveFile& newest,
-                                                       Lsn end) {
+                                                       Lsn from, Lsn end) {
   const std::optional<std::string> none;
   // Not by probe(), which stops at the end of the file's timeline, before the trailer.
   const Result<ArchiveExcerpt> whole =
       newest.repository->read_archive(newest.path, {log.cluster, newest.name.start});
   if (is_unreadable(whole.status())) return none;
   RETURN_IF_ERROR(whole.status());
-  if (!whole->has_trailer() ||
+  if (!whole->has_trailer() || whole->end < from ||
       whole->end > std::min(end, log.continuation.lineage.end_of(newest.name.timeline.id)))
     return none;
 
@@ -167,6 +167,17 @@ std::optional<std::string> find_lost_node(const ArchivedLog& log, size_t keeper_
 
 }  // namespace
 
+Result<std::optional<std::string>> find_lost_newest_file(const ArchivedLog& log, Lsn from, Lsn end) {
+  std::optional<std::string> loss;
+  std::map<std::string, Lsn> newest_start;  // With a second copy, several of a node's files have it.
+  for (const ArchiveFile& file : log.files) newest_start[file.node] = file.name.start;
+  for (const ArchiveFile& file : log.files) {
+    if (loss || file.name.start != newest_start[file.node]) continue;
+    ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, from, end));
+  }
+  return loss;
+}
+
 Result<std::vector<std::string>> find_archive_damage(io::Environment& environment, const ArchivedLog& log,
                                                      Lsn from, Lsn end, size_t keeper_count,
                                                      const ShowProgress& show) {
@@ -212,11 +223,8 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
   if (!loss) {
     ASSIGN_OR_RETURN(loss, find_lone_end(log, copies, from, end));
   }
-  std::map<std::string, Lsn> newest_start;  // With a second copy, several of a node's files have it.
-  for (const ArchiveFile& file : log.files) newest_start[file.node] = file.name.start;
-  for (const ArchiveFile& file : log.files) {
-    if (loss || file.name.start != newest_start[file.node]) continue;
-    ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, end));
+  if (!loss) {
+    ASSIGN_OR_RETURN(loss, find_lost_newest_file(log, no_lsn, end));
   }
   if (!loss) loss = find_lost_node(log, keeper_count);
   if (!loss) {

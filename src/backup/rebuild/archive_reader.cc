@@ -8,6 +8,7 @@
 #include "backup/common/log_end.h"
 #include "backup/common/parallel.h"
 #include "backup/rebuild/archive_clock.h"
+#include "backup/rebuild/archive_damage.h"
 #include "backup/rebuild/archive_upgrade.h"
 
 namespace spillway::backup {
@@ -192,8 +193,22 @@ class ArchiveReader {
       ++witnesses;
       failures.erase(file.node);
     }
-    if (witnesses >= std::min<size_t>(failures.size(), 2)) return std::optional<std::string>();
-    return std::optional(failures.begin()->second);
+    if (witnesses < std::min<size_t>(failures.size(), 2)) return std::optional(failures.begin()->second);
+    ASSIGN_OR_RETURN(const bool ends_in_damage, lacks_intact_end());
+    if (ends_in_damage) return std::optional(fmt::format("{} is damaged", damaged_file_));
+    if (!log_.lost_server.ok()) return std::optional<std::string>();  // AR5.
+    return find_lost_newest_file(log_, end_.read_until, end_.read_until);
+  }
+
+  Result<bool> lacks_intact_end() const {
+    if (damaged_file_.empty()) return false;
+    for (const ArchiveFile& file : log_.files_around(end_.read_until) | std::views::reverse) {
+      const Lsn from = file.name.start == end_.read_until ? file.name.start : back_from(end_.read_until, 1);
+      ASSIGN_OR_RETURN(const ArchiveExcerpt last, log_.probe(file, {.from = from}));
+      if (last.stop == ArchiveExcerpt::Stop::end_of_file && last.end > from && !last.has_trailer())
+        return false;
+    }
+    return true;
   }
 
   // A node's next file nearly always begins where its last one ends, so some of them are read meanwhile.
@@ -220,6 +235,7 @@ class ArchiveReader {
       }
       const ArchiveExcerpt& excerpt = *excerpts[index];
       if (excerpt.stop == ArchiveExcerpt::Stop::end_of_file) exhausted_.insert(batch[index]);
+      if (excerpt.stop == ArchiveExcerpt::Stop::damaged_end) damaged_file_ = batch[index]->describe();
       has_later_stamp_ |= excerpt.stop == ArchiveExcerpt::Stop::later_stamp;
       goes_on_later_ |= excerpt.stop == ArchiveExcerpt::Stop::gap;
       const bool goes_on = excerpt.end > end_.read_until;
@@ -254,6 +270,7 @@ class ArchiveReader {
   ArchiveEnd end_;
   ArchiveClock clock_;
   std::map<std::string, std::string> unreadable_;  // Why, by file.
+  std::string damaged_file_;                       // The last in which nothing intact follows the damage.
   std::set<const ArchiveFile*> exhausted_;
   ProgressMeter meter_;
   std::optional<page::Tick> later_tick_;

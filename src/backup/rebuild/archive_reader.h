@@ -1,8 +1,8 @@
 // Reads a log archive up to a chosen time. It takes each stretch of the log from whichever node archived it.
 //   AR1. It yields every commit that was acknowledged a tick's resolution before that time, and none that was
 //        asked for after it. If the ticks do not prove that, it fails and names the last time that they do.
-//   AR2. A gap or damage before that time is an error, never taken for the end of the archive, unless
-//        no node has anything intact after it.
+//   AR2. A gap or damage before that time is an error, never taken for the end of the archive. So is
+//        damage at the end, unless some file ends there intact, and a lost file that a trailer proves.
 //   AR3. Damage costs only the chunks that it touches, or the file if that cannot be read, and any node's
 //        copy of those will do.
 //   AR4. Where it ends depends on the files alone, so nodes that are restored one by one end alike.

@@ -87,7 +87,9 @@ class HandmadeArchive {
 
   std::vector<std::string> damage(absl::FunctionRef<void()> after_listing = [] {}) {
     const ArchivedLog log = must(open());
-    const Lsn end{must(chunks()) * chunk_bytes};
+    const Result<uint64_t> readable = chunks();
+    if (!readable.ok()) return {std::string(readable.status().message())};
+    const Lsn end{*readable * chunk_bytes};
     after_listing();
     return must(find_archive_damage(machine_, log, no_lsn, end, /*keeper_count=*/0, quietly));
   }
@@ -221,6 +223,21 @@ TEST(ArchiveReader, AnyIntactCopyCoversDamageAndWithoutOneOnlyEarlierTimesAreRea
     archive.add_file("b", 2, {120s});
     EXPECT_EQ(must(archive.chunks_until(125s)), 3);
   });
+}
+
+TEST(ArchiveReader, DamageOrALostFileAtTheEndIsNotTakenForTheEnd) {
+  for (const uint64_t damaged_offset : {0, 50, 200}) {
+    HandmadeArchive::tell([&](HandmadeArchive& archive) {
+      archive.add_file("a", 0, {100s});
+      const std::string newest = archive.add_file("a", 1, {110s, 120s});
+      archive.disk().flip_bits(newest, 201);
+      archive.disk().flip_bits(newest, damaged_offset);
+      if (damaged_offset == 0) ASSERT_OK(archive.disk().remove(newest));
+      EXPECT_CODE(archive.chunks(), Code::corrupt);
+      archive.add_file("b", 1, {110s, 120s});
+      EXPECT_EQ(must(archive.chunks()), 3);
+    });
+  }
 }
 
 TEST(ArchiveReader, AFileThatCannotBeReadIsNotTakenForTheEnd) {
