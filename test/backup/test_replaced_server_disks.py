@@ -81,3 +81,14 @@ def test_a_lost_file_and_a_damaged_one_in_a_local_directory_are_made_again(start
     check = ["check-backup", "--from", tmp_path / "monday", "--from-archive", tmp_path / "archive", "--accept-archive-end"]
     eventually(lost.exists, timeout_s=300)
     eventually(lambda: run_spillway(*check, check=False).returncode == 0, timeout_s=300)
+
+
+@pytest.mark.slow
+def test_the_only_keeper_makes_its_files_again(machines):
+    machines.run_on(1, "storage", "--create", machines.address(1))
+    machines.start("storage", 1)
+    machines.start_database_node(DATABASE)
+    for server in SERVERS[:2]:
+        wait_for_first_file(machines, server)
+    replace_disk(machines, SERVERS[0], keepers=())
+    wait_for_first_file(machines, SERVERS[0])

@@ -50,7 +50,7 @@ class ArchiveRepairer {
       if (file.name.has_ticks()) sources_.push_back(file);
       by_node_[file.node].push_back(std::move(file));
     }
-    if (by_node_.size() == 1) return made_;
+    if (by_node_.size() == 1 && archive_.repositories.size() == 1) return made_;
 
     std::vector<std::string> nodes;
     for (const auto& [node, files] : by_node_) {
@@ -123,8 +123,8 @@ class ArchiveRepairer {
     for (const ArchiveFile& other : alike) nodes.insert(other.node);
     const bool is_stray = archive_.repositories.size() >= nodes.size() &&
                           std::ranges::count(alike, file.repository, &ArchiveFile::repository) > 1;
-    return nodes.size() == 1 || is_stray || next_start_among(sources_, start) < until ||
-           probed_.contains(file.describe());
+    return (repair_.peers.empty() ? alike.size() : nodes.size()) == 1 || is_stray ||
+           next_start_among(sources_, start) < until || probed_.contains(file.describe());
   }
 
   Status repair_node(const std::string& node) {
