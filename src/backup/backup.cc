@@ -166,11 +166,9 @@ class BackupCoordinator {
 
   // BK4.
   Status announce(Lsn end) {
-    const std::string directory =
-        absolute_location(options_.location, storage::parent_of_path(destination_.path));
-    const std::string request = encode_fields(
-        end, BackupRecord::of(plan_, log_end_.lineage.point_at(end).history,
-                              path_in(directory, storage::last_name_of_path(destination_.path))));
+    const std::string place = absolute_location(options_.location, destination_.path);
+    const std::string request =
+        encode_fields(end, BackupRecord::of(plan_, log_end_.lineage.point_at(end).history, place));
     std::vector<Status> answers(options_.keepers.size());
     RETURN_IF_ERROR(for_each_in_parallel(environment_, answers.size(), answers.size(), [&](size_t index) {
       storage::KeeperLink keeper(environment_, options_.cluster, options_.keepers[index]);

@@ -5,9 +5,11 @@
 #include "backup/common/parallel.h"
 #include "backup/first_placement.h"
 #include "backup/rebuild/archive_damage.h"
+#include "backup/repository/backup_records.h"
 #include "backup/server/local_repository.h"
 #include "base/checksum.h"
 #include "io/random.h"
+#include "storage/common/location.h"
 #include "storage/store/store_loader.h"
 
 namespace spillway::backup {
@@ -26,6 +28,15 @@ Result<std::optional<Destination>> open_archive(io::Environment& environment, co
   if (source.archive.empty()) return std::optional<Destination>();
   ASSIGN_OR_RETURN(Destination archive, open_destination(environment, source.archive, patience_of_restore));
   return std::optional(std::move(archive));
+}
+
+// The bases are beside the name that was given, or else beside where that leads.
+Result<OpenedBackup> open_source(const Destination& backup, const RestoreSource& source) {
+  Result<OpenedBackup> opened = open_backup(backup, backup.path);
+  if (opened.ok() || storage::Location::names_servers(source.backup)) return opened;
+  ASSIGN_OR_RETURN(const bool is_link, backup.repositories.front()->is_link(backup.path));
+  if (!is_link) return opened;
+  return open_backup(backup, absolute_location(source.backup, backup.path));
 }
 
 Status load_extent(const std::vector<LoadedStore>& stores, storage::ExtentId extent,
@@ -48,7 +59,7 @@ log::TimelineId origin_of(ClusterId source, const RestorePoint& point, const sto
   for (const uint64_t part :
        {raw(source), raw(point.timeline), raw(point.position), uint64_t{crc32c(placement.encode())}})
     digest = io::Random(digest ^ part).next();
-  return log::TimelineId{digest | 1U};
+  return log::new_timeline(digest, /*has_gone_back=*/true);  // LI5. The slots of 0.3.0 name no history.
 }
 
 // Returns what one copy of each shard has.
@@ -82,7 +93,7 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, options.source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, options.source));
-  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_source(backup, options.source));
   if (!opened.loss.ok()) show(fmt::format("restoring from the other copies: {}", opened.loss.message()));
   const std::vector<BackupPart>& parts = opened.parts;
   const BackupPlan& plan = parts.front().label().plan;
@@ -127,7 +138,7 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, source));
-  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_source(backup, source));
   const BackupLabel& label = opened.parts.front().label();
 
   BackupCheck check{.end_of_backup = {label.position, label.as_of()}, .loss = opened.loss};

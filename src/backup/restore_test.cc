@@ -72,6 +72,20 @@ TEST(Restore, KeepersThatWereToldOfDifferentStoresElectNobody) {
   });
 }
 
+TEST(Restore, ItsLogSaysForGoodThatItHasGoneBack) {
+  BackupStory::tell([](BackupStory& story) {
+    story.write(10);
+    const RestoreSource source{BackupStory::on_servers("/monday")};
+    must(story.back_up_at_rest({.location = source.backup}));
+    const auto fleet = restore_fleet(story, source, 3);
+    ASSERT_OK(fleet->write(100));
+    fleet->fail_over();
+    const log::Lineage lineage = fleet->writer().lineage();
+    EXPECT_TRUE(lineage.has_gone_back_since({}));  // As for a slot of 0.3.0.
+    EXPECT_FALSE(lineage.has_gone_back_since(lineage.history));
+  });
+}
+
 TEST(Restore, OntoAnyNumberOfStoresEachGetsItsShareAndNoneHasToCopy) {
   BackupStory::tell([](BackupStory& story) {
     story.write(2000);

@@ -22,3 +22,11 @@ def test_a_link_to_another_directory_does_not_push_out_the_last_backup_of_this_o
 
     print(run_spillway("expire-backups", "--in", daily, "--keep", 1).stdout)
     run_spillway("check-backup", "--from", daily / "monday")
+
+
+def test_an_incremental_backup_finds_its_base_through_a_link_in_another_directory(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    for day in "monday", "tuesday":
+        cluster.run("backup", "--to", tmp_path / "daily" / day, "--incremental")
+    (tmp_path / "latest").symlink_to("daily/tuesday")
+    run_spillway("check-backup", "--from", tmp_path / "latest")

@@ -129,6 +129,13 @@ def test_a_directory_is_recorded_without_the_link_that_led_to_it(start_cluster, 
     wait_for_records(tmp_path / "archive", tmp_path / "2026")
 
 
+def test_a_backup_is_recorded_without_the_link_that_was_its_name(start_cluster, tmp_path):
+    (tmp_path / "2026/december").mkdir(parents=True)
+    (tmp_path / "this-month").symlink_to("2026/december")
+    start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive").run("backup", "--to", tmp_path / "this-month")
+    wait_for_records(tmp_path / "archive", tmp_path / "2026")
+
+
 def test_a_new_archive_learns_of_directories_from_before_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(memory_nodes=0, standbys=0)
     cluster.run("configure", "--archive", tmp_path / "old")

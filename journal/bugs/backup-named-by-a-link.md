@@ -1,0 +1,21 @@
+# A backup that was named by a link lost its base or its log
+
+## How it showed
+
+An independent test of backups found it. An incremental backup could not be restored through a link in another directory. One that was taken through a link was recorded in the link's directory, and lost its log with the link.
+
+## Cause
+
+Both went by the parent of the name that was given.
+
+## Fix
+
+The record has the place that the whole name leads to. A restore or a check that cannot open a local link's backup tries that place. A link on a backup server still has to lie beside the bases.
+
+## Tests
+
+`test_an_incremental_backup_finds_its_base_through_a_link_in_another_directory` and `test_a_backup_is_recorded_without_the_link_that_was_its_name`.
+
+## Cost
+
+None.
