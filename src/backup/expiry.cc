@@ -110,6 +110,8 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
       RETURN_IF_ERROR(repository->remove_part(path_in(where.path, report.backups[index].name)));
     }
   }
+  // The disk may have had no room for them.
+  for (const ClusterId cluster : clusters) leave_tombstones(where, cluster, options.is_dry_run, report);
   if (options.archive.empty()) return report;
 
   ASSIGN_OR_RETURN(const Destination archive,

@@ -18,7 +18,7 @@ constexpr int exit_failed = 1;
 constexpr int exit_bad_usage = 2;
 
 int complain(std::string_view message, int exit_code) {
-  fmt::print(stderr, "spillway: {}\n", message);
+  std::fputs(fmt::format("spillway: {}\n", message).c_str(), stderr);  // fmt would throw if the disk is full.
   return exit_code;
 }
 

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from chaos.disks import Volume
+from chaos.shell import shell
 from harness import SPILLWAY, eventually, noise, run_spillway
 from harness.marks import needs_root
 from harness.processes import freeze_at_next_write, is_frozen
@@ -35,3 +36,31 @@ def test_expiry_makes_room_beside_a_backup_with_much_redo(start_cluster, tmp_pat
         disk.fill()
         run_spillway("expire-backups", "--in", disk.root, "--keep", 1)
         assert not (disk.root / "monday").exists()
+
+
+class VolumeWithFewInodes(Volume):
+    def _format(self, size):
+        shell("mkfs.ext4", "-q", "-m0", "-b4096", "-N64", "-Elazy_journal_init", self._image, size)
+
+
+@needs_root
+def test_expiry_makes_room_where_no_empty_file_fits(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, storage_nodes=1)
+    with contextlib.closing(VolumeWithFewInodes(tmp_path / "disk", "100M")) as disk:
+        for day in "monday", "tuesday":
+            cluster.run("backup", "--to", disk.data / day)
+        with pytest.raises(OSError, match="No space"):
+            for number in range(64):
+                (disk.root / str(number)).touch()
+        run_spillway("expire-backups", "--in", disk.data, "--keep", 1)
+        assert not (disk.data / "monday").exists() and any(disk.data.glob("tuesday/outlived-*"))
+
+
+def test_a_command_outlives_output_that_cannot_be_written(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, storage_nodes=1)
+    backup = tmp_path / "monday"
+    cluster.run("backup", "--to", backup)
+    (backup / "label").rename(backup / "unfinished")  # So the command says that it goes on.
+    command = [SPILLWAY, "backup", "--dir", cluster.directory, "--to", backup]
+    with open("/dev/full", "w") as full:
+        assert [subprocess.run(command, stdout=full, stderr=full).returncode for _ in range(2)] == [0, 1]

@@ -45,6 +45,19 @@ bool is_record_or_tombstone(const std::string& path) {
   return is_backup_record(path) || Tombstone::parse(storage::last_name_of_path(path));
 }
 
+// Expiry is needed most when the disk is full. If not even an empty file fits, another serves as the mark.
+Status make_expiry_mark(io::Disk& disk, const std::string& path, const std::string& spare) {
+  Status made = disk.open(path, {.create = true}).status();
+  return made.is(Code::disk_full) && disk.rename(spare, path).ok() ? Status() : made;
+}
+
+Status remove_expiry_mark(io::Disk& disk, const std::string& path, const std::string& spare) {
+  const Result<std::string> content = disk.read_file(path);
+  const bool was_spare =
+      content.ok() && decode_point_file(*content).ok() && disk.read_file(spare).status().is(Code::not_found);
+  return was_spare ? disk.rename(path, spare) : disk.remove(path);
+}
+
 // Not /tmp, which may be memory.
 std::string temporary_directory_of_system() {
   const char* const chosen = secure_getenv("TMPDIR");
@@ -252,8 +265,9 @@ Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, st
 Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {
   if (disk_.is_link(directory)) return error(Code::not_permitted, "{} is only a link", directory);
   const std::string path = path_in(directory, expiry_mark_name);
-  // The mark is empty, so it can be made even on a disk that is full, which is when expiry is needed most.
-  const Status status = is_marked ? disk_.open(path, {.create = true}).status() : disk_.remove(path);
+  const std::string spare = path_in(directory, point_file_name);
+  const Status status =
+      is_marked ? make_expiry_mark(disk_, path, spare) : remove_expiry_mark(disk_, path, spare);
   if (status.is(Code::not_found)) return {};
   RETURN_IF_ERROR(status);
   return disk_.sync_directory(directory);

@@ -17,7 +17,8 @@ namespace spillway::cli {
 // Each takes in or builds some hundreds of megabytes a second, so more would only wait for the disk.
 inline size_t workers_for_bulk_work() { return std::clamp<size_t>(io::MachineLimits::read().cores, 2, 8); }
 
-inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
+// The work goes on if nobody can be told of it, as when the output is a file on the disk that is to get room.
+inline void show_progress(const std::string& line) { std::fputs((line + '\n').c_str(), stderr); }
 
 using BulkWork = std::function<Status(io::Environment&)>;
 
