@@ -16,4 +16,4 @@ Half of the id is drawn by `--create`, so that a copy which never ran is known t
 `Histories.AKeeperThatIsLeftOver*` let such copies stand for a second restore, and so demanded the wrong advice. It creates the directories anew instead.
 
 ## Cost, and what remains
-An image that is used again under the same cluster id needs `--trust-disk` on every keeper. A directory that 0.3.0 created and never ran has no id, and still passes for new.
+An image that is used again under the same cluster id needs `--trust-disk` on every keeper. [Copies that never ran](log-copies-that-never-ran.md) needed two more steps.

@@ -1,4 +1,4 @@
-# A power cut with one damaged control file needs the operator
+# A power cut with one damaged control file needed the operator
 
 ## How it showed
 Found by [an independent test of elections](log-six-finds-in-elections.md). All nodes restarted, with both copies in one keeper's `log/control` overwritten.
@@ -7,12 +7,14 @@ Found by [an independent test of elections](log-six-finds-in-elections.md). All 
 ## Cause
 The keeper's id is lost with that file, so it looks like an empty directory, which cannot answer for a member.
 
-## What is fixed
-Only the message, which names both causes. The wait is open, and no fix was tried: it needs a second home for the id, with its migration.
+## Fix
+The file `log/seat` repeats the id and the membership, and is written first whenever either changes. A keeper that has lost its control file starts from it:
+without a log, but as the member that it was. A directory of an earlier release gets the file at its first start, or once its disk has room.
 
-## Test
-`test_a_power_cut_with_one_damaged_control_file_heals`. Its case `by_itself` is an expected failure.
+A second file with the id alone would be unsafe. The keeper would answer for its seat and have forgotten a replacement, which lets former keepers elect.
 
-## A design that would not do
-By reasoning, a second file with the id alone is unsafe. The keeper would answer for its seat and have forgotten a replacement, which lets former keepers elect.
-That file must hold the membership too, and be written before each is acknowledged.
+## Tests
+`test_a_power_cut_with_one_damaged_control_file_heals`, whose case with an operator now damages both files, and `Identity.AKeeperThatLosesItsControlFile*`.
+
+## Cost
+Two more durable writes on each keeper at a takeover or a step of a replacement, and 64 KiB. With both files damaged, the disk counts as empty.

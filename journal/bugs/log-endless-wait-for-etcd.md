@@ -14,3 +14,6 @@ Such a poll, or an answer from etcd, ends the wait. Only a writer makes it begin
 ## Test
 `StandingBy.ItWaitsForEtcdOnlyOnceWhicheverKeepersAnswerFirst`.
 On real processes, five of six such starts took 2 to 17 s and one over 20 s. Now they take 2 s.
+
+An independent test of elections found the same, and that a keeper with `--trust-disk` made each failover without etcd wait those 3 s.
+A standby that has seen most keepers ever since they had a writer no longer waits at all.

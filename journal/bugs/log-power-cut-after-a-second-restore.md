@@ -10,11 +10,15 @@ The first candidate of a log asked nobody, so its epoch was not above all that a
 ## Fix
 It asks etcd and the other database nodes, like any candidate among restarted keepers. Their answers raise its epoch, and forbid nothing.
 
+That failed if etcd was wiped, and the node that had led last was down. So the first writer also retires the keepers' ids in all that it is told (RL4).
+What anybody remembers of those keepers then forbids nothing, whatever its epoch. It is the keepers who say so, and copies of the first restore cannot, so they stay forbidden.
+
+Rejected: letting a point of another `Lineage::history` forbid nothing, since those copies would pass, and ordering histories by the wall clock.
+
 ## Tests
-`test_a_power_cut_after_a_second_restore_heals`, and `Election.TheFirstWriterOfARestoredLog*`.
+`test_a_power_cut_after_a_second_restore_heals`, `Election.TheFirstWriterOfARestoredLog*` and `Election.ALaterEpochOfALogThatWasRestoredOver*`.
 
 ## Cost, and what remains
 The first start of a cluster waits for one heartbeat and those answers.
-If etcd is down or wiped at the second restore, and the node that led last is down too, nobody can tell the epoch. That case is an expected failure.
-Not tried: letting a point of another `Lineage::history` forbid nothing. Copies of the first restore would then pass unnoticed.
-By reasoning, the two cases mirror each other: one node remembers the log that the keepers have, and another remembers the other restore. Only a record that permits could tell which came later.
+If etcd and all running database nodes were new at the second restore, and a node of the first returns only after a power cut, it forbids.
+That cannot be told from copies that were put back beside it. Empty that node's directory.

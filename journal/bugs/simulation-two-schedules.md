@@ -1,10 +1,15 @@
 # Two simulated stories failed once their schedules had moved
 
-**Open.** Both tests keep their limits, and report these outcomes as known bugs. Any other failure still fails them.
+**Found by:** The whole suite, after other fixes had changed the simulation's traffic. Both tests are strict again.
 
-**Found by:** The whole suite, after the standbys' tests of fitness and other fixes had changed the simulation's traffic.
+## A restarted standby refilled pages that its replay should have kept
+`Standbys.AStandbyThatRestartsReplaysWhatItsPoolHasMissed` saw 7 refilled pages, and allows 4.
 
-| Test | How it showed | What is known |
-|---|---|---|
-| `Standbys.AStandbyThatRestartsReplaysWhatItsPoolHasMissed` | The standby refilled 7 pages, and the test allows 4 | Seeds 2 to 12 refill 0 to 3. The code of the replay and the refill had not changed. Which pages they are was not traced |
-| `Health.ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages` | After Healthy, up to three of the next 20 answers said that the store had about 1 MiB of log to apply | [That check had just been tightened](../strict-judges.md). A store counts as lagging once it is 3 to 4 s behind, so one near that limit can go either way. No fix was tried |
+The standby probed each listed copy with the version that it had applied. Its forwarder had yet to send that redo, so the memory node dropped the copy as stale.
+A probe now names a version only once its redo has been forwarded. Before, 2 of 24 seeds refilled 8 pages. Now none of 44 refills more than one.
+
+## `status` said Healthy, and then that a wiped store lagged
+`Health.ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages` showed it in 13 of 24 seeds.
+
+The first guess was a store near the limit for lag. In fact it had caught up, and the primary's picture was 0.3 s old: first from before the wipe, then from the copying.
+A store now counts as well only once the primary has a report from its present life. All of 44 seeds pass. Healthy can come a second later after a store's start.

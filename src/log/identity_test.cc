@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "log/testing/keeper_story.h"
+#include "log/vacancy.h"
 #include "log/wire.h"
 
 namespace spillway::log {
@@ -77,6 +78,65 @@ TEST_F(Identity, ARestartOfAllWithOneEmptyDiskWaitsForTheOperatorWhateverTheReco
   }
 }
 
+// SF1.
+TEST_F(Identity, AKeeperThatLosesItsControlFileStillKnowsItsSeatAndEveryReplacement) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    const size_t newcomer = start_newcomer(keepers);
+    ASSERT_OK(replace(keepers, first, 2, newcomer));
+    ASSERT_OK(first.commit("paid"));
+    pass(1s);
+    first.crash();
+    const Ballot before = keepers.survey(0);
+    keepers.crash(0);
+    for (const uint64_t offset : {uint64_t{50}, 32 * KiB + 50})
+      keepers.node(0).machine.disk().flip_bits("/log/control", offset);
+    keepers.node(0).fed.clear();
+    keepers.start(0);
+    for (const size_t node : {size_t{1}, newcomer}) keepers.restart(node);
+
+    const Ballot after = keepers.survey(0);
+    EXPECT_EQ(after.report.standing, Standing::incomplete);
+    EXPECT_EQ(after.membership, before.membership);
+    EXPECT_OK(keepers.elect().commit("next"));
+    EXPECT_THAT(keepers.durable_log(0), testing::ElementsAre("paid", "next"));
+  });
+}
+
+TEST_F(Identity, FormerKeepersThatAnswerFirstMakeNoVacancy) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    pass(1s);
+    keepers.crash(0);
+    for (const size_t leaving : {0, 1})
+      ASSERT_OK(replace(keepers, primary, leaving, start_newcomer(keepers)));
+    pass(10s);
+    keepers.start(0);
+    restart_on(keepers, 1, {});
+    pass(1s);
+    Members nodes;
+    for (const size_t node : {0, 1, 2, 3, 4}) nodes.push_back(keepers.node(node).address);
+    for (const size_t node : {2, 3, 4}) network().slow_down(keepers.node(node).machine.name(), {5ms, 5ms});
+    const KnownKeepers known{.remembered = primary.writer().membership()};
+    EXPECT_EQ(must(poll_keepers(environment(), keepers.cluster, nodes, io::after(1s), known)).tenancy,
+              Tenancy::led);
+  });
+}
+
+TEST_F(Identity, TheOperatorsWordIsSpentOnceTheKeeperHasCaughtUp) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.node(0).trust_disk = true;
+    keepers.cut(primary, {0});
+    keepers.restart(0);
+    ASSERT_OK(primary.commit("paid"));
+    EXPECT_TRUE(keepers.survey(0).is_trusted);
+    network().heal();
+    pass(5s);
+    EXPECT_FALSE(keepers.survey(0).is_trusted);
+  });
+}
+
 // CT7.
 TEST_F(Identity, AWriterThatWasCutOffAdmitsNoOldCopiesIfTheRecordNamesItsSuccessor) {
   run([&](SimulatedKeepers& keepers) {
@@ -92,6 +152,28 @@ TEST_F(Identity, AWriterThatWasCutOffAdmitsNoOldCopiesIfTheRecordNamesItsSuccess
     network().heal();
     pass(5s);
     for (const size_t node : {0, 1, 2}) EXPECT_FALSE(keepers.is_admitted(node));
+    EXPECT_CODE(first.commit("lost"), Code::fenced);
+  });
+}
+
+// CT8.
+TEST_F(Identity, NorDoesItCountOneThatHasTheOperatorsWord) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    keepers.cut(first, {0, 1});
+    const SimulatedKeepers::Backup copy = keepers.back_up(0);
+    SimulatedPrimary& second = keepers.add_primary();
+    keepers.cut(second, {2});
+    ASSERT_OK(second.take_over());
+    ASSERT_OK(second.commit("paid"));
+    pass(1s);
+    second.crash();
+    keepers.crash(1);
+    keepers.node(0).trust_disk = true;
+    restart_on(keepers, 0, copy);
+    network().heal();
+    pass(5s);
     EXPECT_CODE(first.commit("lost"), Code::fenced);
   });
 }

@@ -24,12 +24,14 @@ class Pollster {
 
   Result<Poll> outcome(io::Deadline tie_break_by) {
     const auto is_decided = [&] {
-      return is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty();
+      return !awaits_later_keepers() &&
+             (is_vacant() || majority_says({Answer::led}) || nodes_that(Answer::awaited).empty());
     };
     const auto has_majority = [&] { return majority_says({Answer::led, Answer::yielding, Answer::vacant}); };
     answered_.wait_until(tie_break_by, is_decided).ignore();
     // Unbounded: each question has the deadline.
-    RETURN_IF_ERROR(answered_.wait_until(io::no_deadline, [&] { return is_decided() || has_majority(); }));
+    RETURN_IF_ERROR(answered_.wait_until(
+        io::no_deadline, [&] { return is_decided() || (has_majority() && !awaits_later_keepers()); }));
     if (is_vacant()) return poll(Tenancy::vacant);
     if (majority_says({Answer::led})) return poll(Tenancy::led);
     if (has_majority()) return poll(Tenancy::doubtful);
@@ -67,7 +69,19 @@ class Pollster {
     const bool is_vouched_for = membership_.majority([&](const io::Address& node) {
       return vouched_epochs_.contains(node) && vouched_epochs_.at(node) == membership_.epoch;
     });
-    return {tenancy, membership_, is_vouched_for};
+    return {tenancy, membership_, is_vouched_for, promised_};
+  }
+
+  // Two keepers that were replaced may run again, answer first, and make a majority of what they remember.
+  bool awaits_later_keepers() const {
+    const auto is_awaited = [&](const io::Address& node) {
+      return answers_.contains(node) && answers_.at(node) == Answer::awaited;
+    };
+    const auto has_later_ones = [&](const Membership& known) {
+      return known.is_newer_than(membership_) && known.voters != membership_.voters &&
+             known.voters != membership_.incoming && std::ranges::any_of(known.voters, is_awaited);
+    };
+    return has_later_ones(check_.known().remembered) || has_later_ones(check_.known().recorded);
   }
 
   void ask(const io::Address& node) {
@@ -77,6 +91,7 @@ class Pollster {
       answers_[node] = ballot.ok() ? answer_in(*ballot) : Answer::none;
       if (ballot.ok() && !ballot->report.has_hung_disk()) standings_[node] = ballot->report.standing;
       if (ballot.ok() && ballot->vouches) vouched_epochs_[node] = ballot->report.adopted;
+      if (ballot.ok()) promised_ = std::max(promised_, ballot->report.promised);
       if (ballot.ok()) learn_membership(node, ballot->membership);
       answered_.notify();
     });
@@ -128,6 +143,7 @@ class Pollster {
   const MembershipCheck check_;
   Status disbelief_;
   Membership membership_;
+  Epoch promised_{};
   std::map<io::Address, Answer> answers_;
   std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
   std::map<io::Address, Epoch> vouched_epochs_;

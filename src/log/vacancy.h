@@ -26,6 +26,7 @@ struct Poll {
   Membership membership;  // The newest that was shown, and can be believed.
   // A majority vouch for the log of that membership's writer. Old copies that merely hear somebody do not.
   bool is_vouched_for = false;
+  Epoch promised{};  // The highest among the answers.
 };
 
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would

@@ -44,8 +44,8 @@ struct BufferPool::Parts {
         budget(frames.count() / 2),
         keeping_budget(frames.count() / 8),
         versions(directory, storage, tail.start(), counters),
-        listings(directory, versions, remote, counters),
         forwarder(environment, directory, tail, remote, counters),
+        listings(directory, versions, forwarder, remote, counters),
         leeways(directory, options.role == PoolRole::primary),
         evictor(directory, frames, digests, leeways, tail, forwarder, remote, counters),
         shared{directory, frames, evictor, versions, listings, remote, tail, storage, counters},
@@ -114,8 +114,8 @@ struct BufferPool::Parts {
   FrameBudget budget;
   FrameBudget keeping_budget;
   Versions versions;
-  Listings listings;
   Forwarder forwarder;
+  Listings listings;
   Leeways leeways;
   Evictor evictor;
   const Loader::Parts shared;

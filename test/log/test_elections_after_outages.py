@@ -8,9 +8,9 @@ import psycopg
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from harness.operators_word import confirm, wait_until_status_says
 from harness.rig import Rig
+from security.test_lone_keeper import edit_control
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
 
@@ -110,14 +110,14 @@ def test_an_empty_directory_does_not_overrule_a_proof_of_age(rig):
     assert rows(rig, DATABASE) == 0
 
 
-@known_bug("damaged control file and a power cut", "by_itself")
 @pytest.mark.parametrize("has_operator", [False, True], ids=["by_itself", "as_status_tells"])
 def test_a_power_cut_with_one_damaged_control_file_heals(rig, has_operator):
     create(rig)
     commit(rig)
     kill(rig, DATABASE, *KEEPERS)
-    control = rig.data[1] / "log/control"
-    control.write_bytes(b"\xff" * control.stat().st_size)
+    for name in ("control", "seat") if has_operator else ("control",):
+        damaged = rig.data[1] / "log" / name
+        damaged.write_bytes(b"\xff" * damaged.stat().st_size)
     start(rig, *KEEPERS, DATABASE)
     if has_operator:
         wait_until_status_says(rig, "log/control was damaged")
@@ -151,7 +151,15 @@ def test_copies_from_before_the_first_primary_elect_nobody(rig, have_run):
     rig.sql_somewhere([DATABASE], "CREATE TABLE t (id int)")
 
 
-@known_bug("copies that never ran", case="False")
+def test_nor_do_copies_that_an_earlier_release_has_created_without_an_id(rig):
+    copy_new_keepers_and_commit(rig, have_run=False)
+    put_back(rig, *KEEPERS)
+    for number in KEEPERS:
+        edit_control(rig.data[number], lambda state: state[:-52] + bytes(8) + state[-44:])
+    start(rig, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+
+
 @pytest.mark.parametrize("have_run", [True, False])
 def test_two_such_copies_catch_up_from_the_third_keeper(rig, have_run):
     copy_new_keepers_and_commit(rig, have_run)
@@ -194,7 +202,6 @@ def test_a_copy_that_is_vouched_for_serves_beside_a_running_primary(rig):
     assert rig.sql_somewhere(DATABASES, "SELECT id, v FROM t ORDER BY id") == [(0, None), (1, None)]
 
 
-@known_bug("power cut after a second restore", "etcd_wiped", strict=False)
 @pytest.mark.parametrize("wipes_etcd", [False, True], ids=["etcd_kept", "etcd_wiped"])
 def test_a_power_cut_after_a_second_restore_heals(rig, wipes_etcd):
     def restore():

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness import eventually, noise
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 from harness.rig import Rig, private_network
 
 KEEPERS, STORES, PRIMARY, STANDBY = (1, 2, 3), (4, 5, 6), 11, 12
@@ -122,7 +122,6 @@ def test_a_lost_store_keeps_its_shards_if_its_link_to_the_primary_heals_last(rig
     assert copied_once_settled() - before < 5e6
 
 
-@known_bug("two elections after a power cut", strict=False)
 @pytest.mark.slow
 def test_a_power_cut_without_etcd_elects_one_primary(rig):
     etcd = 99

@@ -10,7 +10,6 @@ import pytest
 
 from harness import eventually, read_metrics
 from harness.background import Background
-from harness.marks import known_bug
 from harness.rig import Rig
 from harness.writers import Writers
 
@@ -86,7 +85,6 @@ def test_so_is_one_with_a_crowd_beside_a_frozen_standby_and_keeper(start_cluster
                 os.kill(node["pid"], signal.SIGCONT)
 
 
-@known_bug("standby that has crawled", strict=False)
 def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluster):
     def let_the_primary_crawl():
         slow = cluster.primary()

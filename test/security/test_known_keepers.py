@@ -285,3 +285,16 @@ def test_a_keeper_that_was_replaced_comes_back_only_with_an_empty_directory(mach
     shutil.rmtree(machines.disk(3))
     machines.start("storage", 3)
     insist(machines, *words)
+
+
+def test_status_names_a_keeper_that_is_back_on_the_directory_of_its_earlier_term(machines, tmp_path):
+    create_cluster(machines)
+    machines.wait_until_healthy_with(4)
+    replace(machines, 3, 4)
+    machines.disk(3).rename(tmp_path / "old")
+    replace(machines, 4, 3)
+    machines.kill(3)
+    shutil.rmtree(machines.disk(3))
+    (tmp_path / "old").rename(machines.disk(3))
+    machines.start("storage", 3)
+    wait_until_status_says(machines, "that was replaced; empty it")

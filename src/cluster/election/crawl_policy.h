@@ -2,8 +2,10 @@
 // switchover, and never an answer.
 //   CP1. It takes a standby that did far better in the same trial, twice in a row. So one pause moves
 //        nothing, and neither does a quota or an overloaded host that both nodes share.
-//   CP2. A node that has handed over for this reason does not offer itself for a while, which grows each
-//        time. So slowness that follows the lead around, as swapping would, does not make the lead bounce.
+//   CP2. A node that has begun to crawl soon after taking the lead, three times in a row, does not offer
+//   itself
+//        for a while, which grows each time. So slowness that follows the lead around, as swapping would,
+//        does not make the lead bounce.
 #pragma once
 
 #include <algorithm>
@@ -30,9 +32,16 @@ class CrawlPolicy {
     return times_outdone_ >= 2;
   }
 
+  // Whether it leads, and does not crawl.
+  void note_leading_well(bool leads_well, io::Instant now) {
+    if (!leads_well) leads_well_since_.reset();
+    if (leads_well && !leads_well_since_) leads_well_since_ = now;
+    if (leads_well_since_ && now - *leads_well_since_ >= time_to_prove_itself) handovers_ = 0;
+  }
+
   void note_handover(io::Instant now) {
-    const bool is_relapse = rests_until_ && now < *rests_until_ + longest_rest;
-    rest_ = is_relapse ? std::min(4 * rest_, longest_rest) : first_rest;
+    rest_ = ++handovers_ <= handovers_without_rest ? io::Duration{}
+                                                   : std::clamp(4 * rest_, first_rest, longest_rest);
     rests_until_ = now + rest_;
     times_outdone_ = 0;
   }
@@ -41,7 +50,11 @@ class CrawlPolicy {
 
  private:
   static constexpr double least_gain = 3;
+  static constexpr int handovers_without_rest = 2;
+  static constexpr io::Duration time_to_prove_itself = std::chrono::minutes(1);
 
+  int handovers_ = 0;
+  std::optional<io::Instant> leads_well_since_;
   int times_outdone_ = 0;
   io::Duration rest_{};
   std::optional<io::Instant> rests_until_;

@@ -29,6 +29,17 @@ TEST(CrawlPolicy, AStandbyOnABusyMachineWillDoIfItDoesNotCrawl) {
   EXPECT_TRUE(policy.should_hand_over(0.05, 0.4));
 }
 
+TEST(CrawlPolicy, ANodeThatLeadsWellBetweenItsCrawlsNeverRests) {
+  CrawlPolicy policy;
+  for (io::Instant now; now < io::Instant(1h); now += 2min) {
+    policy.note_leading_well(true, now);
+    policy.note_leading_well(true, now + 1min);
+    policy.note_leading_well(false, now + 61s);
+    policy.note_handover(now + 65s);
+    EXPECT_FALSE(policy.is_resting(now + 65s));
+  }
+}
+
 TEST(CrawlPolicy, SlownessThatFollowsTheLeadMovesItOnlyAFewTimesAnHour) {
   std::array<CrawlPolicy, 2> nodes;
   size_t leader = 0;

@@ -65,12 +65,14 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
   Candidate candidate(options_.name, random);
   appointed_.reset();
   isolated_since_.reset();
+  has_watched_throughout_ = false;
   bool was_led = false;
   for (io::Duration limit = short_question_limit;;) {
     const io::Instant asked = io::now();
     const Result<log::Tenancy> tenancy = ask_for_tenancy(limit, was_led);
     was_led = tenancy.ok() && *tenancy == log::Tenancy::led;
     if (was_led) obstacle_.clear();
+    if (!tenancy.ok()) has_watched_throughout_ = false;
     limit = std::clamp(2 * (io::now() - asked), short_question_limit, long_question_limit);
     change_.reset();
     const Code outcome = tenancy.status().code();
@@ -78,7 +80,10 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
     if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful, rank())) return {};
-    if (Status status = appointed_.wait(io::after(poll_interval)); !status.is(Code::timed_out)) return status;
+    if (Status status = appointed_.wait(io::after(poll_interval)); !status.is(Code::timed_out)) {
+      vacant_epoch_.reset();
+      return status;
+    }
   }
 }
 
@@ -140,12 +145,13 @@ std::vector<io::Address> Election::storage_nodes() const {
 }
 
 log::KnownKeepers Election::known_keepers() {
-  if (believes_any_keepers_) return {.record = &record_};
+  if (believes_any_keepers_) return {.record = &record_, .vacant_epoch = vacant_epoch_};
   log::KnownKeepers known = watcher_.roster().known_keepers();
   known.recorded = watcher_.recorded_keepers();
   known.named = options_.storage_nodes;
   known.record = &record_;
   known.heard_of = storage_nodes();
+  known.vacant_epoch = vacant_epoch_;
   return known;
 }
 
@@ -175,6 +181,7 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
   ASSIGN_OR_RETURN(const log::Poll poll,
                    log::poll_keepers(environment_, options_.cluster, nodes, io::after(limit), known_keepers(),
                                      io::after(was_led ? patience_with_a_first_tie : limit)));
+  vacant_epoch_ = poll.promised;
   // What we remember may be the only proof that these are old copies.
   if (poll.tenancy == log::Tenancy::led && poll.is_vouched_for) watcher_.note_keepers(poll.membership);
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
@@ -190,9 +197,10 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
 bool Election::awaits_etcd(const log::Poll& poll) {
   if (poll.tenancy == log::Tenancy::led) {
     awaits_etcd_until_.reset();
+    has_watched_throughout_ = true;
     return false;
   }
-  if (poll.is_vouched_for || watcher_.claim()) {
+  if (has_watched_throughout_ || poll.is_vouched_for || watcher_.claim()) {
     if (awaits_etcd_until_) awaits_etcd_until_ = io::now();
     return false;
   }

@@ -76,6 +76,8 @@ class Election {
   RecordedMembership record_{environment_, registry_, [this] { return ask_database_nodes(); }};
   io::Wakeup appointed_;
   std::optional<io::Deadline> awaits_etcd_until_;
+  bool has_watched_throughout_ = false;  // Most keepers have answered each poll since they had a writer.
+  std::optional<Epoch> vacant_epoch_;
   std::optional<io::Instant> isolated_since_;
   Code last_poll_ = Code::ok;
   std::optional<ChangeOfRole> change_;  // Since the last poll.

@@ -86,10 +86,12 @@ struct StoreLink {
   bool is_reached = true;   // By the primary.
   bool is_overdue = false;  // It has yet to apply log that was written seconds ago.
   size_t unsound_shards = 0;
+  double age_s = 0;  // Of the report that all this comes from.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreLink, address, shards, incoming_shards, outgoing_shards,
-                                                lag_bytes, answers, is_reached, is_overdue, unsound_shards)
+                                                lag_bytes, answers, is_reached, is_overdue, unsound_shards,
+                                                age_s)
 
 // What the primary knows for the outlook (outlook.h).
 struct Capacity {

@@ -160,7 +160,10 @@ std::string trouble_seen_by(const NodeStatus& primary, const Finding& finding) {
     if (link->is_overdue) return "has not synced the log of some seconds ago; look at its disk";
   }
   const auto store = std::ranges::find(primary.store_links, node.address, &StoreLink::address);
-  return store != primary.store_links.end() ? trouble_of(*store) : "";
+  if (store == primary.store_links.end()) return "";
+  if (std::string trouble = trouble_of(*store); !trouble.empty()) return trouble;
+  // That report may be from before a restart, and those from the time of catching up would then yet arrive.
+  return store->age_s > static_cast<double>(finding.status.uptime_s) ? "has only just started" : "";
 }
 
 // Nothing if the node is the primary's, or if no standby has it either.
@@ -185,6 +188,9 @@ void add_what_the_primary_sees(Survey& survey) {
   const Finding* const primary = survey.primary();
   if (primary == nullptr) return;
   for (Finding& node : survey.nodes) {
+    if (node.status.state == NodeState::catching_up &&
+        primary->status.recollection.keepers.is_retired(node.record.id))
+      node.status.trouble = "has the directory of a keeper that was replaced; empty it";
     if (!node.is_well()) continue;
     node.status.trouble =
         trouble_seen_by_a_standby(survey, node.record).value_or(trouble_seen_by(primary->status, node));

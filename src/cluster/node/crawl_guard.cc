@@ -48,7 +48,11 @@ void CrawlGuard::watch() {
   const std::optional<double> own = processor_.watch();
   if (!own) challenger_ = {};
   const double challengers = own ? find_challenger(*own) : 0;
-  if (const std::lock_guard lock(latch_); !policy_.should_hand_over(own, challengers)) return;
+  {
+    const std::lock_guard lock(latch_);
+    policy_.note_leading_well(!own && !standbys_.empty(), io::now());
+    if (!policy_.should_hand_over(own, challengers)) return;
+  }
   spdlog::warn(
       "handing over to {}, which gets {:.0f}% of the processor time that it asks for; this node gets {:.0f}%",
       challenger_.name, 100 * challengers, 100 * own.value_or(0));

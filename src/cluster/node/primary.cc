@@ -162,10 +162,11 @@ NodeStatus Primary::status() const {
          .id = keepers.id_at(node)});
   }
   for (const storage::StoreStatus& store : database_->page_stores()) {
-    status.store_links.push_back(
-        {store.identity.address, store.shards, store.incoming_shards, store.outgoing_shards, store.lag_bytes,
-         store.health == storage::Health::up, store.is_reached,
-         store.lag_bytes > 0 && raw(store.applied) < recent_log_ends_.front(), store.unsound_shards});
+    status.store_links.push_back({store.identity.address, store.shards, store.incoming_shards,
+                                  store.outgoing_shards, store.lag_bytes, store.health == storage::Health::up,
+                                  store.is_reached,
+                                  store.lag_bytes > 0 && raw(store.applied) < recent_log_ends_.front(),
+                                  store.unsound_shards, io::to_seconds(io::now() - store.heard_at)});
   }
   std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
   return status;

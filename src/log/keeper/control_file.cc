@@ -50,7 +50,8 @@
 namespace spillway::log {
 namespace {
 
-constexpr uint64_t magic = 0x474f4c4c4c495053;  // "SPILLLOG"
+constexpr uint64_t magic_of_control = 0x474f4c4c4c495053;  // "SPILLLOG"
+constexpr uint64_t magic_of_seat = 0x544145534c495053;     // "SPILSEAT"
 constexpr uint32_t format_version = 4;
 constexpr uint32_t first_version_with_ids = 3;
 constexpr size_t copy_count = 2;
@@ -85,8 +86,10 @@ bool is_plausible(const ControlState& state) {
 
 }  // namespace
 
-ControlFile::ControlFile(io::Environment& environment, ClusterId cluster, std::string directory)
-    : environment_(environment), cluster_(cluster), directory_(std::move(directory)) {}
+ControlFile::ControlFile(io::Environment& environment, ClusterId cluster, std::string directory, Kind kind)
+    : environment_(environment), cluster_(cluster), directory_(std::move(directory)), kind_(kind) {}
+
+uint64_t ControlFile::magic() const { return kind_ == Kind::seat ? magic_of_seat : magic_of_control; }
 
 Result<std::optional<ControlState>> ControlFile::load() {
   Result<std::unique_ptr<io::File>> file = environment_.disk().open(path(), {.direct = true});
@@ -103,7 +106,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   io::AlignedBuffer buffer(block_bytes);
   if (!file_->read(offset_of(index, 0), buffer.span()).ok()) return Copy();
   const auto header = spillway::load<Header>(buffer.data());
-  if (header.magic != magic || header.state_bytes > max_copy_bytes - sizeof header) return Copy();
+  if (header.magic != magic() || header.state_bytes > max_copy_bytes - sizeof header) return Copy();
   std::string copy(buffer.bytes());
   for (size_t block = 1; block < blocks_for(sizeof header + header.state_bytes); ++block) {
     if (!file_->read(offset_of(index, block), buffer.span()).ok()) return Copy();
@@ -176,7 +179,7 @@ Status ControlFile::save(const ControlState& state) {
   RETURN_IF_ERROR(allocate(blocks_for(size)));
   allocate(blocks_for(size + room_to_grow_bytes)).ignore();  // C2.
   io::AlignedBuffer buffer(size);
-  store(buffer.data(), Header{0, format_version, magic, cluster_, ++sequence_, encoded.size()});
+  store(buffer.data(), Header{0, format_version, magic(), cluster_, ++sequence_, encoded.size()});
   copy_bytes(buffer.data() + sizeof(Header), encoded);
   store(buffer.data(), checksum_of(buffer.bytes(), encoded.size()));
   for (const size_t index : {first_to_write_, 1 - first_to_write_}) {

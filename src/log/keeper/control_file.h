@@ -35,7 +35,10 @@ Result<ControlState> decode_older_state(Bytes bytes, uint32_t version, std::stri
 
 class ControlFile {
  public:
-  ControlFile(io::Environment& environment, ClusterId cluster, std::string directory);
+  enum class Kind : uint8_t { control, seat };
+
+  ControlFile(io::Environment& environment, ClusterId cluster, std::string directory,
+              Kind kind = Kind::control);
 
   // Nothing if the file is missing, or both copies are damaged. One that belongs to another cluster
   // or format version is an error.
@@ -51,7 +54,8 @@ class ControlFile {
     std::optional<ControlState> state;
   };
 
-  std::string path() const { return directory_ + "/control"; }
+  std::string path() const { return directory_ + (kind_ == Kind::seat ? "/seat" : "/control"); }
+  uint64_t magic() const;
   Result<Copy> load_copy(size_t index);
   Status allocate(size_t blocks);
   Status write_copy(size_t index, Bytes copy);
@@ -59,6 +63,7 @@ class ControlFile {
   io::Environment& environment_;
   const ClusterId cluster_;
   const std::string directory_;
+  const Kind kind_;
   std::unique_ptr<io::File> file_;
   size_t allocated_blocks_ = 0;  // Of each copy.
   uint64_t sequence_ = 0;

@@ -49,14 +49,20 @@ Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ControlFile control(environment, options.cluster, options.directory);
   ASSIGN_OR_RETURN(std::optional<ControlState> state, control.load());
+  SeatFile seat(environment, options.cluster, options.directory);
+  ASSIGN_OR_RETURN(const std::optional<AcceptorState> seated, seat.load());
   if (!state) {
     spdlog::warn("{} holds no readable log, so this node will copy everything from its peers",
                  options.directory);
     state = Replica::empty_state(options, {});
+    if (seated) state->acceptor = *seated;
   }
-  // recover() saves it.
-  if (NodeId& id = state->acceptor.id; !is_whole(id)) id = id_at_first_start(id, environment.random());
-  auto replica = std::make_unique<Replica>(environment, options, std::move(control), *std::move(state));
+  // recover() saves the id.
+  AcceptorState& own = state->acceptor;
+  if (own.id == no_node && !own.incomplete && own.history.entries.empty()) own.id = unknown_creation;
+  if (!is_whole(own.id)) own.id = id_at_first_start(own.id, environment.random());
+  auto replica =
+      std::make_unique<Replica>(environment, options, std::move(control), std::move(seat), *std::move(state));
   RETURN_IF_ERROR(replica->recover());
   spdlog::info("the log reaches from {} to {}, in epoch {}", replica->start(), replica->synced(),
                replica->acceptor().adopted());

@@ -24,9 +24,10 @@ ControlState Replica::empty_state(const KeeperOptions& options, Members members)
 }
 
 Replica::Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control,
-                 ControlState state)
+                 SeatFile seat, ControlState state)
     : environment_(environment),
       control_(std::move(control)),
+      seat_(std::move(seat)),
       saved_(std::move(state)),
       acceptor_(saved_.acceptor, Incarnation{environment.random() | 1}, options.timing, io::now()),
       segments_(environment, options.directory, saved_.segment_bytes),
@@ -76,7 +77,8 @@ Status Replica::save(ControlState state) {
   CHECK(state.acceptor.promised >= saved_.acceptor.promised);          // AC1.
   CHECK(state.start >= saved_.start && state.durable >= saved_.durable);
   saving_since_ = io::now();
-  const Status outcome = control_.save(state);
+  Status outcome = seat_.save(state.acceptor);  // SF1.
+  if (outcome.ok()) outcome = control_.save(state);
   saving_since_.reset();
   RETURN_IF_ERROR(outcome);
   saved_ = std::move(state);
@@ -156,6 +158,8 @@ Status Replica::heed(const Append& append) {
   const io::Instant now = io::now();
   acceptor_.grant_lease(now);
   if (append.is_cut_off) acceptor_.on_writer_cut_off();
+  const bool has_committed = append.durable > acceptor_.state().history.entries.back().start;
+  if (has_committed && !append.is_cut_off && synced() >= append.durable) acceptor_.on_caught_up();
   pace_.on_durable(append.durable, now);
   const Lsn durable_before = durable();
   guidance_ = {std::max(guidance_.durable, append.durable), std::max(guidance_.checkpoint, append.checkpoint),
@@ -298,7 +302,8 @@ Status Replica::free_before(Lsn position) {
 
 Status Replica::check_control_file() {
   const std::lock_guard guard(stepping_);
-  if (control_.is_whole()) return {};
+  const bool is_seat_whole = seat_.is_whole();
+  if (control_.is_whole() && is_seat_whole) return {};
   spdlog::error("the log's control file is damaged, and will be written again; check this disk");
   RETURN_IF_ERROR(save(saved_));
   return error(Code::io_error, "the log's control file is damaged");

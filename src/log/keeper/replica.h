@@ -13,6 +13,7 @@
 #include "log/keeper/control_file.h"
 #include "log/keeper/log_file.h"
 #include "log/keeper/options.h"
+#include "log/keeper/seat_file.h"
 
 namespace spillway::log {
 
@@ -30,7 +31,7 @@ class Replica {
   // The state of a keeper that holds nothing. With no members, it has lost its disk.
   static ControlState empty_state(const KeeperOptions& options, Members members);
 
-  Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control,
+  Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, SeatFile seat,
           ControlState state);
   Status recover();
   // Called after each step that may have changed start(), prepared(), the standing or the membership.
@@ -88,7 +89,7 @@ class Replica {
   Status free_before(Lsn position);
   // Shortens the next recovery, and lets it tell damage to the latest write from a torn one.
   Status save_progress();
-  // Reads the control file from the disk. If that fails, it has been written anew.
+  // Reads the control and seat files from the disk. If that fails, they have been written anew.
   Status check_control_file();
   // The same for the log that is in memory, of which no reader would notice damage before a restart.
   Status check_cached_log();
@@ -110,6 +111,7 @@ class Replica {
 
   io::Environment& environment_;
   ControlFile control_;
+  SeatFile seat_;
   ControlState saved_;
   Acceptor acceptor_;
   Segments segments_;

@@ -63,7 +63,10 @@ Status Acceptor::check_history(const Elected& elected, Lsn end, Lsn durable) con
 
 // Without this, takeovers that fail before anybody is admitted would each add a timeline.
 void Acceptor::note_new_timeline(const Elected& elected) {
-  vouches_ |= state_.promised_to == elected.writer && raw(elected.lineage.current()) == raw(elected.writer);
+  const auto began_it = [&](bool has_gone_back) {
+    return elected.lineage.current() == new_timeline(raw(elected.writer), has_gone_back);
+  };
+  vouches_ |= state_.promised_to == elected.writer && (began_it(false) || began_it(true));
 }
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {

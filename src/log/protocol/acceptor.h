@@ -70,6 +70,8 @@ class Acceptor {
   // On the operator's word, which may be given for a copy of the disk too. So it does not vouch.
   void admit_on_trust();
   bool is_trusted() const { return is_trusted_; }
+  // The word was for the disk as it was, and must not give up commits that it misses later (EL9).
+  void on_caught_up() { is_trusted_ = false; }
   // For a keeper that has to give up part of its log.
   void start_afresh(Incarnation incarnation);
 

@@ -61,7 +61,7 @@ void CommitTracker::on_release(Lsn end, io::Instant now) {
   released_ = end;
 }
 
-Status CommitTracker::on_report(const io::Address& node, const Report& report, io::Instant now) {
+Status CommitTracker::on_report(const io::Address& node, Report report, io::Instant now) {
   if (!membership_.contains(node)) return error(Code::not_found, "it is no longer a member");
   if (report.promised > epoch_) fenced_by_ = std::max(fenced_by_, report.promised);
   if (fenced_by_ != Epoch{}) {
@@ -78,12 +78,15 @@ Status CommitTracker::on_report(const io::Address& node, const Report& report, i
 
   note_standstill(now);
   Keeper& keeper = keepers_[node];
+  const bool is_unchecked = has_unchecked_word(keeper, report, now);
+  if (is_unchecked) report.standing = Standing::restarted;
   if (roll_.note(node, report)) {
     round_starts_.push_back(now);
     keeper = {.may_have_acknowledged = released_};
   }
   if (report.synced > keeper.report.synced) keeper.at_work_until = now + longest_pause_at_work;
   keeper.report = report;
+  keeper.has_unchecked_word = is_unchecked;
   if (!report.has_hung_disk()) keeper.heard_at = now;
   keeper.contact = Contact::connected;
   note_round(keeper, report);
@@ -122,11 +125,22 @@ void CommitTracker::note_standstill(io::Instant now) {
       (has_stood_still_ || now - round_starts_.back() > longest_standstill) && lease_end() <= now;
 }
 
+// CT8.
+bool CommitTracker::has_unchecked_word(const Keeper& keeper, const Report& report, io::Instant now) const {
+  const bool is_known = keeper.report.incarnation == report.incarnation;
+  if (report.standing != Standing::admitted || (is_known && (keeper.votes() || keeper.knows_latest_epoch)))
+    return false;
+  if (has_stood_still_ || has_successor_on_record_) return now >= lease_end();
+  return has_been_recorded_ && now >= lease_end() && !(is_known && roll_.is_recent(record_asked_in_));
+}
+
 // CT6. Example: while we are frozen, A, B and C become A, D and E. Then A and B come back with old disks, and
 // C with its own. All three answer, and none knows of our successor. A candidate would also ask D and E.
 Status CommitTracker::check_not_left_behind() {
-  if (!(has_stood_still_ || has_successor_on_record_) || !roll_.is_proof(membership_)) return {};
-  if (membership_.majority([&](const io::Address& node) { return keeper(node).votes(); })) return {};
+  if (!has_stood_still_ && !has_successor_on_record_) return {};
+  const bool do_most_vote =
+      membership_.majority([&](const io::Address& node) { return keeper(node).votes(); });
+  if (!is_any_word_unchecked() && (do_most_vote || !roll_.is_proof(membership_))) return {};
   fenced_by_ = next(epoch_);
   return error(Code::fenced, "this one has {}, and most storage nodes have restarted since",
                has_stood_still_ ? "stood still" : "had a successor");

@@ -14,6 +14,8 @@
 //       that is still admitted. Otherwise it stops, and leaves it to an election.
 //   CT7. A writer that has lost its admitted majority looks at the record before it admits anybody, and stops
 //       if that names a successor (RL1).
+//   CT8. A keeper that comes back with a vote has it on the operator's word, which may be for an old copy. It
+//   counts only after a look at the record, and never for a writer that may have a successor.
 #pragma once
 
 #include <deque>
@@ -43,7 +45,7 @@ class CommitTracker {
   void begin_round(io::Instant now);
   // Before anything up to `end` is sent to any keeper.
   void on_release(Lsn end, io::Instant now);
-  Status on_report(const io::Address& node, const Report& report, io::Instant now);
+  Status on_report(const io::Address& node, Report report, io::Instant now);
   void on_disconnect(const io::Address& node);
 
   Round round() const { return roll_.round(); }
@@ -109,6 +111,7 @@ class CommitTracker {
     io::Instant at_work_until;
     Lsn may_have_acknowledged{};
     bool knows_latest_epoch = false;
+    bool has_unchecked_word = false;  // CT8.
 
     bool votes() const { return report.standing == Standing::admitted; }
   };
@@ -117,6 +120,8 @@ class CommitTracker {
   void note_round(Keeper& keeper, const Report& report);
   void note_standstill(io::Instant now);
   Status check_not_left_behind();
+  bool has_unchecked_word(const Keeper& keeper, const Report& report, io::Instant now) const;
+  bool is_any_word_unchecked() const;
   void draw_conclusions();
   bool is_membership_committed() const;
   void give_seat(const io::Address& seat, NodeId id);

@@ -85,9 +85,14 @@ void CommitTracker::set_recorded(Membership recorded) {
   has_been_recorded_ |= recorded_.epoch == epoch_;
 }
 
+bool CommitTracker::is_any_word_unchecked() const {
+  return std::ranges::any_of(keepers_, [](const auto& entry) { return entry.second.has_unchecked_word; });
+}
+
 bool CommitTracker::needs_record() const {
   return has_been_recorded_ && !roll_.is_recent(record_asked_in_) &&
-         !roll_.has_admitted_majority(membership_) && roll_.is_proof(membership_);
+         !roll_.has_admitted_majority(membership_) &&
+         (roll_.is_proof(membership_) || is_any_word_unchecked());
 }
 
 // Until we have written it, it may be left over from a history that the operator has given up.

@@ -58,10 +58,11 @@ void forget_before(Lineage& lineage, Lsn start) {
 
 }  // namespace
 
-Election::Election(WriterId writer, Members seeds, MembershipCheck check)
+Election::Election(WriterId writer, Members seeds, MembershipCheck check, std::vector<WriterId> earlier_ids)
     : writer_(writer),
       seeds_(std::move(seeds)),
       check_(std::move(check)),
+      earlier_ids_(std::move(earlier_ids)),
       recollections_{{.keepers = check_.known().remembered}, {.keepers = check_.known().recorded}},
       has_asked_others_(check_.known().record == nullptr) {}
 
@@ -89,14 +90,17 @@ void Election::on_recollections(const std::vector<Recollection>& recollections) 
 bool Election::knows_an_unused_voter(const Membership& known) const {
   return std::ranges::any_of(ballots_, [&](const auto& entry) {
     const Report& report = entry.second.ballot.report;
-    const auto is_it = [&](NodeId id) { return are_of_one_creation(id, report.id); };
+    const auto is_it = [&](NodeId id) {
+      return are_of_one_creation(id, report.id) || is_of_unknown_creation(report.id);
+    };
     return report.adopted == Epoch{} && (std::ranges::any_of(known.ids | std::views::values, is_it) ||
                                          std::ranges::any_of(known.retired, is_it));
   });
 }
 
 bool Election::is_about_this_log(const Recollection& known) const {
-  return !has_had_no_writer(membership_) || knows_an_unused_voter(known.keepers);
+  return has_had_no_writer(membership_) ? knows_an_unused_voter(known.keepers)
+                                        : !known.is_given_up_by(membership_);
 }
 
 // False if it is newer, and cannot be believed.
@@ -115,13 +119,12 @@ bool Election::learn_membership(const io::Address& node, const Membership& shown
 }
 
 void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now) {
-  if (mandate_ || is_lost_) return;
+  if (mandate_ || is_lost_ || gives_way_) return;
   if (is_stranger(ballot) || !learn_membership(node, ballot.membership)) return on_disconnect(node);
   Report& report = ballot.report;
   // EL1. It answers questions, but could not store a promise. The others' promises would depose a writer in
   // vain.
   if (is_surveying() && report.has_hung_disk()) return on_disconnect(node);
-  const bool lacks_word = report.standing != Standing::admitted && !ballot.is_trusted;
   // EL7. What the candidate remembers may be of a history that was given up for a copy.
   const Membership& remembered = check_.known().remembered;
   const bool was_retired = remembered.is_newer_than(membership_) && remembered.is_retired(report.id) &&
@@ -145,8 +148,9 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
     if (is_lost_ || ballot.history.last_epoch() >= epoch_) return;  // Nobody can have adopted it yet.
   }
   roll_.note(node, report);
-  ballots_[node] = {std::move(ballot), now, lacks_word};
-  if (!has_proof()) return;
+  ballots_[node] = {std::move(ballot), now};
+  gives_way_ = is_surveying() && is_rival_ahead();
+  if (gives_way_ || !has_proof()) return;
   contradiction_ = find_other_history();
   if (!contradiction_.empty() || !find_objection().empty()) return;
   if (is_surveying()) {
@@ -167,6 +171,19 @@ bool Election::has_proof() const {
          (!check_.needs_everyone(membership_) || std::ranges::all_of(membership_.voters, counts));
 }
 
+// EL10. After a split vote each has some promises, and only the one that has fewer may give way.
+bool Election::is_rival_ahead() const {
+  const std::optional<Epoch> vacant_epoch = check_.known().vacant_epoch;
+  const auto hears_a_rival = [&](const io::Address& node) {
+    if (!vacant_epoch || !ballots_.contains(node)) return false;
+    const Ballot& ballot = ballots_.at(node).ballot;
+    return ballot.has_writer && ballot.report.promised > *vacant_epoch &&
+           std::ranges::count(earlier_ids_, ballot.promised_to) == 0;
+  };
+  return earlier_ids_.empty() ? std::ranges::any_of(membership_.voters, hears_a_rival)
+                              : membership_.majority(hears_a_rival);
+}
+
 // The word for a bare majority is what an operator gives when a keeper is gone, in the belief that nothing
 // is lost. So it does not overrule a proof to the contrary.
 std::string Election::find_proof_of_age() const {
@@ -175,7 +192,7 @@ std::string Election::find_proof_of_age() const {
   bool is_overruled = true;
   for (const io::Address& node : membership_.voting_members()) {
     if (roll_.counts(node)) ballots.push_back(&ballots_.at(node).ballot);
-    is_overruled = is_overruled && roll_.counts(node) && !ballots_.at(node).lacks_word;
+    is_overruled = is_overruled && roll_.counts(node) && ballots_.at(node).ballot.is_trusted;
   }
   if (is_overruled) return {};
   for (const Recollection& known : recollections_) {
@@ -250,8 +267,22 @@ void Election::decide() {
   for (const io::Address& seat : membership_.voting_members()) {
     if (roll_.counts(seat)) mandate.membership.ids[seat] = ballots_.at(seat).ballot.report.id;  // MB4.
   }
+  if (has_had_no_writer(membership_)) retire_earlier_logs(mandate.membership);
   CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
+}
+
+// RL4.
+void Election::retire_earlier_logs(Membership& first) const {
+  const auto retire = [&](NodeId id) {
+    if (!first.is_retired(id) && std::ranges::count(first.ids | std::views::values, id) == 0)
+      first.retired.push_back(id);
+  };
+  for (const Recollection& known : recollections_) {
+    if (is_about_this_log(known)) continue;
+    std::ranges::for_each(known.keepers.ids | std::views::values, retire);
+    std::ranges::for_each(known.keepers.retired, retire);
+  }
 }
 
 bool Election::is_vouched_for() const {

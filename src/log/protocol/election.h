@@ -17,6 +17,7 @@
 //   EL9. Unless a majority have followed a writer since they started, it first asks what others remember, and
 //        keepers that are behind that elect nobody (RL1). Only the operator's word for every disk overrules
 //        it.
+//   EL10. A candidate for a vacancy gives way to a rival that has been promised a later epoch meanwhile.
 #pragma once
 
 #include <map>
@@ -45,7 +46,9 @@ struct Mandate {
 
 class Election {
  public:
-  Election(WriterId writer, Members seeds, MembershipCheck check = MembershipCheck());
+  // `earlier_ids` are those of the same candidate's earlier tries.
+  Election(WriterId writer, Members seeds, MembershipCheck check = MembershipCheck(),
+           std::vector<WriterId> earlier_ids = {});
 
   Members nodes() const;
   Vote request() const { return {epoch_, writer_, roll_.round(), membership_.epoch, membership_.version}; }
@@ -59,6 +62,8 @@ class Election {
   const std::optional<Mandate>& mandate() const { return mandate_; }
   // A rival has asked for the same or a higher epoch. Begin another Election after a random pause.
   bool is_lost() const { return is_lost_; }
+  // EL10. Do not try again.
+  bool gives_way() const { return gives_way_; }
   // For people: why it is not decided yet.
   std::string obstacle() const;
 
@@ -66,21 +71,22 @@ class Election {
   struct Received {
     Ballot ballot;
     io::Instant at;
-    bool lacks_word = false;  // It has a disk for which neither a writer nor the operator has vouched.
   };
 
   bool is_surveying() const { return epoch_ == Epoch{}; }
   bool learn_membership(const io::Address& node, const Membership& shown);
-  // Whether it has given a seat to a voter that shows no trace of a writer, and so is a copy from before.
+  // Whether it may have given a seat to a voter that shows no trace of a writer, which is then a copy.
   bool knows_an_unused_voter(const Membership& known) const;
   // False if the log has been created or restored since. It then only raises the epoch (RL3).
   bool is_about_this_log(const Recollection& known) const;
   bool has_proof() const;
+  bool is_rival_ahead() const;
   // EL9. Both are empty if there is none.
   std::string find_proof_of_age() const;
   std::string find_objection() const;
   void ask_for_promises();
   void decide();
+  void retire_earlier_logs(Membership& first) const;
   bool is_vouched_for() const;
   // Whether the operator has overruled a proof that the log has gone back in time (EL9).
   bool has_gone_back() const;
@@ -95,6 +101,7 @@ class Election {
   const WriterId writer_;
   const Members seeds_;
   const MembershipCheck check_;
+  const std::vector<WriterId> earlier_ids_;
   Membership membership_;
   Epoch epoch_{};
   RollCall roll_;
@@ -104,6 +111,7 @@ class Election {
   bool has_asked_others_;
   std::optional<Mandate> mandate_;
   bool is_lost_ = false;
+  bool gives_way_ = false;
   std::string contradiction_;
   std::string suspicion_;  // For people: why the last ballot that EL7 applied to did not count.
 };

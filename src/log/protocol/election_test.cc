@@ -51,6 +51,11 @@ class Voter {
     election.on_ballot(address_, ballot, {});
   }
 
+  void trust_disk() {
+    ballot.is_trusted = true;
+    if (ballot.report.standing != Standing::incomplete) ballot.report.standing = Standing::admitted;
+  }
+
   Ballot ballot;
 
  private:
@@ -87,6 +92,41 @@ TEST(Election, IsLostToARivalWithTheSameEpoch) {
   b.ballot.promised_to = WriterId{2};
   canvass(election, {&a, &b});
   EXPECT_TRUE(election.is_lost());
+}
+
+TEST(Election, GivesWayToARivalThatHasTakenTheVacancy) {
+  const auto gives_way = [](std::optional<Epoch> vacant_epoch, std::vector<WriterId> earlier_ids,
+                            size_t promises) {
+    Election election(me, members, knowing({.vacant_epoch = vacant_epoch}), std::move(earlier_ids));
+    std::array voters{Voter(0), Voter(1), Voter(2)};
+    for (Voter& voter : std::span(voters).first(promises)) {
+      voter.ballot.report.promised = Epoch{2};
+      voter.ballot.promised_to = WriterId{2};
+      voter.ballot.has_writer = true;
+    }
+    canvass(election, {&voters[0], &voters[1], &voters[2]});
+    EXPECT_NE(election.gives_way(), election.mandate().has_value());
+    return election.gives_way();
+  };
+  EXPECT_TRUE(gives_way(Epoch{1}, {}, 1));
+  EXPECT_FALSE(gives_way(Epoch{2}, {}, 1)) << "that is the writer which most keepers have given up";
+  EXPECT_FALSE(gives_way(std::nullopt, {}, 3)) << "it was appointed";
+  EXPECT_FALSE(gives_way(Epoch{1}, {WriterId{2}}, 3)) << "those promises are its own";
+  EXPECT_FALSE(gives_way(Epoch{1}, {WriterId{3}}, 1));
+  EXPECT_TRUE(gives_way(Epoch{1}, {WriterId{3}}, 2));
+}
+
+TEST(Election, AKeeperThatHasKeptRunningGivesNoWordAgainstAProofOfAge) {
+  Membership later = first;
+  later.epoch = Epoch{5};
+  Election election(me, members, MembershipCheck({.remembered = later}));
+  Voter a(0), b(1), thawed(2);
+  a.ballot.is_trusted = b.ballot.is_trusted = thawed.ballot.vouches = true;
+  canvass(election, {&a, &b, &thawed});
+  EXPECT_FALSE(election.mandate());
+  thawed.ballot.is_trusted = true;
+  canvass(election, {&a, &b, &thawed});
+  EXPECT_TRUE(election.mandate());
 }
 
 TEST(Election, IgnoresABallotWithAHistoryFromTheFuture) {
@@ -314,14 +354,14 @@ TEST_F(ElectionAmongFormerKeepers, WhoeverKnowsANewerMembershipForbidsAWholeCopy
 TEST_F(ElectionAmongFormerKeepers, OnlyTheWordForEveryDiskOverrulesThat) {
   known_.remembered = known_.recorded = present_;
   old_b_.ballot.membership = signed_by(io::Principal::database, first);
-  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  for (Voter* voter : {&a_, &c_}) voter->trust_disk();
   EXPECT_FALSE(elects({&a_, &old_b_, &c_}, present_));
-  old_b_.ballot.report.standing = Standing::admitted;
+  old_b_.trust_disk();
   EXPECT_TRUE(elects({&a_, &old_b_, &c_}, present_));
 }
 
 TEST_F(ElectionAmongFormerKeepers, AnEmptyDirectoryNeedsThatWordToo) {
-  a_.ballot.report.standing = c_.ballot.report.standing = Standing::admitted;
+  for (Voter* voter : {&a_, &c_}) voter->trust_disk();
   EXPECT_FALSE(elects({&a_, &b_, &c_}, present_));
   b_.ballot.is_trusted = true;
   EXPECT_TRUE(elects({&a_, &b_, &c_}, present_));
@@ -355,6 +395,7 @@ TEST(Election, ACopyThatIsVouchedForTakesAnEpochAboveThoseOfTheHistoryThatItGive
   Election election(me, members);
   election.on_recollections({{.keepers = {.epoch = Epoch{8}, .voters = members}}});
   Voter a(0), b(1), c(2);
+  for (Voter* voter : {&a, &b, &c}) voter->trust_disk();
   canvass(election, {&a, &b, &c});
   ASSERT_TRUE(election.mandate());
   EXPECT_EQ(election.mandate()->epoch(), Epoch{9});
@@ -371,6 +412,25 @@ TEST(Election, TheFirstWriterOfARestoredLogAsksWhichEpochsAreRemembered) {
   election.on_recollections({{.keepers = {.epoch = Epoch{8}, .voters = nodes_called("def")}}});
   canvass(election, {&a, &b, &c});
   EXPECT_EQ(election.mandate().value().epoch(), Epoch{9});
+}
+
+TEST(Election, ALaterEpochOfALogThatWasRestoredOverForbidsNothing) {
+  Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
+  for (Voter* voter : {&a, &b, &c}) {
+    voter->ballot.membership = {.voters = members};
+    voter->ballot.report.id = NodeId{raw(voter->ballot.report.id) << 32 | 1};
+  }
+  Election after_the_restore(me, members, MembershipCheck(remembered));
+  canvass(after_the_restore, {&a, &b, &c});
+  for (Voter* voter : {&a, &b, &c}) voter->ballot.membership = after_the_restore.mandate().value().membership;
+
+  for (const bool is_of_the_earlier_log : {false, true}) {
+    Membership later = is_of_the_earlier_log ? first : a.ballot.membership;
+    later.epoch = Epoch{9};
+    Election election(me, members, MembershipCheck({.remembered = later}));
+    canvass(election, {&a, &b, &c});
+    EXPECT_EQ(election.mandate().has_value(), is_of_the_earlier_log);
+  }
 }
 
 // A user was dropped at position 900 of timeline 7.

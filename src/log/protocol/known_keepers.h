@@ -30,6 +30,7 @@ struct KnownKeepers {
   std::vector<TimelinePoint> durable_points;  // That the log has reached, in this history or in another.
   MembershipRecord* record = nullptr;         // It must outlive the writer.
   Members heard_of = {};                      // All that are named, or have announced themselves as keepers.
+  std::optional<Epoch> vacant_epoch;          // In which it has found no writer. None if it was appointed.
 };
 
 void sign(Membership& membership, ClusterId cluster, const std::optional<io::Keyring>& keyring);

@@ -18,6 +18,13 @@ bool has_missed_a_replacement(const Membership& shown, const Membership& known) 
 
 }  // namespace
 
+bool Recollection::is_given_up_by(const Membership& shown) const {
+  const auto is_retired = [&](const io::Address& seat) { return shown.is_retired(keepers.id_at(seat)); };
+  // Those of an earlier epoch may merely have been replaced, one by one.
+  return !keepers.voters.empty() && keepers.epoch >= shown.epoch &&
+         std::ranges::all_of(keepers.voting_members(), is_retired);
+}
+
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {
   // RL3. A later epoch alone gives nothing up: old copies adopt that of a running writer, without its log.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "log/protocol/keeper_id.h"
 
 namespace spillway::log {
 namespace {
@@ -18,7 +19,8 @@ bool RollCall::note(const io::Address& node, const Report& report) {
   CHECK(!is_alias(node, report));  // One keeper would count twice.
   const auto [entry, is_first] = answers_.try_emplace(node);
   const bool is_new = is_first || entry->second.incarnation != report.incarnation;
-  entry->second = {report.incarnation, report.standing, report.id, std::min(report.round, round_)};
+  entry->second = {report.incarnation, report.standing, report.id, std::min(report.round, round_),
+                   report.adopted == Epoch{} && report.standing != Standing::incomplete};
   if (is_new) {
     begin_round();
     counts_from_ = round_;
@@ -59,7 +61,9 @@ bool RollCall::has_everyone(const Members& members) const {
 bool RollCall::is_member_itself(const io::Address& seat, const Membership& membership) const {
   const Answer& answer = *find(seat);
   const NodeId id = membership.id_at(seat);
-  return id == no_node ? answer.standing != Standing::incomplete : answer.id == id;
+  if (id == no_node) return answer.standing != Standing::incomplete;
+  // A copy from before its first start has drawn the second half of its id again.
+  return answer.id == id || (answer.is_as_created && are_of_one_creation(answer.id, id));
 }
 
 bool RollCall::is_proof(const Membership& membership) const {
@@ -84,12 +88,14 @@ std::string RollCall::explain(const Membership& membership) const {
     Members others = membership.voting_members();
     std::erase_if(
         others, [&](const io::Address& seat) { return !counts(seat) || is_member_itself(seat, membership); });
+    const bool do_the_rest_suffice =
+        membership.majority([&](const io::Address& seat) { return !includes(others, seat); });
     return fmt::format(
         "storage node {} has another directory than it had, or its file log/control was damaged, and too few "
         "others have kept running, so these may be former keepers, or old copies. If its disk is missing, "
-        "bring it back. Or, if you are sure that the others have their latest disks, start them with "
+        "bring it back. Or, if you are sure that the others have their latest disks, start {} with "
         "--trust-disk, and then remove the file remove-to-trust-disk from their directories",
-        fmt::join(others, " and "));
+        fmt::join(others, " and "), do_the_rest_suffice ? "them" : "all keepers");
   }
   Members silent;
   Members restarted;

@@ -43,6 +43,7 @@ class RollCall {
     Standing standing{};
     NodeId id{};
     Round round{};
+    bool is_as_created = false;
   };
 
   const Answer* find(const io::Address& node) const;

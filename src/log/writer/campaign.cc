@@ -16,11 +16,13 @@ namespace {
 // One election, with a task for each node, so that none waits for another.
 class Campaign {
  public:
-  Campaign(io::Environment& environment, const WriterOptions& options)
+  Campaign(io::Environment& environment, const WriterOptions& options, WriterId id,
+           const std::vector<WriterId>& earlier_ids)
       : environment_(environment),
         options_(options),
-        election_(WriterId{environment.random() | 1}, options.nodes,
-                  MembershipCheck(options.known_keepers, options.cluster, environment.credentials().keyring)),
+        election_(id, options.nodes,
+                  MembershipCheck(options.known_keepers, options.cluster, environment.credentials().keyring),
+                  earlier_ids),
         tasks_(environment) {
     if (MembershipRecord* record = options.known_keepers.record)
       tasks_.spawn([this, record] { consult(*record); });
@@ -32,6 +34,7 @@ class Campaign {
     complaints.keep_quiet_for(options_.timing.silence);
     while (!election_.mandate()) {
       if (election_.is_lost()) return error(Code::conflict, "another writer is trying to take over");
+      if (election_.gives_way()) return error(Code::unavailable, "another node is taking over");
       if (io::now() >= deadline) return error(Code::unavailable, "{}", obstacle());
       if (complaints.allows()) spdlog::warn("cannot take over the log yet: {}", obstacle());
       canvass_new_nodes();
@@ -98,10 +101,13 @@ class Campaign {
 
 }  // namespace
 
-Result<Mandate> campaign(io::Environment& environment, const WriterOptions& options, io::Deadline deadline) {
+Result<Mandate> campaign(io::Environment& environment, const WriterOptions& options,
+                         std::vector<WriterId>& used_ids, io::Deadline deadline) {
   io::Random random(environment.random());
   for (;;) {
-    Result<Mandate> mandate = Campaign(environment, options).run(deadline);
+    const WriterId id{environment.random() | 1};
+    Result<Mandate> mandate = Campaign(environment, options, id, used_ids).run(deadline);
+    used_ids.push_back(id);
     if (!mandate.status().is(Code::conflict)) return mandate;
     if (io::now() >= deadline) return error(Code::unavailable, "{}", mandate.status().message());
     RETURN_IF_ERROR(io::sleep_for(random.between({}, 4 * options.timing.heartbeat)));

@@ -22,12 +22,14 @@ Link::Link(const Context& context, io::Address keeper)
 }
 
 void Link::run() {
+  bool is_barred = false;
   do {
     const Status ended = converse();
     // Destroying a channel suspends, and nobody may send on it meanwhile.
     std::exchange(connection_, {});
     if (ended.is(Code::cancelled) || ended.is(Code::fenced)) return;
-    if (!std::exchange(is_lost_, true)) {
+    const bool is_newly_barred = !std::exchange(is_barred, ended.is(Code::not_permitted)) && is_barred;
+    if (!std::exchange(is_lost_, true) || is_newly_barred) {
       spdlog::warn("storage node {} is not taking the log: {}", keeper_, ended);
     }
     context_.on_disconnect(keeper_);

@@ -80,6 +80,11 @@ void Replicator::write_last_tick() {
   const io::Deadline deadline = io::after(2 * options_.timing.heartbeat);
   tail_.tick_if_older_than({});
   tail_.wait_durable(tail_.end(), deadline).ignore();  // Then the tick before is the last.
+  // A report that crosses our hanging up resets the connection, and the lease is then not taken back.
+  reported_
+      .wait_until(std::min(deadline, io::after(options_.timing.heartbeat / 5)),
+                  [&] { return tracker_.slowest_at_work(io::now()) >= tracker_.released(); })
+      .ignore();
 }
 
 void Replicator::resign() {

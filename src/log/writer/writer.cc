@@ -11,8 +11,8 @@ namespace {
 
 Result<std::unique_ptr<Replicator>> win_and_settle(io::Environment& environment, const WriterOptions& options,
                                                    io::Deadline deadline) {
-  for (;;) {
-    ASSIGN_OR_RETURN(Mandate mandate, campaign(environment, options, deadline));
+  for (std::vector<WriterId> used_ids;;) {
+    ASSIGN_OR_RETURN(Mandate mandate, campaign(environment, options, used_ids, deadline));
     auto replicator = std::make_unique<Replicator>(environment, options, std::move(mandate));
     const Status settled = replicator->settle(deadline);
     if (settled.ok()) return replicator;

@@ -12,7 +12,8 @@ using memory::Holder;
 
 // Under the latch, so that a drop cannot overtake a later park of the same version. True if it drops a stale
 // copy.
-bool adopt_or_drop(const memory::ListedPage& copy, Holder node, Entry& entry, memory::RemoteTier& remote) {
+bool adopt_or_drop(const memory::ListedPage& copy, Holder node, Entry& entry, Lsn forwarded,
+                   memory::RemoteTier& remote) {
   Holder holder = entry.holder;
   if (holder == node) return false;
   const Lsn version = version_to_keep(entry);
@@ -21,8 +22,9 @@ bool adopt_or_drop(const memory::ListedPage& copy, Holder node, Entry& entry, me
     const bool is_presumed = holder == Holder::presumed() && remote.resolve(copy.id, holder) == node;
     if ((copy.version == version || is_presumed) && entry.holder.compare_exchange_strong(holder, node)) {
       if (copy.version == version) return false;
-      const Residence& residence = entry.residence;
-      remote.submit(node, {Action::probe, copy.id, residence.is_absent() ? version : no_lsn});
+      // The node drops a copy that is older than the probe, although the redo may yet be on its way.
+      const bool has_all_redo = entry.residence.is_absent() && version < forwarded;
+      remote.submit(node, {Action::probe, copy.id, has_all_redo ? version : no_lsn});
       return false;
     }
   }
@@ -37,7 +39,7 @@ bool Listings::try_reconcile(const memory::ListedPage& copy, Holder node) {
   if (entry == nullptr) return false;
   const std::lock_guard lock(entry->latch);
   if (entry->residence.is_unknown()) return false;
-  if (adopt_or_drop(copy, node, *entry, remote_)) counters_.rejected_copies.add();
+  if (adopt_or_drop(copy, node, *entry, forwarder_.position(), remote_)) counters_.rejected_copies.add();
   return true;
 }
 

@@ -7,14 +7,20 @@
 #include <vector>
 
 #include "memory/remote_tier.h"
+#include "pool/eviction/forwarder.h"
 #include "pool/misses/versions.h"
 
 namespace spillway::pool {
 
 class Listings {
  public:
-  Listings(Directory& directory, Versions& versions, memory::RemoteTier& remote, Counters& counters)
-      : directory_(directory), versions_(versions), remote_(remote), counters_(counters) {}
+  Listings(Directory& directory, Versions& versions, const Forwarder& forwarder, memory::RemoteTier& remote,
+           Counters& counters)
+      : directory_(directory),
+        versions_(versions),
+        forwarder_(forwarder),
+        remote_(remote),
+        counters_(counters) {}
 
   // No page in use lies beyond Versions::end(). It never suspends, so it sets aside the copies of pages whose
   // versions are not known.
@@ -28,6 +34,7 @@ class Listings {
 
   Directory& directory_;
   Versions& versions_;
+  const Forwarder& forwarder_;
   memory::RemoteTier& remote_;
   Counters& counters_;
   Latch latch_;

@@ -347,6 +347,7 @@ void Balancer::publish_status() {
     }
     if (status.health == Health::up) {
       const StoreReport& report = roll_.stores().at(store.identity.address).report;
+      status.heard_at = roll_.stores().at(store.identity.address).heard_at;
       status.applied = report.applied;
       status.lag_bytes = front - report.applied;
       for (Shard shard = 0; shard < shard_count; ++shard) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/tasks/clock.h"
 #include "log/replacement_progress.h"
 #include "storage/placement/placement.h"
 
@@ -19,8 +20,9 @@ struct StoreStatus {
   size_t shards = 0;  // Of 256.
   size_t incoming_shards = 0;
   size_t outgoing_shards = 0;
-  uint64_t lag_bytes = 0;            // Behind the foremost store. Zero unless it is up.
-  Lsn applied{};                     // Likewise.
+  uint64_t lag_bytes = 0;  // Behind the foremost store. Zero unless it is up.
+  Lsn applied{};           // Likewise.
+  io::Instant heard_at;
   size_t unsound_shards = 0;         // Of those that it holds, by its last report.
   bool is_reached = true;            // By the primary itself. Its health is what the keepers hear.
   bool takes_shards = true;          // The last plan found it fit (N5), and so has offered it its share.

@@ -153,7 +153,6 @@ TEST_F(Standbys, AZoneThatIsStillWarmingUpTakesOverAllTheSame) {
 }
 
 TEST_F(Standbys, AStandbyThatRestartsReplaysWhatItsPoolHasMissed) {
-  double refilled = 0;
   run(2, 2, [&] {
     NodeMachine* const standby = standbys()[0];
     ASSERT_OK(io::sleep_for(3s));  // For the first bookmark.
@@ -162,13 +161,10 @@ TEST_F(Standbys, AStandbyThatRestartsReplaysWhatItsPoolHasMissed) {
     standby->start_if_down();
     await_warmth();
     EXPECT_EQ(metric(standby, "standby_starts_total"), 1);
-    refilled = metric(standby, "standby_refilled_pages_total");
+    EXPECT_LT(metric(standby, "standby_refilled_pages_total"), 5);
     lose_the_primarys_zone();
     expect_misses_to_go_to_memory_nodes();
   });
-  // It depends on the schedule, so passing is no failure.
-  if (refilled >= 5 && refilled < 10) GTEST_SKIP() << "known bug: pages that a replay misses";
-  EXPECT_LT(refilled, 5);
 }
 
 TEST_F(Standbys, MemoryNodesOfBothPoolsRestartInTurnAndStorageSendsNoPage) {

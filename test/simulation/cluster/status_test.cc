@@ -138,7 +138,6 @@ TEST_F(Health, APageStoreThatOnlyThePrimaryCannotReachIsNamed) {
 }
 
 TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
-  bool has_lagged_again = false;
   run([&](Cluster& cluster) {
     for (NodeMachine* node : cluster.nodes(NodeKind::storage)) {
       const double pages = metric_of(*node->role(), "store_pages");
@@ -154,17 +153,10 @@ TEST_F(Health, ANodeThatHasJustStartedOnAnEmptyDiskIsNamedUntilItHasItsPages) {
       ASSERT_EQ(said, "");
       EXPECT_GT(metric_of(*node->role(), "store_run_bytes"), 0) << node->name();
       // The primary reviews its throttling once a second, so that alone may be told afterwards.
-      for (int look = 0; look < 20; ++look, pass(100ms)) {
-        said = complaint();
-        const bool lags = testing::Value(
-            said, testing::MatchesRegex("[^;]*: " + node->name() + " [^;]* of log to apply [^;]*"));
-        has_lagged_again |= lags;
-        if (!lags) EXPECT_THAT(said, testing::MatchesRegex("([^;]* slows commits: [^;]*)?"));
-      }
+      for (int look = 0; look < 20; ++look, pass(100ms))
+        EXPECT_THAT(complaint(), testing::MatchesRegex("([^;]* slows commits: [^;]*)?"));
     }
   });
-  // It depends on the schedule, so passing is no failure.
-  if (has_lagged_again) GTEST_SKIP() << "known bug: a wiped store that lags again";
 }
 
 TEST_F(Health, NodesThatAWipedEtcdHasForgottenAreMissed) {

@@ -1,0 +1,29 @@
+#include "log/keeper/seat_file.h"
+
+namespace spillway::log {
+
+Result<std::optional<AcceptorState>> SeatFile::load() {
+  ASSIGN_OR_RETURN(const std::optional<ControlState> state, file_.load());
+  exists_ = state.has_value();
+  return state ? std::optional(state->acceptor) : std::nullopt;
+}
+
+Status SeatFile::save(const AcceptorState& state) {
+  // The epoch is promised to nobody, or the keeper would vouch for that writer's timeline (LI1).
+  const AcceptorState seat{
+      .promised = state.membership.epoch, .membership = state.membership, .incomplete = true, .id = state.id};
+  if (seat == saved_) return {};
+  Status status = file_.save({.segment_bytes = io::block_size, .acceptor = seat});
+  if (!status.ok() && (exists_ || !status.is(Code::disk_full))) return status;
+  saved_ = seat;
+  exists_ = status.ok();
+  return {};
+}
+
+bool SeatFile::is_whole() {
+  const bool is_sound = file_.is_whole();
+  if (!is_sound || !exists_) saved_.reset();
+  return is_sound;
+}
+
+}  // namespace spillway::log
