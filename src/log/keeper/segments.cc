@@ -81,13 +81,15 @@ Status Segments::sync_names() {
   return environment_.halt_unless_synced("the log", synced);
 }
 
-Status Segments::open_segment(uint64_t index) {
+Status Segments::open_segment(uint64_t index, bool is_new) {
   unopened_.insert(index);
   ASSIGN_OR_RETURN(std::unique_ptr<io::File> file,
                    environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(0, segment_bytes_));
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file->sync()));
+  Status synced = file->sync();
+  if (is_new && synced.is(Code::disk_full)) return synced;  // The next attempt makes another file.
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
   files_[index] = std::move(file);
   unopened_.erase(index);
   return {};
@@ -131,7 +133,7 @@ Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   RETURN_IF_ERROR(renamed);
   RETURN_IF_ERROR(sync_names());
   CHECK(!files_.contains(index));
-  return open_segment(index);
+  return open_segment(index, /*is_new=*/true);
 }
 
 Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {

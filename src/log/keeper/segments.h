@@ -57,7 +57,7 @@ class Segments {
   std::string path_of(uint64_t index, std::string_view extension) const;
   void adopt_spare(uint64_t index);
   Status sync_names();
-  Status open_segment(uint64_t index);
+  Status open_segment(uint64_t index, bool is_new = false);
   Status remove_if_unopened(uint64_t index);
   Status make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry);
 

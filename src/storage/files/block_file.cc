@@ -1,5 +1,7 @@
 #include "storage/files/block_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <mutex>
@@ -19,6 +21,8 @@ constexpr uint64_t spare_divisor = 16;
 constexpr uint64_t min_spare_blocks = 16;
 // The file system keeps all reads and writes of the file waiting while it punches a hole.
 constexpr uint32_t max_blocks_per_hole = 32;
+
+constexpr io::Duration time_between_tries_to_sync = std::chrono::milliseconds(500);
 
 std::string path_in(const std::string& directory) { return directory + "/blocks"; }
 
@@ -48,6 +52,10 @@ BlockFile::Lease::~Lease() {
     const uint32_t block = raw(allocation_.blocks[index]);
     const uint64_t sectors = sectors_of(allocation_, index);
     CHECK((file_.free_sectors_[block] & sectors) == 0);  // BF1.
+    if (file_.unsynced_) {
+      const uint64_t from = uint64_t{block} * file_.block_bytes_ + std::countr_zero(sectors) * sector_bytes;
+      file_.unsynced_->forget(from, from + std::popcount(sectors) * sector_bytes);
+    }
     file_.set_free(block, file_.free_sectors_[block] | sectors);
   }
 }
@@ -137,7 +145,7 @@ Status BlockFile::write(uint64_t offset, Bytes bytes) {
   // Unbounded: room comes back with each write, so it waits only for the disk, as the write itself would.
   if (room_for_writes_) RETURN_IF_ERROR(room_for_writes_->acquire(bytes.size(), io::no_deadline));
   written_bytes_.add(bytes.size());
-  Status written = file_->write(offset, bytes);
+  Status written = unsynced_ ? unsynced_->write(offset, bytes) : file_->write(offset, bytes);
   if (room_for_writes_) room_for_writes_->release(bytes.size());
   if (written.is(Code::disk_full)) ask_log_for_room();  // It has met a hole of an earlier life.
   return written;
@@ -149,7 +157,16 @@ void BlockFile::share_disk_with_log(std::function<void()> ask_for_room) {
   room_for_writes_.emplace(max_bytes_being_written);
 }
 
-Status BlockFile::sync() { return environment_.halt_unless_synced("the pages", file_->sync()); }
+Status BlockFile::sync() {
+  if (!unsynced_) return environment_.halt_unless_synced("the pages", file_->sync());
+  Status synced = unsynced_->sync();
+  if (synced.is(Code::disk_full)) spdlog::error("the pages wait for room on their disk: {}", synced);
+  while (synced.is(Code::disk_full) && io::sleep_for(time_between_tries_to_sync).ok()) {
+    ask_log_for_room();
+    synced = unsynced_->sync();
+  }
+  return environment_.halt_unless_synced("the pages", std::move(synced));
+}
 
 Status BlockFile::check_name() {
   ASSIGN_OR_RETURN(const bool has_its_name, file_->has_its_name());

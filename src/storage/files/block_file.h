@@ -24,6 +24,7 @@
 #include "base/units.h"
 #include "io/environment.h"
 #include "io/tasks/sync.h"
+#include "storage/files/unsynced_writes.h"
 
 namespace spillway::storage {
 
@@ -79,7 +80,9 @@ class BlockFile {
 
   Status read(std::span<const io::ReadRequest> requests);
   Status write(uint64_t offset, Bytes bytes);
-  // A failure halts the node.
+  // Before the first write. From then on a sync that finds the disk full waits for room.
+  void outlast_full_disks() { unsynced_.emplace(*file_); }
+  // A failure halts the node, and so does giving up that wait.
   Status sync();
 
   // Fails if the file has been removed or replaced. It still works, until a restart.
@@ -123,6 +126,7 @@ class BlockFile {
   const size_t block_bytes_;
   const size_t sectors_per_block_;
 
+  std::optional<UnsyncedWrites> unsynced_;
   std::function<void()> ask_for_room_;
   std::optional<io::Semaphore> room_for_writes_;  // In bytes.
 

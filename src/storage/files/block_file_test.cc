@@ -37,6 +37,28 @@ TEST(BlockFile, SmallRunsShareBlocksAndNeverOverlap) {
   });
 }
 
+TEST(BlockFile, ASyncThatFindsTheDiskFullLosesNothingAndStopsNobody) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Machine& machine = simulation.add_machine("store");
+    io::AlignedBuffer block(block_bytes);
+    std::ranges::fill(block.span(), 'x');
+    machine.run([&] {
+      ASSERT_OK(machine.disk().create_directories("/pages"));
+      const auto file = must(BlockFile::open(machine, "/pages", block_bytes));
+      ASSERT_OK(machine.disk().sync_directory("/pages"));
+      file->outlast_full_disks();
+      BlockFile::Lease lease(*file);
+      ASSERT_OK(file->write(must(lease.extend(block_bytes)), block.bytes()));
+      machine.disk().fail_next_sync(Code::disk_full);
+      EXPECT_OK(file->sync());
+    });
+    machine.crash();
+    machine.restart();
+    EXPECT_TRUE(must(machine.disk().read_file("/pages/blocks")).starts_with(block.bytes()));
+  });
+}
+
 TEST(BlockFile, BesideTheLogOnlyTwoBlocksAreBeingWrittenAtOnce) {
   with_file([](io::Simulation& simulation, BlockFile& file) {
     file.share_disk_with_log();

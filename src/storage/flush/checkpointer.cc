@@ -39,6 +39,7 @@ Checkpointer::Checkpointer(const StoreOptions& options, ExtentTable& table, Bloc
               .name = options.name},
       written_revision_(table.revision()) {
   for (const auto& [id, extent] : table.extents()) recorded_[id] = extent->runs();
+  file.outlast_full_disks();
 }
 
 void Checkpointer::run() {
