@@ -50,7 +50,7 @@ Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const
   ControlFile control(environment, options.cluster, options.directory);
   ASSIGN_OR_RETURN(std::optional<ControlState> state, control.load());
   SeatFile seat(environment, options.cluster, options.directory);
-  ASSIGN_OR_RETURN(const std::optional<AcceptorState> seated, seat.load());
+  ASSIGN_OR_RETURN(const std::optional<AcceptorState> seated, seat.load(state));
   if (!state) {
     spdlog::warn("{} holds no readable log, so this node will copy everything from its peers",
                  options.directory);

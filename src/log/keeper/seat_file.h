@@ -15,7 +15,7 @@ class SeatFile {
       : file_(environment, cluster, std::move(directory), ControlFile::Kind::seat) {}
 
   // The state of a keeper that has lost its log. Nothing if the file is missing or damaged.
-  Result<std::optional<AcceptorState>> load();
+  Result<std::optional<AcceptorState>> load(const std::optional<ControlState>& control);
   // Writes only what has changed. It is no failure if a full disk has no room to create the file.
   Status save(const AcceptorState& state);
   // If not, the next save mends it.
@@ -23,7 +23,7 @@ class SeatFile {
 
  private:
   ControlFile file_;
-  std::optional<AcceptorState> saved_;  // By this process.
+  std::optional<AcceptorState> saved_;  // If it is known to be durable.
   bool exists_ = false;
 };
 
