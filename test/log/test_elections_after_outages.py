@@ -256,3 +256,10 @@ def test_old_copies_that_met_the_primary_elect_nobody(rig):
     rig.kill(STANDBY)
     rig.start(DATABASE)
     assert_refuses_or_has_every_row(rig)
+
+
+def test_status_misses_a_member_of_etcd(rig):
+    create(rig)
+    rig.access[-1] += f",{rig.address(ETCD - 1)}"
+    eventually(lambda: ("etcd-1", "down") in [(node["name"], node["state"]) for node in rig.status()["nodes"]])
+    assert rig.status()["health"] != "healthy"

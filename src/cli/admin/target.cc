@@ -85,8 +85,17 @@ Status Target::run_on(io::Environment& environment, const Access& access,
 }
 
 Result<cluster::Survey> Target::survey(io::Duration patience) {
-  ASSIGN_OR_RETURN(const std::vector<NodeRecord> all, nodes(patience));
+  ASSIGN_OR_RETURN(std::vector<NodeRecord> all, nodes(patience));
+  // The roster lacks etcd's members. They are listed only if they do not answer, as the only one just has.
+  const bool adds_etcd = !manifest_ && etcd_endpoints_.size() > 1;
+  for (size_t index = 0; adds_etcd && index < etcd_endpoints_.size(); ++index)
+    all.push_back({.name = fmt::format("etcd-{}", index),
+                   .kind = cluster::NodeKind::etcd,
+                   .monitor = etcd_endpoints_[index]});
   cluster::Survey found = cluster::take_survey(environment_, all, io::after(survey_time_limit), cluster_);
+  std::erase_if(found.nodes, [&](const cluster::Finding& node) {
+    return adds_etcd && node.record.kind == cluster::NodeKind::etcd && node.is_well();
+  });
   found.is_listed_by_etcd = !manifest_;
   return found;
 }
@@ -198,7 +207,7 @@ Result<std::vector<NodeRecord>> Target::nodes(io::Duration patience) {
   if (manifest_) return manifest_->nodes();
   const io::Deadline deadline = io::after(patience);
   Result<cluster::Roster> roster = registry_.read_roster();
-  for (size_t tried = 1; !roster.ok() && (tried < etcd_endpoints_ || io::now() < deadline); ++tried) {
+  for (size_t tried = 1; !roster.ok() && (tried < etcd_endpoints_.size() || io::now() < deadline); ++tried) {
     RETURN_IF_ERROR(io::sleep_for(retry_delay));
     roster = registry_.read_roster();
   }

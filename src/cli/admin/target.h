@@ -58,7 +58,7 @@ class Target {
         cluster_(access.cluster),
         registry_(environment, access.etcd, access.cluster),
         manifest_(std::move(manifest)),
-        etcd_endpoints_(access.etcd.size()) {}
+        etcd_endpoints_(access.etcd) {}
 
   Result<std::vector<cluster::NodeRecord>> nodes(io::Duration patience = usual_patience);
   Result<std::vector<cluster::NodeRecord>> databases();
@@ -69,7 +69,7 @@ class Target {
   const ClusterId cluster_;
   cluster::Registry registry_;
   std::optional<Manifest> manifest_;
-  const size_t etcd_endpoints_;
+  const std::vector<io::Address> etcd_endpoints_;
   std::vector<cluster::NodeRecord> databases_;  // As last listed, so that an order is followed without etcd.
 };
 

@@ -90,7 +90,8 @@ class Planner {
       listed.is_awaited = state.report.applied < placement_.version || !state.is_fit();
       const bool may_join = !listed.is_awaited;
       for (const Shard shard : order) {
-        if (state.report.kept.contains(shard)) take_back(store, shard, may_join);
+        // One that is unfit may stay so, and each move away from it would be given up and begun for ever.
+        if (state.is_fit() && state.report.kept.contains(shard)) take_back(store, shard, may_join);
       }
     }
     if (listed.is_awaited) awaited_.insert(store);

@@ -218,6 +218,21 @@ TEST_F(Planning, TheMovesThatReplaceALostStoreAreGivenUpWhenItComesBack) {
   EXPECT_TRUE(placement_.shards == before.shards);
 }
 
+TEST_F(Planning, MovesEndBesideALostStoreThatIsBackButOutOfThePrimarysReach) {
+  add_stores({"", "", ""});
+  states_[2].health = Health::lost;
+  settle();
+  states_[2].health = Health::up;
+  states_[2].is_reached = false;
+  add_stores({""});
+  for (int step = 0; step < 50; ++step) {
+    for (size_t store = 0; store < states_.size(); ++store) checkpoint(store);
+    plan();
+  }
+  EXPECT_TRUE(std::ranges::none_of(placement_.shards, &Placement::Holders::is_moving));
+  EXPECT_NEAR(load(3), 192, 1);
+}
+
 TEST_F(Planning, TheMovesGoOnIfItComesBackEmpty) {
   add_stores(std::vector<std::string>(6));
   settle();
