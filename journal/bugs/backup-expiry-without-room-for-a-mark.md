@@ -14,7 +14,7 @@ If that fails, it renames the backup's file `history` to the mark. Taking the ma
 
 ## Tests
 
-`test_expiry_makes_room_where_no_empty_file_fits`. It has not been tried on XFS.
+`test_expiry_makes_room_where_no_empty_file_fits`. The case that showed it passes on XFS too.
 
 ## Cost
 

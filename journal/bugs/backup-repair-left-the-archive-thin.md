@@ -4,6 +4,7 @@
 
 An independent test of the archive found three cases. A keeper's newest file was not made again without a primary. After two keepers were replaced, all copies of some log could end up on one server,
 and `check-backup` went on failing for the former keepers' files. A review had found two more: no damaged file was made again, and no file in a local directory.
+An independent test of backups found the same effects with no keeper replaced, for log that was archived during an outage of servers.
 
 ## Cause
 

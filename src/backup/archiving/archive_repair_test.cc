@@ -77,6 +77,24 @@ TEST(ArchiveRepair, TheNewestFilesOutliveTheLossOfEachServerWithoutAPrimary) {
   });
 }
 
+TEST(ArchiveRepair, LogFromAnOutageOfServersOutlivesTheLossOfEach) {
+  for (const size_t stopped : {1, 2}) {
+    tell_of_repair([&](BackupStory& story, RepairStory& repair) {
+      for (size_t server = 0; server < stopped; ++server) story.server(server).crash();
+      story.write(stopped == 1 ? 5 : 400);
+      for (size_t server = 0; server < stopped; ++server) {
+        pass(5s);
+        story.start_server(server);
+      }
+      repair.write();
+      for (const size_t server : {0, 2, 1}) {
+        story.wipe_server(server);
+        repair.expect_it_to_be_mended();
+      }
+    });
+  }
+}
+
 class SeededArchiveRepair : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededArchiveRepair, testing::Values(1, 2, 9));
 
