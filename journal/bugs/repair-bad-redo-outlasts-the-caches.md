@@ -11,29 +11,33 @@ The record names a wrong old value, so the stores skip it, although its new valu
 
 ## Fix
 
-If the page has missed nothing before, the store applies an edit whose old bytes are wrong, however many they are. It still quarantines the page, and the repair still asks for consent, since this is a likely reading and no proof.
+If the page has missed nothing before, the store applies an edit whose old bytes are off by one bit, or by any damage that ends within the edit. It still quarantines the page, and the repair still asks for consent, since this is a likely reading and no proof.
 
 The first fix allowed a single bit, for fear of records with a wrong key or offset. But the primary applies each record to its own copy, and stops if that fails. So a committed edit was made from bytes that lay in the primary's page.
 After damage to a key or a slot, those are another row's, and the store finds them in its leaf. If they are nowhere in the leaf, the value itself was damaged, and the new bytes are what was committed.
+
+We first took any such edit, and an independent test showed that this invents values. A balance of 987654321 was zeroed, and then set to 500. The patch left out the high bytes, which were zero already,
+so the store made it 987628020. A patch now needs two sound bytes on each side of the damage, not counting 0x00 and 0xff. No release had that bug.
 
 Old rights do not come back with a leaf of the catalog. The witnesses hold the newer signed head, so the rows that miss it are ignored.
 
 ## What is left
 
-An edit is still skipped if its old bytes are another row's, if its key is missing, or if the page is quarantined already. The first cannot be decided: two bits that turn a value into its neighbour's, and damage
+An edit is still skipped if the damage reaches its edge, as in most short patches, since the record says nothing of the bytes beyond. It is also skipped if its key is missing, if the page is quarantined already,
+or if its old bytes are another row's. The last cannot be decided: two bits that turn a value into its neighbour's, and damage
 that turns the neighbour's key into this one, give the same record. These ways were weighed, and not built:
 
 | Option | Why not |
 |---|---|
 | Force those edits too | They would give a row a balance that was computed from another's, or mix two versions of a number |
+| Log a checksum of the new value with each patch | It would prove a forced edit right, and is the next thing to try. It changes the format of redo, and adds bytes to every payment |
 | Note that a quarantined page has missed nothing yet | The page's header has no bit left |
 | Apply redo on arrival, to notice sooner | It takes a read of a page for each record, and the cache may still be gone before an operator acts |
 | Take `--without-proof` away | A database without a backup could never open again |
 
 ## Tests
 
-The last three of `test/operations/test_faults_in_memory.py`, and `PageTest.AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers`. The cases with a twin are expected to fail.
-The test of a row that mixes two versions now has that twin too, since two flipped bits alone no longer cost a change.
+The last three of `test/operations/test_faults_in_memory.py`, and `PageTest.AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers`. The update after two flipped bits, and the definition with a twin, are expected to fail.
 
 ## Cost
 

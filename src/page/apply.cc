@@ -118,6 +118,19 @@ bool may_be_misdirected(const Edit& edit, const Page& page) {
   return false;
 }
 
+// A patch leaves out the bytes that it need not change, and those may have been damaged too. Say 0x0105 is
+// zeroed, and then set to 7: to force that would give 0x0107. So the damage must end within the patch, on
+// both sides.
+bool covers_all_damage(const Edit& edit, Bytes stored) {
+  const auto begins_soundly = [](auto named, auto end, auto found) {
+    const auto is_telling = [](char byte) { return byte != '\0' && byte != '\xff'; };
+    return std::count_if(named, std::mismatch(named, end, found).first, is_telling) >= 2;
+  };
+  return !shape_of(edit.kind).is_patch() ||
+         (begins_soundly(edit.before.begin(), edit.before.end(), stored.begin()) &&
+          begins_soundly(edit.before.rbegin(), edit.before.rend(), stored.rbegin()));
+}
+
 // After damage to a value in the primary's memory, the next edit of it names wrong old bytes. The primary has
 // applied that very edit to its own copy, so the new bytes are what was committed. The page therefore takes
 // over the damage, which the edit then overwrites.
@@ -125,8 +138,10 @@ std::optional<Page::Position> search_and_follow_damage(const Edit& edit, Page& p
   const Page::Position position = search_for(edit, page).value();
   if (!position.found || edit.offset + edit.before.size() > page.value(position.index).size())
     return position;
-  const int bits = count_differing_bits(edit.before, page.value(position.index).substr(edit.offset));
-  const bool is_damage = bits == 1 || (bits > 1 && page.is_leaf() && !may_be_misdirected(edit, page));
+  const Bytes stored = page.value(position.index).substr(edit.offset, edit.before.size());
+  const int bits = count_differing_bits(edit.before, stored);
+  const bool is_damage = bits == 1 || (bits > 1 && page.is_leaf() && covers_all_damage(edit, stored) &&
+                                       !may_be_misdirected(edit, page));
   if (is_damage && !PageEditor(page).splice(position.index, edit.offset, edit.before.size(), edit.before))
     return std::nullopt;
   return position;

@@ -195,6 +195,12 @@ TEST_F(PageTest, AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothe
   EXPECT_TRUE(takes(page, "?"));
   EXPECT_TRUE(takes(page, std::string(64, '?')));
 
+  Page zeroed = page;  // The patch has only the first byte, so it would leave the others as they were.
+  redo.begin_change(zeroed);
+  redo.update("keya", std::string(400, '\0'), "7" + std::string(399, '\0'));
+  EXPECT_FALSE(apply_or_quarantine(story.next_record(), zeroed).ok());
+  EXPECT_EQ(zeroed.value(0), page.value(0));
+
   redo.begin_change(page);
   redo.erase("keya", std::string(400, 'b'));  // The damage was to a key.
   EXPECT_FALSE(apply_or_quarantine(story.next_record(), page).ok());

@@ -16,8 +16,7 @@ from harness.marks import known_bug, needs_root
 
 pytestmark = needs_root
 
-# The bits that flip in a byte, and whether another row has just what they give. A store cannot tell that from a record with a wrong key.
-ONE_BIT, TWO_BITS, LIKE_A_NEIGHBOUR = (0b01, False), (0b11, False), (0b11, True)
+ONE_BIT, TWO_BITS = 0b01, 0b11
 OLD, NEW = (random.Random(seed).randbytes(20000).hex() for seed in (1, 2))
 
 
@@ -43,12 +42,10 @@ def flip(machines, text, offset, bits):
                         memory.write(bytes([text[offset] ^ bits]))
 
 
-def update_after_a_flip(machines, fault, more=""):
-    bits, has_twin = fault
-    bystander = f"the revision {2 ^ bits} of it" if has_twin else "a bystander"
+def update_after_a_flip(machines, bits, more=""):
     machines.sql("CREATE TABLE doc (id int PRIMARY KEY, tag text, body text)")
     machines.sql("INSERT INTO doc SELECT id, repeat('x', 100), '' FROM generate_series(3, 1000) id")
-    machines.sql(f"INSERT INTO doc VALUES (1, 'the revision 0 of it', '{OLD}'), (2, '{bystander}', '{OLD}')")
+    machines.sql(f"INSERT INTO doc VALUES (1, 'the revision 0 of it', '{OLD}'), (2, 'a bystander', '{OLD}')")
     machines.sql("UPDATE doc SET tag = replace(tag, '0', '2') WHERE id = 1")
     flip(machines, "the revision 2 of it", 13, bits)
     machines.sql(f"UPDATE doc SET tag = 'the revision 4 of it' {more} WHERE id = 1")
@@ -83,7 +80,7 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
 
 
 def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neighbour_is_kept(machines):
-    update_after_a_flip(machines, LIKE_A_NEIGHBOUR, f", body = '{NEW}'")
+    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'")
     page = quarantined_page(machines)
     lose_the_cache(machines)
     machines.sql("SELECT 1")
@@ -92,13 +89,13 @@ def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neig
     assert machines.sql(f"SELECT id, body = '{OLD}' FROM doc WHERE id < 3") == [(2, True)]
 
 
-EACH_FAULT = pytest.mark.parametrize("fault", [ONE_BIT, TWO_BITS, LIKE_A_NEIGHBOUR], ids=["one", "two", "twin"])
+ONE_OR_TWO = pytest.mark.parametrize("bits", [ONE_BIT, TWO_BITS], ids=["one", "two"])
 
 
-@known_bug("bad redo that outlasts the caches", case="twin")
-@EACH_FAULT
-def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, fault):
-    update_after_a_flip(machines, fault, f", body = '{NEW}'")
+@known_bug("bad redo that outlasts the caches", case="two")
+@ONE_OR_TWO
+def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
+    update_after_a_flip(machines, bits, f", body = '{NEW}'")
     lose_the_cache(machines)
     machines.sql("SELECT 1")
     machines.operate("release-page", "--page", quarantined_page(machines), "--accept-loss")
@@ -106,9 +103,9 @@ def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, fault):
 
 
 @known_bug("an old definition without proof", case="twin")
-@EACH_FAULT
-def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, fault):
-    bits, has_twin = fault
+@pytest.mark.parametrize("bits, has_twin", [(ONE_BIT, False), (TWO_BITS, False), (TWO_BITS, True)], ids=["one", "two", "twin"])
+def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits, has_twin):
+    """The twin has just what the flip gives. A store cannot tell that from a record with a wrong key."""
     name = "SELECT column_name FROM information_schema.columns WHERE table_name = 'doc' AND ordinal_position = 2"
     machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
     if has_twin:
