@@ -12,6 +12,8 @@ The line was made from what `pg_stat_activity` shows, the first 1,023 bytes of t
 
 The session keeps a view of the statement that it is planning or running, and the line has all of its fingerprint. Of a query with several statements, it has the one that was refused.
 
+Only a statement's first refusal is whole. At first each was, and an independent test wrote 276 MB with one query whose function caught them.
+
 ## Tests
 
 `test_the_log_has_all_of_a_long_refusal` in `test/clients/test_privileges.py`.

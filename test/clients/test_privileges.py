@@ -247,8 +247,14 @@ def test_the_log_has_all_of_a_long_refusal(cluster, dsn, connection):
         for text, prepare in (statement + "prepared", True), ("SELECT 1; " * 200 + statement + "simple; SELECT 2", False):
             with pytest.raises(errors.InsufficientPrivilege):
                 prowler.execute(text, prepare=prepare)
+        connection.execute("""CREATE FUNCTION pry() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN DELETE FROM vault; EXCEPTION WHEN OTHERS THEN RETURN 0; END'""")
+        prowler.execute(f"WITH vault AS (SELECT pry() AS n FROM generate_series(1, 9)) {statement} caught")
+        with pytest.raises(errors.InsufficientPrivilege):
+            prowler.execute(statement + "last")
     path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
-    eventually(lambda: re.findall(r"audit: refusal 42501, .* FROM vault AS (\w+)", path.read_text()) == ["prepared", "simple"])
+    eventually(lambda: re.findall(r"audit: refusal 42501, .* FROM vault AS (\w+)", path.read_text()) == [
+        "prepared", "simple", "caught", "last"])
 
 
 def test_each_change_is_logged_with_its_outcome(cluster, connection):

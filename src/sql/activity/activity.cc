@@ -59,10 +59,12 @@ Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Setting
 
 Activity::~Activity() { registry_.remove(*this); }
 
-std::string_view Activity::whole_statement() const {
-  if (!statement_.empty()) return statement_;
+std::string_view Activity::statement_for_refusal(int64_t start) {
   const std::string* const lent = lent_query_.load(std::memory_order_relaxed);
-  return lent != nullptr ? *lent : query_;
+  const std::string_view text =
+      !statement_.empty() ? statement_ : std::string_view(lent != nullptr ? *lent : query_);
+  const std::pair refused(text.data(), start);
+  return std::exchange(last_refused_, refused) == refused ? clip_text(text, max_query_bytes) : text;
 }
 
 void Activity::show_query(std::string_view text) {

@@ -86,7 +86,9 @@ class Activity {
   // For the audit log, which needs more than is shown: the one statement of the query that is being planned
   // or run. The caller must set it to nothing before the text goes.
   void set_statement(std::string_view text) { statement_ = text; }
-  std::string_view whole_statement() const;
+  // All of it the first time. A function may catch any number of refusals, and the later ones get only its
+  // beginning.
+  std::string_view statement_for_refusal(int64_t start);
   void show_settings();
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
@@ -173,6 +175,7 @@ class Activity {
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
   std::string query_;
   std::string_view statement_;
+  std::pair<const char*, int64_t> last_refused_;  // That statement's text, and its start.
   std::string application_name_;
   const User user_;
   const std::string database_;

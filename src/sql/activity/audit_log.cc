@@ -78,11 +78,11 @@ void AuditedChanges::confirm() {
     write_audit_line("committed", change.description);
 }
 
-void log_refusal(const Activity& session, std::string_view role, SqlState state) {
+void log_refusal(const Activity& session, std::string_view role, std::string_view statement, SqlState state) {
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
   write_audit_line(fmt::format("refusal {}", state.code),
-                   describe_act(session, role, Fingerprint::of(session.whole_statement(), SIZE_MAX).text));
+                   describe_act(session, role, Fingerprint::of(statement, SIZE_MAX).text));
 }
 
 void log_refused_login(const io::Address& client, std::string_view user, SqlState state,

@@ -42,7 +42,7 @@ class AuditedChanges {
   std::vector<Change> unconfirmed_;
 };
 
-void log_refusal(const Activity& session, std::string_view role, SqlState state);
+void log_refusal(const Activity& session, std::string_view role, std::string_view statement, SqlState state);
 // The name is empty if there is no such user.
 void log_refused_login(const io::Address& client, std::string_view user, SqlState state,
                        std::string_view reason);

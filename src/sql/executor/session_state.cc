@@ -122,9 +122,10 @@ Notifier& SessionState::notifier() {
                            backend_id());
 }
 
-void SessionState::audit_refusal(const SqlError& error) const {
+void SessionState::audit_refusal(const SqlError& error) {
   if (error.state == sqlstate::insufficient_privilege)
-    log_refusal(activity, settings.current_user(), error.state);
+    log_refusal(activity, settings.current_user(), activity.statement_for_refusal(time().statement_start),
+                error.state);
 }
 
 std::optional<ObjectId> SessionState::namespace_of(std::string_view qualifier, std::string_view name) const {

@@ -95,7 +95,7 @@ class SessionState final : public FunctionHost {
   ObjectId database() const { return search_path_.database().value_or(ObjectId{}); }
 
   // Logs the error if it is a refusal for want of a right.
-  void audit_refusal(const SqlError& error) const;
+  void audit_refusal(const SqlError& error);
   void notice(NoticeLevel level, SqlState state, std::string message) const {
     client.notice(level, SqlError(state, std::move(message)));
   }
