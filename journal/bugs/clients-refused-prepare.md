@@ -10,7 +10,7 @@ A refusal took back the statements of Parse, but not those of PREPARE.
 
 ## Fix
 
-It now drops those whose replies it has replaced.
+It now gives each name the meaning that it had at the last reply. The first fix undid only PREPARE, so the retry of `DEALLOCATE p; PREPARE p` got `26000`, as an independent test found.
 
 ## Tests
 

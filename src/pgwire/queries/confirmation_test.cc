@@ -162,7 +162,9 @@ TEST(Confirmation, ARefusedPrepareCanBeRetried) {
     client.query("PREPARE earlier AS SELECT 1");
     server.database.storage().pause();
     EXPECT_EQ(writer.query("UPDATE t SET n = 1"), "silence");
-    client.send(query_message("PREPARE p AS SELECT 2; SELECT FROM t FOR UPDATE"));
+    client.send(
+        query_message("DEALLOCATE earlier; PREPARE earlier AS SELECT 3; DEALLOCATE ALL; PREPARE p AS SELECT "
+                      "2; SELECT FROM t FOR UPDATE"));
     EXPECT_EQ(client.replies(std::chrono::seconds(30)), "E(ERROR 53000) Z(I)");
     server.database.storage().resume();
     EXPECT_EQ(client.query("PREPARE p AS SELECT 2; EXECUTE earlier"), "C(PREPARE) T D(1) C(SELECT 1) Z(I)");

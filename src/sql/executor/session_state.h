@@ -149,8 +149,9 @@ class SessionState final : public FunctionHost {
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;
   std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;  // Of PREPARE.
-  std::set<std::string> latest_preparations;  // Those whose replies leave together.
-  bool is_memory_waived = false;              // sql/session/memory_waiver.h.
+  // What those names meant at the last reply, for a refusal to bring back. Null if they were free.
+  decltype(prepared_queries) confirmed_queries;
+  bool is_memory_waived = false;  // sql/session/memory_waiver.h.
 
  private:
   const Namespace* namespace_named(std::string_view name) const;

@@ -142,7 +142,7 @@ class TransactionBlock {
   void abort();
   void note_refusal() { is_refused_ = true; }  // B4.
   bool is_refused() const { return is_refused_; }
-  // DISCARD ALL and PREPARE are unanswered until their replies may leave.
+  // DISCARD ALL, PREPARE and DEALLOCATE are unanswered until their replies may leave.
   void note_reset() { has_unanswered_reset_ = true; }
   void note_preparation() { has_unanswered_preparation_ = true; }
   void note_answer() { has_unanswered_reset_ = has_unanswered_preparation_ = false; }

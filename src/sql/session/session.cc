@@ -329,9 +329,9 @@ void Session::disown_unconfirmed() {
   state_->block.abort();
   state_->settings.revert_to_confirmed();
   state_->block.advisory_locks().release_unconfirmed();
-  if (state_->block.has_unanswered_preparation()) {
-    for (const std::string& name : state_->latest_preparations) state_->prepared_queries.erase(name);
-  }
+  state_->confirmed_queries.merge(state_->prepared_queries);
+  state_->prepared_queries = std::exchange(state_->confirmed_queries, {});
+  std::erase_if(state_->prepared_queries, [](const auto& entry) { return entry.second == nullptr; });
   // Whether a number was drawn may have depended on a row that is not durable (R5).
   state_->sequence_values.clear();
   state_->last_sequence.reset();
@@ -372,13 +372,19 @@ bool Session::fetch(Pipeline& pipeline) {
   return has_waited;
 }
 
+// No refusal can take back what the session has done so far.
+void Session::note_answer() {
+  state_->settings.confirm();
+  state_->block.advisory_locks().confirm();
+  if (state_->block.has_unanswered_preparation()) state_->confirmed_queries.clear();
+  state_->block.note_answer();
+}
+
 Failure Session::confirm(Dependency of_replies) {
   const bool has_changed_channels = state_->block.has_unconfirmed_channel_change();
   if (of_replies == Dependency::none && !state_->transaction.has_unconfirmed_commit() &&
       !has_changed_channels) {
-    state_->settings.confirm();
-    state_->block.advisory_locks().confirm();
-    state_->block.note_answer();
+    note_answer();
     return nullptr;
   }
   state_->activity.show_wait(WaitEvent::log);
@@ -394,9 +400,7 @@ Failure Session::confirm(Dependency of_replies) {
     return std::make_unique<SqlError>(termination_error());
   }
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
-  state_->settings.confirm();
-  state_->block.advisory_locks().confirm();
-  state_->block.note_answer();
+  note_answer();
   return nullptr;
 }
 

@@ -174,6 +174,7 @@ class Session {
   Failure guarded(Action action);
   // For Bind and Execute, either of which may wait.
   void begin_step_of(const Statement& statement);
+  void note_answer();
   void charge_fetch_to(const Plan& plan);
   const Plan& plan_and_lock(Statement& statement);
   const Plan& plan_to_run(const Portal& portal);

@@ -56,8 +56,16 @@ std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement) {
   const std::string_view name = statement.name;
   return make_action(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", [name](Execution& execution) {
     auto& queries = execution.session().prepared_queries;
-    if (name.empty()) queries.clear();
-    if (queries.erase(std::string(name)) > 0) return;
+    auto& confirmed = execution.session().confirmed_queries;
+    execution.session().block.note_preparation();
+    if (name.empty()) {
+      confirmed.merge(queries);
+      queries.clear();
+    } else if (auto query = queries.extract(std::string(name))) {
+      const auto former = confirmed.insert(std::move(query)).position;
+      if (former->second == nullptr) confirmed.erase(former);
+      return;
+    }
     if (execution.client().deallocate(name) || name.empty()) return;
     fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
   });

@@ -74,8 +74,7 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
       parameters.declare(parameters.types.size(), {declared.type, static_cast<uint32_t>(declared.domain)});
     }
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
-    if (!session.block.has_unanswered_preparation()) session.latest_preparations.clear();
-    session.latest_preparations.emplace(statement.name);
+    session.confirmed_queries.emplace(statement.name, nullptr);
     session.block.note_preparation();
     session.prepared_queries.emplace(
         statement.name,
