@@ -142,6 +142,9 @@ def test_a_session_that_has_outlived_its_password_cannot_set_another(start_clust
         cluster.sql("ALTER USER till PASSWORD 'new'")
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             owner.execute("ALTER USER CURRENT_USER PASSWORD 'old'")
+        cluster.sql("ALTER USER till CREATEROLE")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            owner.execute("ALTER USER till LOGIN PASSWORD 'old'")
         assert can_write(owner)
     with psycopg.connect(**login | {"password": "new"}) as session:
         session.execute("ALTER USER till PASSWORD 'newer'")

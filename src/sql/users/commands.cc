@@ -65,6 +65,8 @@ bool has_option(ast::List<ast::Option> options, std::string_view name) {
 
 void require_right_to_set(ast::List<ast::Option> options, const Role& role, SessionState& session) {
   const Authority& user = session.rights.authority();
+  if (role.name == session.settings.user().name && has_option(options, "password"))
+    session.rights.require_current_login();
   const bool is_own = user.name == role.name && user.has(role.name);
   if (is_own && options.size() == 1 && has_option(options, "password"))
     return session.rights.require_current_login();
