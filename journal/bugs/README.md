@@ -69,6 +69,14 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Page stores that restarted deposed a sound primary](log-restarted-stores-deposed-the-primary.md) |
 |  | [A store that returned from a partition copied its shards anew](orders-returning-store-copied-anew.md) |
 |  | [Without etcd, a candidate beside one restarted keeper could wait for ever](log-endless-wait-for-etcd.md) |
+|  | [Copies of directories that had never run passed for new, or for strangers](log-copies-that-never-ran.md) |
+|  | [Two replaced keepers that booted again made the database nodes depose each other](log-former-keepers-made-a-vacancy.md) |
+|  | [A keeper that thawed counted as the operator's word, and commits were given up](log-frozen-keeper-counted-as-the-word.md) |
+|  | [A keeper could miss a resignation, and the successor waited out the lease](log-resignation-lost.md) |
+|  | [A keeper on the directory of its earlier term was said to be catching up for ever](log-retired-directory-was-not-named.md) |
+|  | [A deposed primary went on with an old copy that had the operator's word](log-thawed-primary-beside-a-trusted-copy.md) |
+|  | [After a power cut without etcd, a second primary could depose the first at once](log-two-elections-after-a-power-cut.md) |
+|  | [`status` said Healthy while a member of etcd was dead](status-dead-member-of-etcd.md) |
 
 ## Damaged and old disks
 
@@ -124,6 +132,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`--accept-loss` deleted the sound long rows of a leaf](repair-deleted-sound-long-rows.md) |
 |  | [After the upgrade, old rows broke a CHECK that counted as valid](repair-old-rows-break-a-check.md) |
 |  | [An upgrade on a full log left no primary](repair-upgrade-on-a-full-log.md) |
+|  | [`--accept-loss` could keep half of an UPDATE of a row that 0.3.0 had written](repair-mixed-row-of-an-earlier-release.md) |
+|  | [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](repair-to-date-was-not-in-doubt.md) |
+|  | [A new store never got its shards beside a lost one that was back, but cut off](store-awaited-one-undid-moves.md) |
+|  | [A sync that found the disk full stopped its node](store-sync-on-a-full-disk.md) |
 
 ## Backups and the commands
 
@@ -196,6 +208,13 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Expiry removed the log of backups on a disk that was not mounted](backup-log-of-an-unmounted-disk.md) |
 |  | [The repair of the archive overlooked a file behind a short second copy](backup-lost-file-behind-a-second-copy.md) |
 |  | [The archive's records of directories got lost, or came back](backup-lost-records-of-directories.md) |
+|  | [A restore took damage for the end of the archive](backup-damage-taken-for-the-end.md) |
+|  | [Expiry failed where no empty file fitted](backup-expiry-without-room-for-a-mark.md) |
+|  | [Expiry removed the log of backups that it could not see](backup-log-of-a-moved-backup.md) |
+|  | [A backup that was named by a link lost its base or its log](backup-named-by-a-link.md) |
+|  | [The only keeper did not make its files again](backup-only-keepers-files-not-repaired.md) |
+|  | [A command died of its own progress line](backup-output-on-a-full-disk.md) |
+|  | [The repair of the archive left log with too few copies](backup-repair-left-the-archive-thin.md) |
 
 ## The pool and the trees
 
@@ -270,6 +289,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](txn-exclusive-lock-deadlocks-a-payment.md) |
 |  | [FOR KEY SHARE returned a row that it did not hold](txn-key-share-beside-a-dropped-foreign-key.md) |
 |  | [Beyond 32,768 holds, ROLLBACK TO did not free a row](txn-savepoint-among-many-holds.md) |
+|  | [Temporary tables of one name excluded each other across sessions](schema-temporary-names-excluded-each-other.md) |
+|  | [The order of a queue alone made a deadlock](txn-cycle-of-queue-order.md) |
+|  | [A fold failed a serializable reader](txn-fold-beside-a-serializable-reader.md) |
+|  | [Who had waited for a lock missed the holder's commit in its next transaction](txn-lock-as-a-barrier.md) |
+|  | [A child got 40001 when its parent got another primary key](txn-parent-with-another-primary-key.md) |
+|  | [Two holders of LOCK IN SHARE MODE excluded each other](txn-two-holders-of-share.md) |
 
 ## SQL
 
@@ -371,6 +396,15 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A partition's row did not convert to its table's type](sql-row-of-a-partition.md) |
 |  | [An old view over a function's renamed column did not restore](sql-sole-column-renamed.md) |
 |  | [ADD COLUMN broke triggers and checks that compare `ROW(t.*)`](sql-stored-stars-in-comparisons.md) |
+|  | [A loop that might commit had no cursor](sql-cursor-of-a-loop-that-commits.md) |
+|  | [An array's element lost its domain](sql-domain-of-an-element.md) |
+|  | [An index took a polymorphic key that breaks its domain](sql-new-keys-that-break-a-domain.md) |
+|  | [Readers saw a partition while DETACH CONCURRENTLY waited](sql-partition-that-is-being-detached.md) |
+|  | [A dump or ALTER TYPE changed the meaning of a check, a default or a WHEN](sql-rows-were-printed-wrongly.md) |
+|  | [A STABLE function got 40001 beside a new index](sql-stable-function-beside-a-new-index.md) |
+|  | [A trigger could not save children from a cascade](sql-trigger-before-a-cascade.md) |
+|  | [A BEFORE trigger filled a NULL that its domain forbids](sql-trigger-filled-a-forbidden-null.md) |
+|  | [After RENAME TO, a table whose check reads its whole row took no writes](sql-whole-row-after-a-rename.md) |
 
 ## Clients and the library
 
@@ -444,6 +478,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A reused name of a publication hid a write](feed-omission-under-a-reused-name.md) |
 |  | [A stored value stopped a binary consumer for good](feed-value-stopped-a-binary-consumer.md) |
 |  | [BEGIN and DISCARD ALL timed out at the turnstile](waits-begin-failed-at-the-turnstile.md) |
+|  | [A restored slot of 0.3.0 outlived the death of the first primary](feed-restored-slot-and-a-late-kill.md) |
+|  | [An old slot skipped writes that had left no omission](feed-writes-without-an-omission.md) |
 
 ## Security
 
@@ -520,6 +556,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Our TLS records broke three rules of RFC 8446](security-tls-records-and-the-rfc.md) |
 |  | [ALTER TABLE computed a function without EXECUTE](security-alter-table-without-execute.md) |
 |  | [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](security-old-definitions-behind-a-definer.md) |
+|  | [The audit log cut a long refusal](rights-audit-cut-a-long-refusal.md) |
+|  | [What a writer had defined under 0.3.0 ran with the administrator's rights](rights-definitions-of-unknown-authors.md) |
+|  | [A node that remembered no keepers believed a liar](security-node-without-memory-believed-a-liar.md) |
+|  | [A session that had outlived its password could set another](security-session-outlived-its-password.md) |
+|  | [The first primary after a restore believes forged users](security-users-of-a-forged-backup.md) |
+|  | [asyncpg reported a wrong password as a lack of TLS](security-wrong-password-taken-for-no-tls.md) |
 
 ## Found by checking the promises
 
@@ -612,3 +654,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A second bulk commit disconnected a listener that had read everything](wire-second-bulk-commit.md) |
 |  | [pg_type had a name twice](wire-type-name-twice.md) |
 |  | [Two simulated stories failed once their schedules had moved](simulation-two-schedules.md) |
+|  | [An outage refused PgBouncer's DISCARD ALL, and the next client's rows vanished](clients-refused-discard-all.md) |
+|  | [A PREPARE that got `53000` existed](clients-refused-prepare.md) |
+|  | [A primary that crawled could stay for an hour if its standby had crawled too](failover-standby-that-has-crawled.md) |
+|  | [A new listener neither read a commit nor heard of it](notify-new-listener-missed-a-commit.md) |
+|  | [A COMMIT that got `53000` had sent its NOTIFY](notify-refused-but-delivered.md) |
+|  | [`UNLISTEN *; LISTEN jobs` in one transaction lost notifications](notify-renewal-lost-notifications.md) |
