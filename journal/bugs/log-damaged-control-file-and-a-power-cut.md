@@ -13,8 +13,10 @@ without a log, but as the member that it was. A directory of an earlier release 
 
 A second file with the id alone would be unsafe. The keeper would answer for its seat and have forgotten a replacement, which lets former keepers elect.
 
+An independent test of this fix found that the epoch in that file hid from a record that the other two lacked it. Records are now compared only with keepers that have a log.
+
 ## Tests
-`test_a_power_cut_with_one_damaged_control_file_heals`, whose case with an operator now damages both files, and `Identity.AKeeperThatLosesItsControlFile*`.
+`Election.ASeatWithoutALog*`, `test_a_power_cut_with_one_damaged_control_file_heals`, whose case with an operator now damages both files, and `Identity.AKeeperThatLosesItsControlFile*`.
 
 ## Cost
 Two more durable writes on each keeper at a takeover or a step of a replacement, and 64 KiB. With both files damaged, the disk counts as empty.

@@ -13,6 +13,10 @@ It asks etcd and the other database nodes, like any candidate among restarted ke
 That failed if etcd was wiped, and the node that had led last was down. So the first writer also retires the keepers' ids in all that it is told (RL4).
 What anybody remembers of those keepers then forbids nothing, whatever its epoch. It is the keepers who say so, and copies of the first restore cannot, so they stay forbidden.
 
+An independent test found that the second log then stayed immune, even after the operator had gone back to the first. So that return retires the second log's keepers in turn,
+and a record that has retired the keepers forbids again (`Election.ALogThatTheOperatorHasLeft*`). This takes somebody who remembers the second log at the return.
+It also found that a return with one empty disk never ended, since the other two lost their votes as retired. With the word they now keep them.
+
 Rejected: letting a point of another `Lineage::history` forbid nothing, since those copies would pass, and ordering histories by the wall clock.
 
 ## Tests

@@ -433,6 +433,40 @@ TEST(Election, ALaterEpochOfALogThatWasRestoredOverForbidsNothing) {
   }
 }
 
+TEST(Election, ALogThatTheOperatorHasLeftForTheEarlierOneElectsNobody) {
+  Membership second{.epoch = Epoch{2}, .voters = members, .retired = {NodeId{1}, NodeId{2}, NodeId{3}}};
+  for (size_t index = 0; index < 3; ++index) second.ids[members[index]] = NodeId{11 + index};
+  Election going_back(me, members, MembershipCheck({.remembered = second}));
+  Voter a(0), b(1), c(2, Standing::incomplete);
+  c.ballot.membership = {};
+  c.ballot.report.id = NodeId{33};
+  for (Voter* voter : {&a, &b, &c}) voter->trust_disk();
+  canvass(going_back, {&a, &b, &c});
+
+  Election election(me, members, MembershipCheck({.remembered = going_back.mandate().value().membership}));
+  Voter d(0, Standing::restarted), e(1, Standing::restarted), f(2, Standing::restarted);
+  for (Voter* voter : {&d, &e, &f}) {
+    voter->ballot.membership = second;
+    voter->ballot.report.id = NodeId{raw(voter->ballot.report.id) + 10};
+  }
+  canvass(election, {&d, &e, &f});
+  EXPECT_FALSE(election.mandate());
+}
+
+TEST(Election, ASeatWithoutALogDoesNotHideThatTheOthersLackAnEpoch) {
+  Membership later = first;
+  later.epoch = Epoch{2};
+  Election election(me, members, MembershipCheck({.recorded = later}));
+  Voter a(0, Standing::incomplete), b(1, Standing::restarted), c(2, Standing::restarted);
+  a.ballot.membership = later;
+  a.ballot.report.promised = later.epoch;
+  canvass(election, {&a, &b, &c});
+  EXPECT_FALSE(election.mandate());
+  b.ballot.membership = later;
+  canvass(election, {&a, &b, &c});
+  EXPECT_TRUE(election.mandate());
+}
+
 // A user was dropped at position 900 of timeline 7.
 class ElectionAfterADrop : public testing::Test {
  protected:

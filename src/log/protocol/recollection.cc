@@ -12,14 +12,14 @@ namespace {
 bool has_missed_a_replacement(const Membership& shown, const Membership& known) {
   if (!known.is_newer_than(shown)) return false;
   if (known.voters == shown.incoming) return false;
-  const auto is_retired = [&](const io::Address& seat) { return known.is_retired(shown.id_at(seat)); };
-  return known.voters != shown.voters || std::ranges::any_of(shown.voters, is_retired);
+  return known.voters != shown.voters || known.has_retired_a_voter_of(shown);
 }
 
 }  // namespace
 
 bool Recollection::is_given_up_by(const Membership& shown) const {
   const auto is_retired = [&](const io::Address& seat) { return shown.is_retired(keepers.id_at(seat)); };
+  if (keepers.has_retired_a_voter_of(shown)) return false;  // The operator has gone back to this one.
   // Those of an earlier epoch may merely have been replaced, one by one.
   return !keepers.voters.empty() && keepers.epoch >= shown.epoch &&
          std::ranges::all_of(keepers.voting_members(), is_retired);
@@ -27,6 +27,19 @@ bool Recollection::is_given_up_by(const Membership& shown) const {
 
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {
+  // One that has only its seat left shows an epoch of which it has no log.
+  const auto has_only_a_seat = [](const Ballot* one) {
+    return one->report.standing == Standing::incomplete && one->report.adopted < one->membership.epoch;
+  };
+  if (std::ranges::any_of(ballots, has_only_a_seat)) {
+    std::vector<const Ballot*> others(ballots.begin(), ballots.end());
+    std::erase_if(others, has_only_a_seat);
+    Membership theirs;
+    for (const Ballot* one : others) {
+      if (one->membership.is_newer_than(theirs)) theirs = one->membership;
+    }
+    return find_what_they_lack(theirs, others);
+  }
   // RL3. A later epoch alone gives nothing up: old copies adopt that of a running writer, without its log.
   const auto continues_it = [&](const Ballot* one) {
     return one->membership.epoch == shown.epoch && one->lineage.includes(durable);

@@ -7,6 +7,7 @@
 //   RL4. Whoever is away may remember a later epoch of that history. So the first writer of a log that was
 //   created
 //        anew also retires the keepers of the earlier logs, and what is remembered of them forbids nothing.
+//        One that returns to an earlier log retires those of the later one in turn.
 #pragma once
 
 #include <span>
