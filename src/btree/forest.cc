@@ -121,11 +121,11 @@ Result<bool> Forest::has_changed_since(RootId root, Bytes key, Lsn position, io:
 }
 
 Result<Lsn> Forest::last_change_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                      PageId leaf_hint, size_t* edits_passed, Changes changes,
-                                      EditGaps* gaps) {
+                                      PageId leaf_hint, Lookup* walk, Changes changes, EditGaps* gaps) {
   ASSIGN_OR_RETURN(pool::SharedPage leaf,
                    parts_->workshop.navigator.find(destination_of(root, key, leaf_hint), deadline));
   const Lsn version = leaf->lsn();
+  const PageId leaf_id = leaf->id();
   leaf.release();
   Lsn last = no_lsn;
   const auto note_change = [&](const page::Edit& edit) {
@@ -133,7 +133,7 @@ Result<Lsn> Forest::last_change_since(RootId root, Bytes key, Lsn position, io::
   };
   ASSIGN_OR_RETURN(const size_t edits,
                    for_each_edit_of_key(parts_->history, position, version, key, note_change, gaps));
-  if (edits_passed != nullptr) *edits_passed = edits;
+  if (walk != nullptr) *walk = {.leaf = leaf_id, .edits_passed = edits};
   return last;
 }
 
@@ -152,6 +152,8 @@ Result<Lsn> Forest::for_each_edit_near(RootId root, Bytes key, std::string& lowe
           .status());
   return std::max(version, position);
 }
+
+bool Forest::is_history_on_disk(Lsn position) const { return parts_->history.is_on_disk(position); }
 
 bool Forest::is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position) {
   std::string lower(keys.lower);

@@ -80,15 +80,16 @@ class Forest {
   // changed since.
   std::optional<Lookup> get(pool::UncachedRow& row, Lsn position, std::string& value);
   Result<bool> has_changed_since(RootId root, Bytes key, Lsn position, io::Deadline deadline);
-  // The record of the latest such change, or no_lsn.
+  // The record of the latest such change, or no_lsn. `walk` is given the leaf and the edits passed.
   Result<Lsn> last_change_since(RootId root, Bytes key, Lsn position, io::Deadline deadline,
-                                PageId leaf_hint = no_hint, size_t* edits_passed = nullptr,
+                                PageId leaf_hint = no_hint, Lookup* walk = nullptr,
                                 Changes changes = Changes::all, EditGaps* gaps = nullptr);
   // Narrows the bounds, which lie around `key`, to its leaf, and visits the edits between them since
   // `position`. Any edit of theirs that it has not visited comes after the version that it returns.
   Result<Lsn> for_each_edit_near(RootId root, Bytes key, std::string& lower, std::string& upper, Lsn position,
                                  absl::FunctionRef<void(const page::Edit&)> visit, io::Deadline deadline,
                                  EditGaps* gaps);
+  bool is_history_on_disk(Lsn position) const;
   // True if the versions of a few leaves show that none of `keys` has changed between `position` and
   // the start of this call. False says nothing. It fetches no page and never suspends.
   bool is_plainly_unchanged(RootId root, page::KeySpan keys, Lsn position);

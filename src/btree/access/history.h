@@ -33,6 +33,8 @@ class History {
   virtual ~History() = default;
   // Fails as snapshot_too_old if the bytes are gone.
   virtual Status read(Lsn from, std::span<char> out) = 0;
+  // Whether going back to the position may take reads of a disk.
+  virtual bool is_on_disk(Lsn /*position*/) const { return false; }
   // The key's leaf as it was at some time between the two, if a copy has been kept. The way back from that is
   // shorter. It may be of an earlier tree with the same root.
   virtual std::unique_ptr<page::Page> earlier_leaf(const LeafQuery& /*query*/) { return nullptr; }

@@ -35,6 +35,7 @@ class SpilledHistory final : public btree::History {
                  std::string directory, uint64_t limit_bytes);
 
   Status read(Lsn from, std::span<char> out) override;
+  bool is_on_disk(Lsn position) const override { return position < tail_.oldest(); }
   std::unique_ptr<page::Page> earlier_leaf(const btree::LeafQuery& query) override {
     return leaf_images_.find(query);
   }

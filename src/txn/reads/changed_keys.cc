@@ -37,14 +37,18 @@ Result<Lsn> ChangedKeys::last_change(RootId root, Bytes key, Lsn snapshot, io::D
     if (const auto found = changed.find(key); found != changed.end()) known = found->second;
     since = span->second.known_until;
   }
-  size_t edits = 0;
-  ASSIGN_OR_RETURN(const Lsn later, forest_.last_change_since(root, key, since, deadline, leaf_hint, &edits,
+  btree::Lookup walk;
+  ASSIGN_OR_RETURN(const Lsn later, forest_.last_change_since(root, key, since, deadline, leaf_hint, &walk,
                                                               changes_, gaps_since(since)));
-  if (edits >= edits_of_a_dear_walk && ++dear_walks_ > dear_walks_before_learning &&
-      !share_.budget().is_exhausted(MemoryNeed::spillable)) [[unlikely]] {
+  if (is_worth_learning(walk, since) && !share_.budget().is_exhausted(MemoryNeed::spillable)) [[unlikely]] {
     RETURN_IF_ERROR(learn_around(root, key, snapshot, deadline));
   }
   return std::max(known, later);
+}
+
+bool ChangedKeys::is_worth_learning(const btree::Lookup& walk, Lsn since) {
+  if (walk.edits_passed >= edits_of_a_dear_walk) return ++dear_walks_ > dear_walks_before_learning;
+  return walk.edits_passed > 0 && forest_.is_history_on_disk(since) && walks_on_disk_.note_walk(walk.leaf);
 }
 
 ChangedKeys::Spans::iterator ChangedKeys::find(RootId root, Bytes key) {
@@ -120,6 +124,7 @@ size_t ChangedKeys::Span::memory_bytes() const {
 
 void ChangedKeys::clear() {
   gaps_.clear();
+  walks_on_disk_.clear();
   if (std::exchange(dear_walks_, 0) == 0 && spans_.empty()) [[likely]] {
     return;
   }

@@ -14,6 +14,7 @@
 
 #include "base/memory_budget.h"
 #include "btree/forest.h"
+#include "txn/reads/repeated_walks.h"
 
 namespace spillway::txn {
 
@@ -42,6 +43,7 @@ class ChangedKeys {
   using Spans = std::map<std::pair<RootId, std::string>, Span>;  // By their lower bounds.
 
   btree::EditGaps* gaps_since(Lsn position) { return position == snapshot_ ? &gaps_ : nullptr; }
+  bool is_worth_learning(const btree::Lookup& walk, Lsn since);
   Spans::iterator find(RootId root, Bytes key);
   Span take_span_around(RootId root, Bytes key, Lsn snapshot);
   Status learn_around(RootId root, Bytes key, Lsn snapshot, io::Deadline deadline);
@@ -50,6 +52,7 @@ class ChangedKeys {
   const btree::Changes changes_;
   Lsn snapshot_ = no_lsn;
   size_t dear_walks_ = 0;
+  RepeatedWalks walks_on_disk_;
   btree::EditGaps gaps_;
   Spans spans_;
   size_t memory_bytes_ = 0;

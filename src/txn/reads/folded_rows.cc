@@ -6,11 +6,11 @@ namespace spillway::txn {
 
 // A writer takes the row out of the overlay before it changes it (OF3). So all is well if the overlay still
 // had the row at its last edit. Values would prove nothing: the balance may have gone from 10 to 7 and back.
-Result<bool> was_only_folded(btree::Forest& forest, ChangedKeys& changed_keys, TreeId tree,
-                             const Layout& then, Lsn snapshot, Bytes stored_key, io::Deadline deadline) {
+Result<bool> was_only_folded(PastRows& past_rows, ChangedKeys& changed_keys, TreeId tree, const Layout& then,
+                             Lsn snapshot, Bytes stored_key, io::Deadline deadline) {
   std::string value;
   for (const RootId overlay : then.overlays) {
-    ASSIGN_OR_RETURN(const btree::Lookup seen, forest.get(overlay, stored_key, snapshot, value, deadline));
+    ASSIGN_OR_RETURN(const btree::Lookup seen, past_rows.get(overlay, stored_key, snapshot, value, deadline));
     if (!seen.found) continue;
 
     ASSIGN_OR_RETURN(const Lsn last_edit,
@@ -19,8 +19,9 @@ Result<bool> was_only_folded(btree::Forest& forest, ChangedKeys& changed_keys, T
     ASSIGN_OR_RETURN(const Lsn left,
                      changed_keys.last_change(catalog_root, overlay_key(tree, overlay), snapshot, deadline));
     if (left != no_lsn && left <= last_edit) return false;
-    ASSIGN_OR_RETURN(const btree::Lookup kept, forest.get(overlay, stored_key, last_edit, value, deadline));
-    return kept.found;
+    // The only edit that a row of a committed overlay can have is its erasure.
+    ASSIGN_OR_RETURN(const Lsn taken_out, changed_keys.last_change(overlay, stored_key, snapshot, deadline));
+    return taken_out == no_lsn || taken_out > last_edit;
   }
   return false;
 }
@@ -34,6 +35,7 @@ Status SeenFolds::find_layouts() {
     if (!then.overlays.empty()) layouts_.emplace_back(tree->id(), std::move(then));
   }
   changed_keys_.emplace(context_.forest(), context_.engine().memory(), btree::Changes::all);
+  past_rows_.emplace(context_.forest(), context_.engine().memory(), context_.engine().cache_space());
   return {};
 }
 
@@ -47,7 +49,7 @@ Result<bool> SeenFolds::explain(RootId root, Bytes stored_key) {
   if (!changed_keys_) RETURN_IF_ERROR(find_layouts());
   for (const auto& [tree, then] : layouts_) {
     if (root == then.base) {
-      return was_only_folded(context_.forest(), changed_keys_.value(), tree, then, snapshot_, stored_key,
+      return was_only_folded(past_rows_.value(), changed_keys_.value(), tree, then, snapshot_, stored_key,
                              context_.deadline());
     }
     for (const RootId overlay : then.overlays) {

@@ -16,6 +16,7 @@ constexpr size_t block_bytes = 8 * KiB;
 // The rest is for the blocks' bounds, which is enough for a file of half a gigabyte.
 constexpr size_t max_bytes_with_rows = 8 * MiB;
 constexpr size_t max_memory_bytes = 24 * MiB;
+constexpr size_t max_bytes_of_recent_leaves = 4 * MiB;
 constexpr size_t bytes_around_a_block = 224;
 
 page::Entry read_row(Decoder& rows) {
@@ -27,9 +28,9 @@ page::Entry read_row(Decoder& rows) {
 
 Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::string& value,
                                     io::Deadline deadline, PageId leaf_hint) {
-  if (const auto block = position == position_ ? find(root, key) : blocks_.end(); block != blocks_.end()) {
-    if (Result<btree::Lookup> lookup = look_up(block->second, key, value); lookup.ok()) return lookup;
-    clear();
+  for (PastRows* cache = this; cache != nullptr; cache = cache->recent_leaves_.get()) {
+    if (position != cache->position_) continue;
+    if (const std::optional<btree::Lookup> known = cache->recall_row(root, key, value)) return *known;
   }
   ASSIGN_OR_RETURN(const btree::Lookup lookup,
                    forest_.get(root, key, position, value, deadline, leaf_hint, &gaps_));
@@ -38,11 +39,31 @@ Result<btree::Lookup> PastRows::get(RootId root, Bytes key, Lsn position, std::s
     return lookup;
   }
   if (lookup.edits_passed < edits_worth_remembering) [[likely]] {
+    if (lookup.edits_passed > 0 && forest_.is_history_on_disk(position)) [[unlikely]] {
+      RETURN_IF_ERROR(note_walk_on_disk(root, key, position, lookup.leaf, deadline));
+    }
     return lookup;
   }
   // One dear lookup is no sign of a second.
   if (!move_to(position) && has_room()) RETURN_IF_ERROR(learn_around(root, key, deadline));
   return lookup;
+}
+
+std::optional<btree::Lookup> PastRows::recall_row(RootId root, Bytes key, std::string& value) {
+  const auto block = find(root, key);
+  if (block == blocks_.end()) return std::nullopt;
+  if (const Result<btree::Lookup> lookup = look_up(block->second, key, value); lookup.ok()) return *lookup;
+  clear();
+  return std::nullopt;
+}
+
+// PR3.
+Status PastRows::note_walk_on_disk(RootId root, Bytes key, Lsn position, PageId leaf, io::Deadline deadline) {
+  if (!walks_on_disk_.note_walk(leaf)) return {};
+  if (recent_leaves_ == nullptr || recent_leaves_->memory_bytes_ >= max_bytes_of_recent_leaves)
+    recent_leaves_ = std::make_unique<PastRows>(forest_, budget_, space_);
+  recent_leaves_->move_to(position);
+  return recent_leaves_->has_room() ? recent_leaves_->learn_around(root, key, deadline) : Status();
 }
 
 Status PastRows::note_ascending_lookup(RootId root, Bytes key, Lsn position, const btree::Lookup& lookup,
@@ -240,6 +261,8 @@ bool PastRows::widen_a_neighbour(RootId root, Bytes lower, const Block& empty) {
 
 void PastRows::clear() {
   gaps_.clear();
+  walks_on_disk_.clear();
+  recent_leaves_.reset();
   if (position_ == no_lsn) [[likely]] {
     return;
   }

@@ -7,9 +7,14 @@
 //   PR2. Whoever looks keys up in ascending order comes to each leaf once, for many keys in a row. So for
 //   such a
 //        user the walks on one leaf count together, and what it has passed is forgotten.
+//   PR3. A leaf with a short history is remembered too, if that is on disk and is walked again and again.
+//   Such
+//        leaves have a small cache of their own, which begins again when it is full. They would crowd out the
+//        dear ones, and to read them from the file would save little.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,6 +22,7 @@
 #include "base/memory_budget.h"
 #include "btree/forest.h"
 #include "txn/history/cache_file.h"
+#include "txn/reads/repeated_walks.h"
 
 namespace spillway::txn {
 
@@ -36,7 +42,7 @@ class PastRows {
 
   PastRows(btree::Forest& forest, MemoryBudget& budget, CacheSpace& space,
            Lookups lookups = Lookups::in_any_order)
-      : forest_(forest), lookups_(lookups), share_(budget), file_(space) {}
+      : forest_(forest), budget_(budget), space_(space), lookups_(lookups), share_(budget), file_(space) {}
 
   // For ascending lookups that will end there. After a mass erasure, the rest of a leaf may be megabytes.
   void learn_no_further_than(Bytes upper) { last_upper_ = upper; }
@@ -64,6 +70,8 @@ class PastRows {
     size_t edits_passed = 0;
   };
 
+  std::optional<btree::Lookup> recall_row(RootId root, Bytes key, std::string& value);
+  Status note_walk_on_disk(RootId root, Bytes key, Lsn position, PageId leaf, io::Deadline deadline);
   Status note_ascending_lookup(RootId root, Bytes key, Lsn position, const btree::Lookup& lookup,
                                io::Deadline deadline);
   Blocks::const_iterator find(RootId root, Bytes key) const;
@@ -79,6 +87,8 @@ class PastRows {
   bool widen_a_neighbour(RootId root, Bytes lower, const Block& empty);
 
   btree::Forest& forest_;
+  MemoryBudget& budget_;
+  CacheSpace& space_;
   const Lookups lookups_;
   Bytes last_upper_;  // The caller keeps it alive.
   Lsn position_ = no_lsn;
@@ -92,6 +102,8 @@ class PastRows {
   CacheFile file_;
   bool is_file_full_ = false;
   std::string buffer_;
+  RepeatedWalks walks_on_disk_;
+  std::unique_ptr<PastRows> recent_leaves_;  // PR3.
 };
 
 }  // namespace spillway::txn

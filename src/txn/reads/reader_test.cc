@@ -266,5 +266,71 @@ TEST_F(OldSnapshot, FindsWhatHasChangedWithoutAWalkForEachRowThatItWrites) {
   });
 }
 
+// No single walk is long here, but each leaf has hundreds of rows. The time counts the reads of the disk.
+class OldBulkWriter : public Story {
+ protected:
+  static constexpr uint64_t row_count = 6000;
+  static constexpr uint64_t rows_for_a_change = 25;
+
+  void change_some_rows_and_spill_the_history() {
+    for (uint64_t i = 0; i < row_count; i += rows_for_a_change) commit_rows({{key_of(i), "changed"}});
+    while (database().metric("overlay_folds_in_background") > 0) let_others_run();
+    const TreeId elsewhere = commit_new_tree();
+    for (uint64_t i = 0; i < 500; ++i) commit_rows(numbered_rows(10 * i, 10, 1000), elsewhere);
+    machine().disk().set_delay({std::chrono::milliseconds(1), std::chrono::milliseconds(1)});
+  }
+
+  // Others go on changing rows just ahead of it, in leaves that it has learned.
+  void expect_few_reads_to_lock_and_then_write_the_rest(Client& old) {
+    const io::Instant start = io::now();
+    std::vector<uint64_t> locked;
+    std::string value;
+    for (uint64_t i = 0; i < row_count; ++i) {
+      const bool changes_late = i % 101 == 0;
+      if (changes_late) commit_rows({{key_of(i), "late"}});
+      const bool has_changed = changes_late || i % rows_for_a_change == 0;
+      const std::optional savepoint = has_changed ? std::optional(must(old.savepoint())) : std::nullopt;
+      ASSERT_EQ(old.get_for_update(first_tree, key_of(i), value).status().code(),
+                has_changed ? Code::conflict : Code::ok)
+          << i;
+      if (savepoint) {
+        ASSERT_OK(old.rollback_to(*savepoint));
+        ASSERT_OK(old.release(*savepoint));
+      } else {
+        locked.push_back(i);
+      }
+    }
+    for (const uint64_t i : locked) ASSERT_OK(old.put(first_tree, key_of(i), "new"));
+    EXPECT_LT((io::now() - start) / std::chrono::milliseconds(1), row_count);
+  }
+};
+
+TEST_F(OldBulkWriter, ReadsTheDiskForEachLeafAndNotForEachRow) {
+  tell({.tail_bytes = 4 * MiB}, [&] {
+    commit_rows(numbered_rows(0, row_count, 10));
+    Client old = client();
+    EXPECT_EQ(old.start(Isolation::snapshot).value("takes the snapshot"), std::nullopt);
+    change_some_rows_and_spill_the_history();
+    expect_few_reads_to_lock_and_then_write_the_rest(old);
+  });
+}
+
+TEST_F(OldBulkWriter, AlsoIfAFoldWasUnderWayAtItsSnapshot) {
+  tell({.tail_bytes = 4 * MiB, .limits = {.write_set_bytes = 64 * KiB}}, [&] {
+    commit_rows(numbered_rows(0, row_count, 10));
+    log::Tail& tail = database().storage().tail();
+    Client loader = client();
+    ASSERT_OK(loader.start().put_all(numbered_rows(0, row_count, 11)));
+    ASSERT_OK(
+        loader.commit([&] { tail.set_space_limit({.refuse_from = tail.end(), .cause = "it is full"}); }));
+    Client old = client();
+    EXPECT_EQ(old.start(Isolation::snapshot).value(key_of(0)).value_or("").size(), 11);
+    ASSERT_EQ(database().metric("overlay_folds_in_background"), 1);
+    tail.set_space_limit({.refuse_from = tail.end() + 1 * GiB, .cause = "it is full"});
+    change_some_rows_and_spill_the_history();
+    expect_few_reads_to_lock_and_then_write_the_rest(old);
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -395,7 +395,7 @@ TEST_F(Folding, IsToldFromAChangeWithAFewReadsForEachRow) {
       const io::Instant start = io::now();
       for (uint64_t i = 0; i < row_count - 1; ++i)
         ASSERT_OK(writer.erase(first_tree, key_of((i + 1) * stride % row_count)));
-      EXPECT_THAT((io::now() - start) / 1ms / row_count, testing::AllOf(testing::Ge(1), testing::Lt(25)))
+      EXPECT_THAT((io::now() - start) / 1ms, testing::AllOf(testing::Ge(1), testing::Lt(int{row_count})))
           << stride;
 
       // The writer remembers the fold's edit of this row, which is no longer the last.

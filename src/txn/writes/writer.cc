@@ -195,8 +195,8 @@ Result<bool> Writer::has_changed_since_snapshot() {
                                                    row_.found.leaf));
   if (!was_edited || then.overlays.empty()) return was_edited;
   ASSIGN_OR_RETURN(const bool was_folded,
-                   was_only_folded(context_.forest(), reader_.changed_keys(), row_.tree->id(), then, snapshot,
-                                   row_.stored_key, context_.deadline()));
+                   was_only_folded(reader_.past_rows(), reader_.changed_keys(), row_.tree->id(), then,
+                                   snapshot, row_.stored_key, context_.deadline()));
   return !was_folded;
 }
 
