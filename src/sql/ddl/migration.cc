@@ -71,8 +71,6 @@ class Migration {
     find_unused_trees();
     // Even a RENAME rewrites a table that has too many fields.
     if (!unused_trees_.empty()) require_no_open_query(execution_.session(), old());
-    // Such a value is drawn once for each row (RC1), so no row may change afterwards.
-    if (any_origin([](const Dependencies& uses) { return uses.is_volatile && uses.columns; })) lock();
 
     RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
     if (conversion.has_work()) {

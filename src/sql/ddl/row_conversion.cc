@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "io/crypto.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
@@ -36,6 +37,7 @@ class RowConversion::RowMapper final : public Mapper {
         format_(table_),
         drawn_reader_(conversion.drawn_layout_),
         drawn_format_(conversion.drawn_layout_),
+        inputs_format_(conversion.inputs_layout_),
         old_row_(conversion.old_.columns.size()),
         row_(table_.columns.size() + 1),
         context_(conversion.execution_.context(arena_)) {
@@ -69,8 +71,17 @@ class RowConversion::RowMapper final : public Mapper {
       ++position;
     }
     if (!conversion_.drawn_) return;
-    conversion_.recall_or_draw(key, [this](std::string& encoded) { draw(encoded); }, drawn_);
+    conversion_.recall_or_draw(key_of_drawn(key), [this](std::string& encoded) { draw(encoded); }, drawn_);
     drawn_reader_.read({}, drawn_, row_.data());
+  }
+
+  // RC2. It begins with the row's key, so that a scan fills the tree in order.
+  Bytes key_of_drawn(Bytes key) {
+    if (conversion_.inputs_layout_.fields.empty()) return key;
+    inputs_format_.encode_value(old_row_.data(), inputs_);
+    const io::Digest digest = io::sha256(inputs_.append(key));
+    key_with_inputs_ = key.substr(0, max_key_bytes - digest.size());
+    return key_with_inputs_.append(digest.begin(), digest.end());
   }
 
   void draw(std::string& encoded) {
@@ -137,9 +148,12 @@ class RowConversion::RowMapper final : public Mapper {
   const RowFormat format_;
   const RowReader drawn_reader_;
   const RowFormat drawn_format_;
+  const RowFormat inputs_format_;
   std::vector<Value> old_row_;
   std::vector<Value> row_;
   std::string drawn_;
+  std::string inputs_;
+  std::string key_with_inputs_;
   Arena arena_;
   StatementCache cache_;
   EvaluationContext context_;
@@ -189,11 +203,24 @@ void RowConversion::find_drawn_columns() {
   };
   for (size_t position = 0; position < origins_.size(); ++position) {
     const Expression* const value = origins_[position].value;
-    if (value != nullptr && value->depends_on.is_volatile) add(position, table_.columns[position].type);
+    if (value == nullptr || !value->depends_on.is_volatile) continue;
+    add(position, table_.columns[position].type);
+    add_inputs_of(*value);
   }
   if (table_.row_ids && !old_.row_ids) add(origins_.size(), TypeId::int8);
   drawn_layout_.columns.resize(origins_.size() + 1);
   if (!drawn_layout_.fields.empty()) drawn_.emplace(or_fail(execution_.transaction().load_tree()));
+}
+
+void RowConversion::add_inputs_of(const Expression& drawn) {
+  inputs_layout_.columns.resize(old_.columns.size());
+  std::vector<RowField>& fields = inputs_layout_.fields;
+  sql::visit(drawn, [&](const Expression& node) {
+    const auto column = static_cast<uint16_t>(node.index);
+    if (node.kind == ExpressionKind::column && std::ranges::count(fields, column, &RowField::column) == 0)
+      fields.push_back({.column = column, .type = old_.columns.at(column).type, .is_nullable = true});
+    return true;
+  });
 }
 
 void RowConversion::find_new_constraints(Planner& planner) {

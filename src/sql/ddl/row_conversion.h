@@ -3,6 +3,9 @@
 //   RC1. A value that differs each time it is computed, such as a serial number or a row id, is remembered in
 //   a
 //        tree of its own, under the old row's key. So all versions of a row get the same one (DV1).
+//   RC2. If such a value is computed from columns, as in USING balance + random(), it is remembered under
+//   their
+//        values too. So a version in which they have changed gets a new one, and no update is lost.
 #pragma once
 
 #include <map>
@@ -50,6 +53,7 @@ class RowConversion final : public Derivation {
   bool rewrites() const { return table_.tree == TreeId{}; }
   bool changes_primary_key() const;
   void find_drawn_columns();
+  void add_inputs_of(const Expression& drawn);
   void find_new_constraints(Planner& planner);
   std::vector<bool> needed_old_columns(Planner& planner) const;
   bool recall_recent(Bytes key, std::string& drawn) const;
@@ -68,6 +72,7 @@ class RowConversion final : public Derivation {
   std::vector<NewCheck> checks_;
   std::vector<bool> needed_;  // For each column of the old table.
   Table drawn_layout_;        // Of what RC1 remembers. The row id counts as one more column.
+  Table inputs_layout_;       // RC2: the old columns that those values are computed from.
   bool has_volatile_check_ = false;
 
   std::optional<TreeLoader> drawn_;

@@ -178,6 +178,39 @@ TEST_F(HeldBuild, OthersReadAndWriteWhileAChangeWaitsForAnIdleTransaction) {
   }
 }
 
+TEST_F(HeldBuild, AVolatileConversionIsComputedAgainOnlyIfItsColumnsChange) {
+  during("CREATE SEQUENCE s; ALTER TABLE t ALTER v TYPE text USING concat(v, '/', nextval('s'))",
+         [](TestEngine&, TestSession& ddl, TestSession& holder, TestSession& other) {
+           other.must("UPDATE t SET v = 500 WHERE id = 2; UPDATE t SET code = 0 WHERE id = 3");
+           CHECK_OK(io::sleep_for(1s));
+           holder.must("UPDATE t SET v = NULL WHERE id = 4; COMMIT");
+           EXPECT_EQ(ddl.finish(), "ALTER TABLE");
+           EXPECT_EQ(other("SELECT v, code FROM t WHERE id < 5 ORDER BY id"),
+                     "1/1|1;500/3001|2;3/3|0;/3002|4");
+         });
+}
+
+TEST(OnlineBuild, AVolatileConversionBlocksNoWriterAndLosesNoUpdate) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    TestSession payer(engine);
+    ddl.must(create_table);
+    ddl.must("CREATE UNIQUE INDEX ON t (code); UPDATE t SET v = code");
+    payer.must("SET lock_timeout = '1s'");
+    ddl.start_blocked(
+        "ALTER TABLE t ALTER code TYPE float8 USING code + random() / 2 + length(pg_sleep(0.001)::text)");
+    for (int payment = 0; payment < 500; ++payment) {
+      ASSERT_EQ(payer(fmt::format("UPDATE t SET v = v + {0}, code = code + {0} WHERE id = {1}",
+                                  payment % 3 == 0 ? -3000 : 3000, 1 + payment * 60 % 3000)),
+                "UPDATE 1");
+      CHECK_OK(io::sleep_for(10ms));
+    }
+    EXPECT_EQ(ddl.finish(), "ALTER TABLE");
+    EXPECT_EQ(ddl("SELECT count(*) FROM t WHERE floor(code) = v"), "3000");
+    expect_index_agrees(ddl, "code");
+  });
+}
+
 TEST_F(HeldBuild, ARowThatIsWrittenMeanwhileMustKeepTheNewConstraintToo) {
   const std::array<const char*, 3> cases[] = {
       {"CREATE UNIQUE INDEX ON t (code)", "code = 7", "23505"},
