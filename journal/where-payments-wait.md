@@ -80,7 +80,7 @@ before and after [hash joins were rewritten](planner-cliffs.md#choices).
 
 ## What is left
 
-- A [lagging build](bugs/txn-build-far-behind.md) still pauses payments if other long work starves it, or if bulk changes put it behind for over 30 s. All jobs at once have not been timed again.
+- All jobs at once have not been timed again since [a starved build was given priority](bugs/txn-starved-build-pauses-payments.md) after all.
 - A refill is worst in the first 0.3 s after the kill, and again as the node starts.
 - The threads that write temporary files share the workers' cores. With all jobs at once they kept one for up to 12 ms.
 - In that run, freeing some large map held a worker for 28 ms. We did not find which.

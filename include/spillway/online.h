@@ -98,6 +98,7 @@ class ChangeFeed {
     bool reaches_present;
     uint64_t bytes_behind;   // Of log, from the step's beginning to the present.
     double share_of_others;  // Of the log that the step has read: what is not the tree's own edits.
+    bool is_bulk_work;       // It has a large commit, or most of its edits come from batches and folds.
   };
 
   ChangeFeed(ChangeFeed&&) noexcept;

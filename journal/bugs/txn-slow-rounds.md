@@ -26,19 +26,19 @@ So the build ends, but late. Why three runs took the same time is not explained.
 
 ## Fix
 
-None.
+- A round also waited for a lap of the task that follows the log, which had queued behind the round before. That doubled each round. The task now skips its turn if a round is taking a lap.
+- If six rounds have got no shorter, the build settles for a quarter more than the best of them, up to 250 ms (PT2 in `patience.h`). A limit that rose faster for good was rejected, since a few slow
+  rounds beside a frozen memory node would have lengthened the wait at the end of any build. This one falls with the first short round.
 
 ## What remains
 
-All of it. The limit could rise faster, but it also bounds how long the last round holds all writers (OB1), and it never falls. A few slow rounds, as beside a frozen memory node,
-would then make payments wait longer in any build. Writers could be paused sooner, which slows them too. Neither was tried, since neither would shorten
-the other phases, which were about half of the time. With a cache of 24 MiB the same run had no statement of a minute.
+The scan and the load still take a miss for each page under such a cache.
 
 ## Tests
 
-The expected failure `ABuildWhoseRoundsGetNoShorterAsksForItsLockAfterAFewOfThem` in `src/sql/ddl/online/writer_throttle_test.cc` shows the part of the rounds.
-A check of one row, which takes 0.1 s and is updated all the time, ends after 5.5 s.
+`ABuildWhoseRoundsGetNoShorterAsksForItsLockAfterAFewOfThem` in `src/sql/ddl/online/writer_throttle_test.cc` took 5.5 s, and now takes under 2. Patience over eight rounds alone left it at 5.5 s.
+`Patience.*` is in the same file.
 
 ## Cost
 
-None.
+A build whose rounds stay slow may hold the writers for up to 0.5 s at its first attempt. Before, it came to that only after dozens of rounds.

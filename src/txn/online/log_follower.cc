@@ -12,6 +12,7 @@ namespace {
 constexpr size_t log_bytes_per_read = 256 * KiB;
 constexpr size_t most_edit_bytes_per_step = 4 * MiB;
 constexpr size_t edits_for_a_part = 128;
+constexpr size_t most_rows_of_a_payment = 64;
 // If the fold has emptied the overlay meanwhile, each part rewinds megabytes of rows in each of its three
 // readers.
 constexpr size_t most_parts_of_an_overlay = 4;
@@ -100,14 +101,17 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
   copies_.reset();
   step_.edits.clear();
   own_log_bytes_ = 0;
+  bulk_edits_ = 0;
   has_edited_chunks_ = false;
   step_.new_overlays.clear();
   const Lsn end = engine_.tail().end();
   if (position() >= lap_end_) lap_end_ = end;
   step_.before.position = position();
   step_.after.position = end;
+  bool is_mostly_bulk = false;
   if (base_ != no_root) {
     RETURN_IF_ERROR(collect_edits(end));
+    is_mostly_bulk = 2 * bulk_edits_ > step_.edits.size();
     std::ranges::sort(step_.edits, {}, [](const Edit& edit) {
       io::preemption_point().ignore();  // The next step notices an interrupt.
       return std::pair(edit.key, edit.number);
@@ -121,7 +125,8 @@ Result<ChangeFeed::Step> LogFollower::begin_step(size_t wanted_parts) {
       .parts = step_.bounds.size() - 1,
       .reaches_present = step_.after.position >= lap_end_,
       .bytes_behind = end - step_.before.position,
-      .share_of_others = 1 - static_cast<double>(own_log_bytes_) / static_cast<double>(log_bytes)};
+      .share_of_others = 1 - static_cast<double>(own_log_bytes_) / static_cast<double>(log_bytes),
+      .is_bulk_work = is_mostly_bulk || !step_.new_overlays.empty()};
 }
 
 Status LogFollower::compare_layouts() {
@@ -181,25 +186,42 @@ Status LogFollower::collect_edits(Lsn until) {
   for (; at < until && copies_.used_bytes() + step_.edits.size() * sizeof(Edit) < most_edit_bytes_per_step;
        at += groups_.size()) {
     RETURN_IF_ERROR(log::read_whole_groups(read, at, until, log_bytes_per_read, groups_));
-    page::RecordReader reader(groups_, at);
-    while (const std::optional<page::Record> record = reader.next()) {
-      RETURN_IF_ERROR(io::preemption_point());
-      if (record->root != base_ || !page::holds_edits(record->kind)) continue;
-      own_log_bytes_ += record->payload.size();
-      Decoder payload(record->payload);
-      while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
-        if (patches_) RETURN_IF_ERROR(patches_->refuse_change(base_, edit->key));
-        has_edited_chunks_ |= edit->key.starts_with(chunk_prefix);
-        if (!edit->key.starts_with(row_prefix)) continue;  // Chunks change only with their row.
-        step_.edits.push_back({{edit->kind, copies_.copy(edit->key), edit->offset, copies_.copy(edit->before),
-                                copies_.copy(edit->after)},
-                               step_.edits.size()});
-      }
+    for (size_t offset = 0; offset < groups_.size();) {
+      const size_t size = load<page::GroupHeader>(groups_.data() + offset).size;
+      RETURN_IF_ERROR(collect_edits_of(Bytes(groups_).substr(offset, size), at + offset));
+      offset += size;
     }
-    RETURN_IF_ERROR(reader.status());
   }
   step_.after.position = at;
   return {};
+}
+
+Status LogFollower::collect_edits_of(Bytes group, Lsn at) {
+  const size_t first_edit = step_.edits.size();
+  BackPressure::Commit commit;  // No more than its writer has counted, so one that is bulk here can be held.
+  page::RecordReader reader(group, at);
+  while (const std::optional<page::Record> record = reader.next()) {
+    RETURN_IF_ERROR(io::preemption_point());
+    if (record->root != base_ || !page::holds_edits(record->kind)) continue;
+    own_log_bytes_ += record->payload.size();
+    Decoder payload(record->payload);
+    while (const std::optional<page::Edit> edit = page::read_edit(payload)) {
+      if (patches_) RETURN_IF_ERROR(patches_->refuse_change(base_, edit->key));
+      has_edited_chunks_ |= edit->key.starts_with(chunk_prefix);
+      if (!edit->key.starts_with(row_prefix)) continue;  // Chunks change only with their row.
+      if (commit.rows == 0 || step_.edits.back().key != edit->key) {
+        ++commit.rows;
+        commit.bytes += edit->key.size() + edit->after.size();
+      }
+      step_.edits.push_back({{edit->kind, copies_.copy(edit->key), edit->offset, copies_.copy(edit->before),
+                              copies_.copy(edit->after)},
+                             step_.edits.size()});
+    }
+  }
+  // The layout is still that at the end of the previous step.
+  const bool is_fold = !step_.after.layout.overlays.empty() && commit.rows > most_rows_of_a_payment;
+  if (is_fold || commit.is_bulk()) bulk_edits_ += step_.edits.size() - first_edit;
+  return reader.status();
 }
 
 }  // namespace spillway::txn

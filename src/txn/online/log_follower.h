@@ -67,6 +67,7 @@ class LogFollower {
 
  private:
   Status collect_edits(Lsn until);
+  Status collect_edits_of(Bytes group, Lsn at);
   Status compare_layouts();
   void drop_ignored_rows();
   Status cut_into_parts(size_t wanted_parts);
@@ -86,8 +87,9 @@ class LogFollower {
   std::unique_ptr<GapPatches> patches_;
   std::vector<ChangeFeed::ByteSpan> ignored_;
   Step step_;
-  Lsn lap_end_ = no_lsn;            // Where the log ended when the present lap began.
-  uint64_t own_log_bytes_ = 0;      // Of the step.
+  Lsn lap_end_ = no_lsn;        // Where the log ended when the present lap began.
+  uint64_t own_log_bytes_ = 0;  // Of the step.
+  size_t bulk_edits_ = 0;
   bool has_edited_chunks_ = false;  // In this step.
   std::string groups_;
   BumpAllocator copies_;

@@ -127,6 +127,27 @@ TEST_F(Online, AStepTellsHowMuchOfItsLogIsOfOtherTrees) {
   });
 }
 
+TEST_F(Online, AStepTellsWhetherItIsMostlyOfBulkWork) {
+  tell({.limits = {.write_set_bytes = 256 * KiB}}, [&] {
+    Client owner = client();
+    ChangeFeed feed = must(owner.start().follow_tree(first_tree));
+    const auto is_bulk_work = [&] {
+      const ChangeFeed::Step step = must(feed.begin_step(1));
+      feed.end_step();
+      return step.is_bulk_work;
+    };
+    commit_rows(numbered_rows(0, 300, 10));
+    commit_rows({{"payment", "1"}});
+    EXPECT_TRUE(is_bulk_work());
+    EXPECT_FALSE(is_bulk_work());
+    commit_rows(numbered_rows(300, 300, 10));
+    for (uint64_t first = 1000; first < 1600; first += 200) commit_rows(numbered_rows(first, 200, 10));
+    EXPECT_FALSE(is_bulk_work());
+    commit_rows(numbered_rows(2000, 1000, 800));
+    EXPECT_TRUE(is_bulk_work());
+  });
+}
+
 TEST_F(Online, AHeldWriterHasNoLocksAndWaitsNoLongerThanItsStatementOrTheFeed) {
   tell([&] {
     const TreeId tree = commit_new_tree();

@@ -8,6 +8,7 @@
 #include "io/tasks/sync.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/online/change_recorder.h"
+#include "sql/ddl/online/patience.h"
 #include "sql/ddl/online/writer_throttle.h"
 #include "sql/executor/helper_tasks.h"
 
@@ -26,18 +27,6 @@ constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
 constexpr io::Duration pause_between_steps = 5ms;
 constexpr io::Duration unnoticed_round = 3ms;
-
-// How short the rounds must be before the table is locked. If the changes come about as fast as they can be
-// written, they never get that short. So that the statement ends all the same, each setback makes it a little
-// more lenient.
-class Patience {
- public:
-  io::Duration for_a_round() const { return limit_; }
-  void note_setback() { limit_ = limit_.load() + limit_.load() / 16; }
-
- private:
-  std::atomic<io::Duration> limit_{30ms};
-};
 
 class OnlineBuild {
  public:
@@ -164,8 +153,8 @@ class OnlineBuild {
 
   void follow() {
     while (is_over_.wait(io::after(pause_between_steps)).is(Code::timed_out)) {
-      const std::lock_guard held(feed_mutex_);
-      take_in_changes();
+      // Otherwise a round is taking a lap. Another right after it would only keep the next round waiting.
+      if (const std::unique_lock held(feed_mutex_, std::try_to_lock); held) take_in_changes();
     }
   }
 
@@ -174,6 +163,7 @@ class OnlineBuild {
     throttle_.begin_lap();
     const io::Instant start = io::now();
     for (ChangeFeed::Step step{}; !step.reaches_present; feed_.end_step()) {
+      throttle_.set_priority_of_this_task();
       const io::Instant step_start = io::now();
       step = or_fail(feed_.begin_step(parts_of_a_step));
       throttle_.note_time_for_others(
@@ -182,9 +172,11 @@ class OnlineBuild {
       ++step_;
       while (recorders_.size() < step.parts) recorders_.emplace_back(derivation_);
       const auto record = [this](size_t part) {
+        throttle_.set_priority_of_this_task();
         recorders_[part].record(feed_.changes(part), step_, *batch_);
       };
       step.parts == 1 ? record(0) : helpers_.run_all(step.parts, record);
+      if (step.is_bulk_work) throttle_.note_step_of_bulk_work();
     }
     throttle_.end_lap(io::now() - start);
   }
@@ -216,6 +208,7 @@ class OnlineBuild {
       const bool is_shrinking = time > unnoticed_round && time < previous / 2;
       if (is_short && !is_busy && !is_shrinking) is_ready_.set();
       if (!is_short && !is_busy && time >= previous) patience_.note_setback();
+      patience_.note_round(time, is_busy);
       previous = time;
       if (is_short && !is_shrinking) next_round_.wait(io::after(pause_between_steps)).ignore();
     }
@@ -253,7 +246,11 @@ class OnlineBuild {
     const auto write = [&](size_t partition) {
       // The later rounds grow with the payments, and would never end if they gave way to those.
       std::optional<io::UnitOfWork> gives_way;
-      if (state == EntryBatch::Trees::empty) gives_way.emplace();
+      if (state == EntryBatch::Trees::empty) {
+        gives_way.emplace();
+      } else {
+        throttle_.set_priority_of_this_task();
+      }
 
       batch->write(partition, trees_, state, progress_.entries_done);
     };

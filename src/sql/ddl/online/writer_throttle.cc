@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "io/tasks/priority.h"
 
 namespace spillway::sql {
 namespace {
@@ -50,6 +51,17 @@ void WriterThrottle::note_step(uint64_t bytes_behind) {
   stretch_ = {io::now(), bytes_behind};
 }
 
+void WriterThrottle::note_step_of_bulk_work() {
+  const std::lock_guard guard(latch_);
+  ++steps_of_bulk_work_;
+}
+
+void WriterThrottle::set_priority_of_this_task() const {
+  const auto priority = io::InheritedPriority::of_this_task();
+  // Unbounded: it is a loan and no wait. The next call takes it back, unless the task has ended.
+  has_priority_ ? priority->lend_until(io::no_deadline) : priority->give_back();
+}
+
 void WriterThrottle::end_lap(io::Duration time) {
   const std::lock_guard guard(latch_);
   stretch_.reset();
@@ -58,6 +70,7 @@ void WriterThrottle::end_lap(io::Duration time) {
   if (time - laps_.time_for_others >= longest_lap_beside_bulk_work) hold_bulk_writers();
   judge(laps_, time);
   if (time <= longest_short_lap && !is_about_to_end()) {  // WT1, WT4.
+    has_priority_ = false;
     holds_bulk_writers_ = false;
     pause_for_a_row_ = {};
   }
@@ -105,7 +118,7 @@ void WriterThrottle::judge(Trend& trend, io::Duration time) {
 
 void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   const Result<bool> is_folding = feed_.is_busy();
-  const uint64_t bulk_commits = feed_.bulk_commits();
+  const uint64_t bulk_commits = feed_.bulk_commits() + steps_of_bulk_work_;
   const bool sees_bulk_work =
       std::exchange(trend.bulk_commits, bulk_commits) != bulk_commits || !is_folding.ok() || *is_folding;
   // What is committed or folded during one lap is taken in by the next.
@@ -123,6 +136,7 @@ void WriterThrottle::judge(Trend& trend, io::Duration time, bool is_setback) {
   trend.setbacks_without_bulk_work =
       is_setback && is_without_bulk_work && !is_due_to_others ? trend.setbacks_without_bulk_work + 1 : 0;
 
+  if (trend.setbacks_without_bulk_work > 0) has_priority_ = true;            // WT9.
   if (trend.setbacks >= setbacks_to_hold_bulk_writers) hold_bulk_writers();  // WT2.
   if (trend.setbacks_without_bulk_work < setbacks_to_pause_writers) return;  // WT3.
   // A pause as long as a lap leaves each writer one commit in it, so the laps stop growing.

@@ -14,9 +14,14 @@
 //   that
 //        it takes besides, and a setback counts unless next to nothing of it was the table's.
 //   WT8. A feed that lags comes to bulk work long after that has ended. So it stays in sight until the laps
-//        that take it in are over, but for half a minute at most, because of WT5.
+//        that take it in are over. Because of WT5, that ends half a minute after its last commit, its fold,
+//        or the last step that was mostly of it.
+//   WT9. Before anybody is made to pause, the build stops giving way for the CPU. Otherwise thirty reports
+//   would
+//        leave it a thirtieth of a worker, and would also take all that the paused payments leave.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "base/latch.h"
@@ -32,7 +37,11 @@ class WriterThrottle {
   void begin_lap();
   void note_time_for_others(io::Duration time);  // WT6, WT7.
   void note_step(uint64_t bytes_behind);         // Once its log has been read.
+  void note_step_of_bulk_work();                 // WT8. Once it has been taken in.
   void end_lap(io::Duration time);
+
+  // WT9. Each task that has to keep up with the writers calls it before a piece of that work.
+  void set_priority_of_this_task() const;
 
   // From here on only the writers stand between the build and its end.
   void begin_rounds();
@@ -71,6 +80,8 @@ class WriterThrottle {
   Trend rounds_;
   io::Instant lap_start_;
   std::optional<Stretch> stretch_;
+  uint64_t steps_of_bulk_work_ = 0;
+  std::atomic<bool> has_priority_ = false;
   bool holds_bulk_writers_ = false;
   io::Duration pause_for_a_row_{};
   io::Deadline blames_bulk_work_until_ = io::Instant::min();

@@ -1,9 +1,10 @@
 #include "sql/ddl/online/writer_throttle.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
+#include "io/tasks/preemption.h"
+#include "io/tasks/priority.h"
+#include "sql/ddl/online/patience.h"
 #include "sql/testing/test_engine.h"
 #include "txn/testing/story.h"
 
@@ -115,8 +116,21 @@ TEST(WriterThrottle, ABuildWhoseRoundsGetNoShorterAsksForItsLockAfterAFewOfThem)
     const io::Instant start = io::now();
     EXPECT_EQ(ddl(check_that_takes("0.1")), "ALTER TABLE");
     const double seconds = io::to_seconds(io::now() - start);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 2) << "known bug: slow rounds", "known bug");
+    EXPECT_LT(seconds, 2);
   });
+}
+
+TEST(Patience, SettlesForSlowRoundsOnlyWhileTheyGetNoShorter) {
+  Patience patience;
+  for (io::Duration time = 2s; time > 30ms; time -= time / 20) {
+    patience.note_round(time, /*is_folding=*/false);
+    EXPECT_EQ(patience.for_a_round(), 30ms);
+  }
+  for (const io::Duration time : {100ms, 800ms, 120ms, 300ms, 140ms, 500ms})
+    patience.note_round(time, /*is_folding=*/false);
+  EXPECT_EQ(patience.for_a_round(), 125ms);
+  patience.note_round(5ms, /*is_folding=*/false);
+  EXPECT_EQ(patience.for_a_round(), 30ms);
 }
 
 class LongLap : public txn::Story {
@@ -148,6 +162,12 @@ class LongLap : public txn::Story {
       CHECK_OK(io::sleep_for(1s));
     }
     return time_of_a_batch();
+  }
+
+  io::Duration time_of_a_payment() {
+    const io::Instant start = io::now();
+    commit_rows({{"payment", std::to_string(start.time_since_epoch().count())}});
+    return io::now() - start;
   }
 
   io::Duration time_of_a_batch() {
@@ -189,6 +209,45 @@ TEST_F(LongLap, PaymentsDoNotPauseForABatchThatItTakesInUnlessThatGoesOnAndOn) {
     };
     EXPECT_LT(payment_after(25), 1ms);
     EXPECT_GT(payment_after(25), 100ms);
+  });
+}
+
+TEST_F(LongLap, PaymentsDoNotPauseWhileItsStepsAreOfBulkWorkHoweverManyThoseAre) {
+  tell([&] {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    throttle.begin_lap();
+    for (int second = 0; second < 350; ++second) {
+      throttle.note_step(1 * GiB + second);
+      CHECK_OK(io::sleep_for(1s));
+      if (second >= 300) continue;
+      throttle.note_step_of_bulk_work();
+      ASSERT_LT(time_of_a_payment(), 1ms);
+    }
+    EXPECT_GT(time_of_a_payment(), 100ms);
+  });
+}
+
+TEST_F(LongLap, TheBuildStopsGivingWayBeforePaymentsPauseAndUntilItHasCaughtUp) {
+  tell([&] {
+    txn::Client builder = client();
+    ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+    WriterThrottle throttle(feed);
+    const auto gives_way = [&] {
+      throttle.set_priority_of_this_task();
+      CHECK_OK(io::preemption_point_before_long_step());
+      return io::is_long_work();
+    };
+    throttle.begin_lap();
+    EXPECT_TRUE(gives_way());
+    for (int second = 0; gives_way(); ++second) {
+      throttle.note_step(1 * GiB + second);
+      CHECK_OK(io::sleep_for(1s));
+      ASSERT_LT(time_of_a_payment(), 1ms);
+    }
+    throttle.end_lap(1ms);
+    EXPECT_TRUE(gives_way());
   });
 }
 
