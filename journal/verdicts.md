@@ -326,6 +326,7 @@ No run lost data or gave a wrong answer. These runs failed:
 
 - **540817.** A scan of over 200,000 rows, by the table and then by an index, had not ended after 75 s. The cache had 1 MiB, and the statement had made 34,000 misses and
   779,000 hits by then. So it was slow and not stuck, like [the earlier ones](#the-statements-of-over-60-s).
+  One rerun before 0.4.0 settled nothing. No statement took over 7.4 s, but after some 20 s all keepers restarted, one of them wiped, and the cluster then waited for its operator.
 - **The first run of `zone_loss`** did not take all its steps. A memory node that got SIGTERM had not stopped 44 s later. In a rerun it took 61 s and sent no page, since the others were full.
   That is the known issue "hand-over without room". The books balanced.
 
