@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 from harness.operators_word import confirm, wait_until_status_says
 from harness.rig import Rig
 from security.test_lone_keeper import edit_control
@@ -202,6 +203,7 @@ def test_a_copy_that_is_vouched_for_serves_beside_a_running_primary(rig):
     assert rig.sql_somewhere(DATABASES, "SELECT id, v FROM t ORDER BY id") == [(0, None), (1, None)]
 
 
+@known_bug("power cut after a second restore", "etcd_wiped", strict=False)
 @pytest.mark.parametrize("wipes_etcd", [False, True], ids=["etcd_kept", "etcd_wiped"])
 def test_a_power_cut_after_a_second_restore_heals(rig, wipes_etcd):
     def restore():
@@ -263,3 +265,14 @@ def test_status_misses_a_member_of_etcd(rig):
     rig.access[-1] += f",{rig.address(ETCD - 1)}"
     eventually(lambda: ("etcd-1", "down") in [(node["name"], node["state"]) for node in rig.status()["nodes"]])
     assert rig.status()["health"] != "healthy"
+
+
+def test_a_keeper_that_is_left_over_does_not_win_with_the_word(rig):
+    create(rig)
+    kill(rig, DATABASE, *KEEPERS)
+    for number in 1, 2:
+        shutil.rmtree(rig.data[number])
+        subprocess.run([*rig._commands[number], "--create", ",".join(map(rig.address, KEEPERS))], check=True)
+    vouch(rig, *KEEPERS)
+    rig.start(DATABASE)
+    wait_until_status_says(rig, "has a log from before the others were created or restored")

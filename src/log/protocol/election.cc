@@ -48,11 +48,6 @@ bool stands_by(const Ballot& ballot, const TimelinePoint& point) {
 
 bool has_had_no_writer(const Membership& membership) { return membership.epoch == Epoch{}; }
 
-bool has_retired_all_of(const Membership& known, const Membership& shown) {
-  return std::ranges::all_of(shown.voters,
-                             [&](const io::Address& seat) { return known.is_retired(shown.id_at(seat)); });
-}
-
 // EL6. Nobody could check what it says of the time before.
 void forget_before(Lineage& lineage, Lsn start) {
   std::vector<Lineage::Timeline>& timelines = lineage.timelines;
@@ -104,8 +99,7 @@ bool Election::knows_an_unused_voter(const Membership& known) const {
 }
 
 bool Election::is_about_this_log(const Recollection& known) const {
-  return has_had_no_writer(membership_) ? knows_an_unused_voter(known.keepers)
-                                        : !known.is_given_up_by(membership_);
+  return !has_had_no_writer(membership_) || knows_an_unused_voter(known.keepers);
 }
 
 // False if it is newer, and cannot be believed.
@@ -132,10 +126,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
   if (is_surveying() && report.has_hung_disk()) return on_disconnect(node);
   // EL7. What the candidate remembers may be of a history that was given up for a copy.
   const Membership& remembered = check_.known().remembered;
-  const bool is_return_to_earlier_log =
-      ballot.is_trusted && has_retired_all_of(remembered, membership_);  // RL4.
-  const bool was_retired = !is_return_to_earlier_log && remembered.is_newer_than(membership_) &&
-                           remembered.is_retired(report.id) &&
+  const bool was_retired = remembered.is_newer_than(membership_) && remembered.is_retired(report.id) &&
                            check_.known().recorded.id_at(node) != report.id;
   if (membership_.has_vote(node) && (was_retired || membership_.is_retired(report.id))) {
     suspicion_ = fmt::format("storage node {} has the directory of a keeper that was replaced", node);
@@ -275,25 +266,8 @@ void Election::decide() {
   for (const io::Address& seat : membership_.voting_members()) {
     if (roll_.counts(seat)) mandate.membership.ids[seat] = ballots_.at(seat).ballot.report.id;  // MB4.
   }
-  if (!is_vouched_for()) retire_other_logs(mandate.membership);
   CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
-}
-
-// RL4.
-void Election::retire_other_logs(Membership& first) const {
-  const auto retire = [&](NodeId id) {
-    if (!first.is_retired(id) && std::ranges::count(first.ids | std::views::values, id) == 0)
-      first.retired.push_back(id);
-  };
-  for (const Recollection& known : recollections_) {
-    const bool is_another_log = has_had_no_writer(membership_)
-                                    ? !is_about_this_log(known)
-                                    : has_retired_all_of(known.keepers, membership_);
-    if (!is_another_log) continue;
-    std::ranges::for_each(known.keepers.ids | std::views::values, retire);
-    std::ranges::for_each(known.keepers.retired, retire);
-  }
 }
 
 bool Election::is_vouched_for() const {

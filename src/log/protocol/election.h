@@ -86,7 +86,6 @@ class Election {
   std::string find_objection() const;
   void ask_for_promises();
   void decide();
-  void retire_other_logs(Membership& first) const;
   bool is_vouched_for() const;
   // Whether the operator has overruled a proof that the log has gone back in time (EL9).
   bool has_gone_back() const;

@@ -414,27 +414,8 @@ TEST(Election, TheFirstWriterOfARestoredLogAsksWhichEpochsAreRemembered) {
   EXPECT_EQ(election.mandate().value().epoch(), Epoch{9});
 }
 
-TEST(Election, ALaterEpochOfALogThatWasRestoredOverForbidsNothing) {
-  Voter a(0, Standing::restarted), b(1, Standing::restarted), c(2, Standing::restarted);
-  for (Voter* voter : {&a, &b, &c}) {
-    voter->ballot.membership = {.voters = members};
-    voter->ballot.report.id = NodeId{raw(voter->ballot.report.id) << 32 | 1};
-  }
-  Election after_the_restore(me, members, MembershipCheck(remembered));
-  canvass(after_the_restore, {&a, &b, &c});
-  for (Voter* voter : {&a, &b, &c}) voter->ballot.membership = after_the_restore.mandate().value().membership;
-
-  for (const bool is_of_the_earlier_log : {false, true}) {
-    Membership later = is_of_the_earlier_log ? first : a.ballot.membership;
-    later.epoch = Epoch{9};
-    Election election(me, members, MembershipCheck({.remembered = later}));
-    canvass(election, {&a, &b, &c});
-    EXPECT_EQ(election.mandate().has_value(), is_of_the_earlier_log);
-  }
-}
-
 TEST(Election, ALogThatTheOperatorHasLeftForTheEarlierOneElectsNobody) {
-  Membership second{.epoch = Epoch{2}, .voters = members, .retired = {NodeId{1}, NodeId{2}, NodeId{3}}};
+  Membership second{.epoch = Epoch{2}, .voters = members};
   for (size_t index = 0; index < 3; ++index) second.ids[members[index]] = NodeId{11 + index};
   Election going_back(me, members, MembershipCheck({.remembered = second}));
   Voter a(0), b(1), c(2, Standing::incomplete);

@@ -62,10 +62,6 @@ struct Membership {
 
   NodeId id_at(const io::Address& seat) const { return ids.contains(seat) ? ids.at(seat) : no_node; }
   bool is_retired(NodeId id) const { return std::ranges::count(retired, id) > 0; }
-  bool has_retired_a_voter_of(const Membership& other) const {
-    return std::ranges::any_of(other.voters,
-                               [&](const io::Address& seat) { return is_retired(other.id_at(seat)); });
-  }
 
   bool has_vote(const io::Address& node) const { return includes(voters, node) || includes(incoming, node); }
   Members voting_members() const;

@@ -12,18 +12,11 @@ namespace {
 bool has_missed_a_replacement(const Membership& shown, const Membership& known) {
   if (!known.is_newer_than(shown)) return false;
   if (known.voters == shown.incoming) return false;
-  return known.voters != shown.voters || known.has_retired_a_voter_of(shown);
+  const auto is_retired = [&](const io::Address& seat) { return known.is_retired(shown.id_at(seat)); };
+  return known.voters != shown.voters || std::ranges::any_of(shown.voters, is_retired);
 }
 
 }  // namespace
-
-bool Recollection::is_given_up_by(const Membership& shown) const {
-  const auto is_retired = [&](const io::Address& seat) { return shown.is_retired(keepers.id_at(seat)); };
-  if (keepers.has_retired_a_voter_of(shown)) return false;  // The operator has gone back to this one.
-  // Those of an earlier epoch may merely have been replaced, one by one.
-  return !keepers.voters.empty() && keepers.epoch >= shown.epoch &&
-         std::ranges::all_of(keepers.voting_members(), is_retired);
-}
 
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {

@@ -4,10 +4,6 @@
 //        answers are a proof (RC1) and only a minority of their disks are old.
 //   RL3. A writer whose keepers have restarted takes an epoch above all that are remembered. So what is
 //        remembered of a history that the operator has given up is of an earlier epoch, and forbids nothing.
-//   RL4. Whoever is away may remember a later epoch of that history. So the first writer of a log that was
-//   created
-//        anew also retires the keepers of the earlier logs, and what is remembered of them forbids nothing.
-//        One that returns to an earlier log retires those of the later one in turn.
 #pragma once
 
 #include <span>
@@ -27,8 +23,6 @@ struct Recollection {
   // For people: what shows that all these voters are behind. Empty if nothing does. `shown` is the newest
   // membership among them.
   std::string find_what_they_lack(const Membership& shown, std::span<const Ballot* const> ballots) const;
-  // RL4.
-  bool is_given_up_by(const Membership& shown) const;
 
   bool operator==(const Recollection&) const = default;
 };
