@@ -89,7 +89,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | migrations-5 | Fixed: [Some statements spared a right](bugs/security-detours-around-rights.md) |
 | migrations-6 | Fixed: [The fields of rows and polymorphic results lost their domains](bugs/sql-domains-of-fields.md) |
 | migrations-7 | Fixed: [A function that waited for a migration filled the old row type](bugs/sql-row-variable-beside-a-migration.md) |
-| known-12 | Fixed: [Other sessions could drop what a temporary table uses](bugs/sql-what-a-temporary-table-uses.md). Open: "a cascade to a temporary table" |
+| known-12 | Fixed: [Other sessions could drop what a temporary table uses](bugs/sql-what-a-temporary-table-uses.md) |
 | log-4 | Fixed: [A standby that reached no page store was handed the lead](bugs/log-standby-without-page-stores.md) |
 | log-7 | Fixed: [Without a majority, whoever queued behind an idle transaction got no error](bugs/txn-lock-wait-outlasted-an-outage.md) |
 | log-6 | Fixed: [A primary whose log writer alone was starved stayed](bugs/log-starved-writer.md) |
@@ -162,13 +162,13 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | cascades-5 | Fixed: [A write by key reached rows that were newer than its statement](bugs/sql-write-by-key-after-its-function.md) |
 | cascades-8 | Fixed: [Cascades differed from 64 rows on](bugs/sql-cascades-of-many-rows.md) |
 | cascades-9 | Fixed: [A session kept an advisory lock that it had been refused](bugs/gate-refused-advisory-lock.md) |
-| rows-3 | Fixed: [ADD COLUMN broke triggers and checks that compare `ROW(t.*)`](bugs/sql-stored-stars-in-comparisons.md). Open in part: "a compared star in a check or a trigger" |
+| rows-3 | Fixed: [ADD COLUMN broke triggers and checks that compare `ROW(t.*)`](bugs/sql-stored-stars-in-comparisons.md) |
 | rows-6, rows-7 | Fixed: [An overload blocked migrations, and an index hid one on a domain](bugs/sql-overloads-and-old-indexes.md). Open in part: "an index on a function that calls an overload" |
-| rows-9 | Fixed: [Window functions and FULL JOIN USING lost a domain](bugs/sql-domains-of-windows-and-full-joins.md). Open in part: "the domain of an element" |
-| rows-11 | Fixed: [UPDATE checked the domains of columns that it did not set](bugs/sql-domains-of-untouched-columns.md). Open in part: "domains of untouched columns" |
-| rows-13 | Fixed: [Rows of 0.3.0 could not be deleted](bugs/sql-old-keys-that-break-a-domain.md). Open in part: "the domain of an index's key" |
-| rows-14 | Fixed: [A restored view read another field of the same name](bugs/sql-more-printed-fields.md). Open in part: "fields of unnest with several arrays" |
-| rows-15 | Fixed: [A query failed for a built-in name that no row needed](bugs/sql-names-that-we-lack.md). Open in part: "an unknown type that no row needs" |
+| rows-9 | Fixed: [Window functions and FULL JOIN USING lost a domain](bugs/sql-domains-of-windows-and-full-joins.md); [An array's element lost its domain](bugs/sql-domain-of-an-element.md). Open in part: "a stored array of a domain" |
+| rows-11 | Fixed: [UPDATE checked the domains of columns that it did not set](bugs/sql-domains-of-untouched-columns.md) |
+| rows-13 | Fixed: [Rows of 0.3.0 could not be deleted](bugs/sql-old-keys-that-break-a-domain.md); [An index took a polymorphic key that breaks its domain](bugs/sql-new-keys-that-break-a-domain.md). Open in part: "old keys under a domain that calls a function" |
+| rows-14 | Fixed: [A restored view read another field of the same name](bugs/sql-more-printed-fields.md) |
+| rows-15 | Fixed: [A query failed for a built-in name that no row needed](bugs/sql-names-that-we-lack.md). Open in part: "an unknown function that no row needs" |
 | known-54 | Fixed: [An UPDATE of a key kept the row while it waited for a child](bugs/txn-key-change-kept-its-row.md). Open in part: "a key that waits" |
 | known-55 | Fixed: [A join hashed a side that could not spill](bugs/sql-hash-of-the-other-side.md). Open in part, no test |
 | known-60 | Fixed: [Beyond 32,768 shared rows, other rows were blocked](bugs/txn-many-shared-rows.md). Open while memory is short, no test |
@@ -179,23 +179,23 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | streams-5 | Fixed: [A second bulk commit disconnected a listener that had read everything](bugs/wire-second-bulk-commit.md) |
 | streams-6 | Fixed: [pg_type had a name twice](bugs/wire-type-name-twice.md) |
 | streams-7 | Fixed: [A reused name of a publication hid a write](bugs/feed-omission-under-a-reused-name.md) |
-| defaults-1 to defaults-4 | Fixed: [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md); [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md). Open, no test: asyncpg's message for a wrong password |
+| defaults-1 to defaults-4 | Fixed: [A client beyond loopback could decline TLS](bugs/security-clients-declined-tls.md); [The monitoring port named a blocker's table and application](bugs/security-monitoring-port-showed-names.md); [asyncpg reported a wrong password as a lack of TLS](bugs/security-wrong-password-taken-for-no-tls.md) |
 | archive-2, archive-7 | Fixed: [The archive's records of directories got lost, or came back](bugs/backup-lost-records-of-directories.md) |
 | archive-4 | Fixed: [The log gave its spares to another program that filled the disk](bugs/log-spares-given-to-another-program.md) |
 | shares-1 | Fixed: [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](bugs/security-old-definitions-behind-a-definer.md) |
 | shares-2 | Fixed: [FOR KEY SHARE returned a row that it did not hold](bugs/txn-key-share-beside-a-dropped-foreign-key.md) |
 | shares-3 | Fixed: [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](bugs/txn-exclusive-lock-deadlocks-a-payment.md) |
-| archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md). Open in part: "disks that take turns" |
-| archive-5 | Fixed: [The repair of the archive overlooked a file behind a short second copy](bugs/backup-lost-file-behind-a-second-copy.md). Open in part: "repair without a primary" |
+| archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md); [Expiry removed the log of backups that it could not see](bugs/backup-log-of-a-moved-backup.md). Open, no test: a copy that no command has seen |
+| archive-5 | Fixed: [The repair of the archive overlooked a file behind a short second copy](bugs/backup-lost-file-behind-a-second-copy.md); [The repair of the archive left log with too few copies](bugs/backup-repair-left-the-archive-thin.md) |
 | shares-4 | Fixed: [Beyond 32,768 holds, ROLLBACK TO did not free a row](bugs/txn-savepoint-among-many-holds.md) |
 | fitness-1 | Fixed: [Page stores that restarted deposed a sound primary](bugs/log-restarted-stores-deposed-the-primary.md) |
 | fitness-2 | Fixed: [A store that returned from a partition copied its shards anew](bugs/orders-returning-store-copied-anew.md) |
 | fitness-3 | Fixed: [A candidate outran an etcd that was starting](bugs/log-candidate-outran-etcd.md). Without etcd only a random delay keeps candidates apart, so "two elections after a power cut" may still fail |
-| election-2 | Open: "damaged control file and a power cut" |
+| election-2 | Fixed: [A power cut with one damaged control file needed the operator](bugs/log-damaged-control-file-and-a-power-cut.md) |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
-| election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part: "power cut after a second restore" |
+| election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part, no test: a database node of the first restore that returns |
 | election-6 | Fixed: [Old copies that had met the running primary were elected](bugs/log-old-copies-that-met-the-primary.md) |
-| owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md). Open in part: "what a writer of 0.3.0 has defined" |
+| owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md); [What a writer had defined under 0.3.0 ran with the administrator's rights](bugs/rights-definitions-of-unknown-authors.md) |
 | owners-2 | Fixed: [After the upgrade, a REVOKE left the rights in place](bugs/rights-upgrade-outlasted-a-revoke.md) |
 | owners-3 | Fixed: [After the upgrade, the administrator could not refresh its own view](bugs/rights-upgrade-took-the-administrators-tables.md) |
 | owners-4 | Fixed: [`tableoid` was NULL in WHERE](bugs/sql-tableoid-was-null-in-where.md) |
@@ -207,7 +207,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | slots-1 | Fixed: [A generated column in a partition's key shifted a subscriber's values](bugs/feed-generated-key-shifted-values.md) |
 | slots-2 | Fixed: [A publication that one transaction made anew, or that DROP OWNED dropped, left a silent hole](bugs/feed-hole-within-a-migration.md) |
 | slots-3 | Fixed: [A subscriber that moved to a new publication lost its backlog in silence](bugs/feed-backlog-older-than-its-publication.md); [An old slot skipped writes that no publication had, in silence](bugs/feed-backlog-that-nothing-published.md) |
-| slots-5 | Fixed: [`--accept-loss` deleted the sound long rows of a leaf](bugs/repair-deleted-sound-long-rows.md). Open in part, no test: a long row of an earlier release can mix two versions |
+| slots-5 | Fixed: [`--accept-loss` deleted the sound long rows of a leaf](bugs/repair-deleted-sound-long-rows.md); [`--accept-loss` could keep half of an UPDATE of a row that 0.3.0 had written](bugs/repair-mixed-row-of-an-earlier-release.md). Open in part: "a mix that 0.3.0 has left" |
 | slots-6 | Fixed: [After the upgrade, an index on a mended expression missed rows](bugs/repair-expression-changed-its-value.md) |
 | slots-7 | Fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](bugs/feed-generated-key-stopped-a-subscriber.md) |
 | rights-1 | Fixed: [REFRESH called a function that was made later, and its owner became a superuser](bugs/rights-refresh-called-a-later-function.md) |
@@ -215,10 +215,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | rights-3 | Fixed: [A cascade ran the child's expressions as the session's role](bugs/rights-cascade-ran-as-the-caller.md) |
 | rights-4 | Fixed: ["No partition found" showed columns that the role could not read](bugs/rights-partition-key-in-an-error.md) |
 | rights-5 | Fixed: [CREATE AGGREGATE reached a function in a schema without USAGE](bugs/rights-schema-without-usage.md); [Some statements spared a right](bugs/security-detours-around-rights.md) |
-| rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md). A long refusal is still cut, with no test |
+| rights-6 | Fixed: [The audit log left out the grantee of a long GRANT](bugs/rights-audit-cut-a-long-grant.md); [The audit log cut a long refusal](bugs/rights-audit-cut-a-long-refusal.md) |
 | rights-7 | Fixed: [A refused SET ROLE was logged as if the session had that role](bugs/rights-audit-named-a-refused-role.md) |
-| schema-1 | Fixed: [A restored view called another function](bugs/sql-restored-view-calls-another-function.md). Its kin are open: "views that cannot be printed" |
-| schema-2 | Fixed: [After ADD COLUMN, a dump with a grouped view could not be restored](bugs/sql-grouped-view-cannot-be-restored.md). Its kin are open: "views that cannot be printed" |
+| schema-1 | Fixed: [A restored view called another function](bugs/sql-restored-view-calls-another-function.md). A restored view calls a later overload of a polymorphic function, as it does in PostgreSQL |
+| schema-2 | Fixed: [After ADD COLUMN, a dump with a grouped view could not be restored](bugs/sql-grouped-view-cannot-be-restored.md) |
 | schema-3 | Fixed: [ALTER TABLE ONLY disabled a trigger in the partitions too](bugs/sql-only-disables-partition-triggers.md) |
 | schema-4 | Fixed: [A built-in function won although the search path put pg_catalog last](bugs/sql-builtin-wins-over-the-search-path.md); [Built-in aggregates hid a user's overloads](bugs/sql-overloads-of-aggregates.md) |
 | schema-5 | Fixed: [A prepared statement's enum label changed its meaning after RENAME VALUE](bugs/sql-prepared-enum-label.md) |
@@ -226,14 +226,14 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | wire-2 | Fixed: [JDBC's CallableStatement could not read a result or an OUT parameter](bugs/sql-void-parameters-of-jdbc.md) |
 | wire-3 | Fixed: [Under load a cancelled write committed](bugs/waits-cancel-at-the-turnstile.md) |
 | wire-8 | Fixed: [A long error was cut in the middle of a character](bugs/sql-error-cut-in-a-character.md) |
-| [The isolation specs](isolation-specs.md) | Open: "a partition that is being detached" |
+| [The isolation specs](isolation-specs.md) | Fixed: [Readers saw a partition while DETACH CONCURRENTLY waited](bugs/sql-partition-that-is-being-detached.md) |
 | known-1 | Fixed: [An old record in etcd confirmed former keepers](bugs/log-old-record-confirmed-former-keepers.md). Open if nothing remembers: "whole copy of former keepers" |
 | known-2 | Fixed: [A disk that was full for a moment could cost a slot](bugs/feed-full-disk-cost-a-slot.md) |
 | known-3 | [No bug](bugs/store-last-copy-retired.md) by itself |
-| known-4, known-5 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md), but only for one flipped bit. Otherwise open: "bad redo that outlasts the caches", "an old definition without proof" |
+| known-4, known-5 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md), but only for one flipped bit, or damage well within the change. Otherwise open: "bad redo that outlasts the caches", "an old definition without proof" |
 | known-6 | Fixed: [After an upgrade, a spoiled index answered until the check reached it](bugs/repair-index-before-its-check.md) |
 | known-7 | Fixed: [A primary that was resumed from a snapshot could draw a random key again](bugs/sql-random-key-drawn-again.md) |
-| known-9, known-10 | Open, no test: a `setval` after an ALTER, and damage from earlier versions |
+| known-9, known-10 | The first is [no bug](bugs/txn-alter-that-draws.md): PostgreSQL repeats the same numbers. The second has no fix, since the original was not stored |
 | known-13 | Fixed: [A slot went on after a restore or a repair as if nothing were missing](bugs/feed-slot-outlived-restore-or-repair.md); [A slot went on after an old copy was put back, or a page was taken without proof](bugs/feed-slot-outlived-an-old-copy.md) |
 | known-27 | Open: "no security barrier" |
 | known-28 | Fixed: [A BEFORE trigger of a cascade ran as the session's role](bugs/rights-cascade-before-trigger.md) |
@@ -246,7 +246,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-48 | Open: "old tables of idle sessions" |
 | known-49 to known-51 | Open, no test: waits behind a lagging build, a throttled log and a dead store |
 | known-57 | Open: "release without a proof" |
-| known-58 | Open: "standby that has crawled" |
+| known-58 | Fixed: [A primary that crawled could stay for an hour if its standby had crawled too](bugs/failover-standby-that-has-crawled.md). Open in part, no test: a standby that has crawled three times |
 | known-71, known-72 | [Not reproduced](suspected-losses.md) |
 | known-73 to known-82 | Open and unexplained, no test: late payments, a crawling primary that stayed, a `status` that stayed Degraded, slow scans and commits, two hung loads, a backup server that ended at its start, and a late memory node under TLS |
 | known-83 | Fixed: [The simulation's operator vouched too readily](bugs/simulation-operator-vouched-too-readily.md) |
@@ -254,15 +254,36 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-47 | No bug: keepers refuse such redo, as `BadInput.IsRefusedWithAReasonAndChangesNothing` shows |
 | locks-8 | No bug: a row that has moved to another partition has left the key that the UPDATE names. PostgreSQL's retry after its `40001` changes no row either |
 | locks-9 | No bug: which changed rows a FOR UPDATE loop meets again depends, in PostgreSQL, on how far it has fetched ahead |
-| known-30 to known-36 | Open, no test: a session outlives its password, and nodes are trusted. known-31 is no bug, since `GuessLimiter` slows wrong passwords down |
-| known-53 | Open: "a cycle of queue order" |
+| known-30 to known-36 | Fixed: [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md); [A node that remembered no keepers believed a liar](bugs/security-node-without-memory-believed-a-liar.md). Open: "a node that has heard only of the liar", ["users of a forged backup"](bugs/security-users-of-a-forged-backup.md). known-31 is no bug, since `GuessLimiter` slows wrong passwords down. known-32 to known-34 take new features |
+| known-53 | Fixed: [The order of a queue alone made a deadlock](bugs/txn-cycle-of-queue-order.md) |
 | known-14, known-15, known-17 to known-24 | Some are fixed, and [each of the others has its verdict](differences-that-stay.md). Of known-24, DROP OWNED follows PostgreSQL's manual, and Z5 demands that a lost membership counts at once |
 | known-59, known-61, known-64 to known-66, known-69, known-70 | Open, no test: Django's suites, blocked writers, blind spots of `status`, a warm successor's reads, and a login that timed out. By its code, known-66 looks fixed |
-| known-63, known-67, known-68 | [The first repeats, the second does not](bugs/limits-that-were-narrowed.md), and the third is open: "a fold beside a serializable reader" |
+| known-63, known-67, known-68 | [The first repeats, the second does not](bugs/limits-that-were-narrowed.md). The third is [fixed but for a race](bugs/txn-fold-beside-a-serializable-reader.md), which has no test |
 | known-85 to known-98 | [Most of these tests are strict again](strict-judges.md). Those of known-93 to known-95 are not |
-| cascades-4, cascades-6 | Open, no test: a `40001` that PostgreSQL does not give, for STABLE code beside a new index, and for a child whose parent gets another primary key. Fixes widened the first and brought the second |
-| archive-3, archive-6 | Open: "repair after replaced keepers" |
-| shares-5 | Open: "a trigger before a cascade" |
-| fitness-4 | Open: "copies that never ran". `RollCall::is_member_itself` compares whole ids |
-| [Two schedules](bugs/simulation-two-schedules.md) | Open: "pages that a replay misses", "a wiped store that lags again" |
+| cascades-4, cascades-6 | Fixed: [A STABLE function got 40001 beside a new index](bugs/sql-stable-function-beside-a-new-index.md); [A child got 40001 when its parent got another primary key](bugs/txn-parent-with-another-primary-key.md) |
+| archive-3, archive-6 | Fixed: [The repair of the archive left log with too few copies](bugs/backup-repair-left-the-archive-thin.md) |
+| shares-5 | Fixed: [A trigger could not save children from a cascade](bugs/sql-trigger-before-a-cascade.md) |
+| fitness-4 | Fixed: [Copies of directories that had never run passed for new, or for strangers](bugs/log-copies-that-never-ran.md) |
+| [Two schedules](bugs/simulation-two-schedules.md) | Fixed, and both tests are strict again |
 | Short chaos runs | Open and unexplained, no test: in one run of the whole suite, two new clusters changed their primary before any fault, which fits fitness-3, and a third counted no remote reads. Their logs were not kept. A switchover with a full catalog also timed out, and that test now runs apart from the load |
+| members-1 | Fixed: [Without etcd, a candidate beside one restarted keeper could wait for ever](bugs/log-endless-wait-for-etcd.md) |
+| members-2 | Fixed: [Two replaced keepers that booted again made the database nodes depose each other](bugs/log-former-keepers-made-a-vacancy.md) |
+| members-3 | Fixed: [A keeper that thawed counted as the operator's word, and commits were given up](bugs/log-frozen-keeper-counted-as-the-word.md) |
+| members-4 | Fixed: [A keeper on the directory of its earlier term was said to be catching up for ever](bugs/log-retired-directory-was-not-named.md) |
+| members-5 | Fixed: [A deposed primary went on with an old copy that had the operator's word](bugs/log-thawed-primary-beside-a-trusted-copy.md) |
+| members-6 | Fixed: [`status` said Healthy while a member of etcd was dead](bugs/status-dead-member-of-etcd.md) |
+| members-7 | Fixed: [A new store never got its shards beside a lost one that was back, but cut off](bugs/store-awaited-one-undid-moves.md) |
+| drivers-1 | Fixed: [An outage refused PgBouncer's DISCARD ALL, and the next client's rows vanished](bugs/clients-refused-discard-all.md) |
+| drivers-2, drivers-4 | Fixed: [A COMMIT that got `53000` had sent its NOTIFY](bugs/notify-refused-but-delivered.md) |
+| drivers-3 | Fixed: [A new listener neither read a commit nor heard of it](bugs/notify-new-listener-missed-a-commit.md) |
+| drivers-5 | Fixed: [Temporary tables of one name excluded each other across sessions](bugs/schema-temporary-names-excluded-each-other.md) |
+| drivers-7 | Fixed: [`UNLISTEN *; LISTEN jobs` in one transaction lost notifications](bugs/notify-renewal-lost-notifications.md) |
+| drivers-8 | Fixed: [A PREPARE that got `53000` existed](bugs/clients-refused-prepare.md) |
+| failing-1, failing-2, failing-9 | Fixed: [The repair of the archive left log with too few copies](bugs/backup-repair-left-the-archive-thin.md); [The only keeper did not make its files again](bugs/backup-only-keepers-files-not-repaired.md) |
+| failing-3 | Fixed: [A restored slot of 0.3.0 outlived the death of the first primary](bugs/feed-restored-slot-and-a-late-kill.md) |
+| failing-4 | Fixed: [A restore took damage for the end of the archive](bugs/backup-damage-taken-for-the-end.md) |
+| failing-5 | Fixed: [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](bugs/repair-to-date-was-not-in-doubt.md) |
+| failing-7 | Fixed: [Expiry failed where no empty file fitted](bugs/backup-expiry-without-room-for-a-mark.md) |
+| failing-8 | Fixed: [A command died of its own progress line](bugs/backup-output-on-a-full-disk.md) |
+| drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). Open in part, no test: the taker's other connections |
+| failing-6, failing-10 | Fixed: [A backup that was named by a link lost its base or its log](bugs/backup-named-by-a-link.md). Open, no test and no attempt: a link on a backup server |
