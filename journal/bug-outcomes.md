@@ -193,7 +193,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | fitness-3 | Fixed: [A candidate outran an etcd that was starting](bugs/log-candidate-outran-etcd.md). Without etcd only a random delay keeps candidates apart, so "two elections after a power cut" may still fail |
 | election-2 | Fixed: [A power cut with one damaged control file needed the operator](bugs/log-damaged-control-file-and-a-power-cut.md) |
 | election-4 | Fixed: [A running primary never made way for a copy that was vouched for](bugs/log-primary-beside-a-trusted-copy.md) |
-| election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part, no test: a database node of the first restore that returns |
+| election-5 | Fixed: [A power cut after a second restore needed the operator](bugs/log-power-cut-after-a-second-restore.md). Open in part, since a wider fix could lose data: "power cut after a second restore" |
 | election-6 | Fixed: [Old copies that had met the running primary were elected](bugs/log-old-copies-that-met-the-primary.md) |
 | owners-1 | Fixed: [After the upgrade, a former writer could become a superuser](bugs/rights-upgraded-writer-became-a-superuser.md); [What a writer had defined under 0.3.0 ran with the administrator's rights](bugs/rights-definitions-of-unknown-authors.md) |
 | owners-2 | Fixed: [After the upgrade, a REVOKE left the rights in place](bugs/rights-upgrade-outlasted-a-revoke.md) |
@@ -254,7 +254,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-47 | No bug: keepers refuse such redo, as `BadInput.IsRefusedWithAReasonAndChangesNothing` shows |
 | locks-8 | No bug: a row that has moved to another partition has left the key that the UPDATE names. PostgreSQL's retry after its `40001` changes no row either |
 | locks-9 | No bug: which changed rows a FOR UPDATE loop meets again depends, in PostgreSQL, on how far it has fetched ahead |
-| known-30 to known-36 | Fixed: [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md); [A node that remembered no keepers believed a liar](bugs/security-node-without-memory-believed-a-liar.md). Open: "a node that has heard only of the liar", ["users of a forged backup"](bugs/security-users-of-a-forged-backup.md). known-31 is no bug, since `GuessLimiter` slows wrong passwords down. known-32 to known-34 take new features |
+| known-30 to known-36 | Fixed: [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md). Open: ["a node that remembers no keepers"](bugs/security-node-without-memory-believed-a-liar.md), ["users of a forged backup"](bugs/security-users-of-a-forged-backup.md). known-31 is no bug, since `GuessLimiter` slows wrong passwords down. known-32 to known-34 take new features |
 | known-53 | Fixed: [The order of a queue alone made a deadlock](bugs/txn-cycle-of-queue-order.md) |
 | known-14, known-15, known-17 to known-24 | Some are fixed, and [each of the others has its verdict](differences-that-stay.md). Of known-24, DROP OWNED follows PostgreSQL's manual, and Z5 demands that a lost membership counts at once |
 | known-59, known-61, known-64 to known-66, known-69, known-70 | Open, no test: Django's suites, blocked writers, blind spots of `status`, a warm successor's reads, and a login that timed out. By its code, known-66 looks fixed |

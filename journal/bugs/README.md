@@ -558,7 +558,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](security-old-definitions-behind-a-definer.md) |
 |  | [The audit log cut a long refusal](rights-audit-cut-a-long-refusal.md) |
 |  | [What a writer had defined under 0.3.0 ran with the administrator's rights](rights-definitions-of-unknown-authors.md) |
-|  | [A node that remembered no keepers believed a liar](security-node-without-memory-believed-a-liar.md) |
+|  | [A node that remembers no keepers believes a liar](security-node-without-memory-believed-a-liar.md) |
 |  | [A session that had outlived its password could set another](security-session-outlived-its-password.md) |
 |  | [The first primary after a restore believes forged users](security-users-of-a-forged-backup.md) |
 |  | [asyncpg reported a wrong password as a lack of TLS](security-wrong-password-taken-for-no-tls.md) |

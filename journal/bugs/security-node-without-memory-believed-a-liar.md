@@ -1,4 +1,4 @@
-# A node that remembered no keepers believed a liar
+# A node that remembers no keepers believes a liar
 
 ## How it showed
 
@@ -8,18 +8,17 @@ The guide listed it. With an empty directory and no etcd, a database node let on
 
 The addresses that a node had been given counted only beside a membership that it remembered.
 
-## Fix
+## What was tried
 
-A node or `release-page` that has heard of three keepers takes a list without a signature only if it has no stranger and more than one voter (KK5 in `log/protocol/known_keepers.h`).
+A node that had heard of three keepers took a list without a signature only if it had no stranger and more than one voter. That stopped this lie, and was undone:
+`--create` signs nothing and may spell a keeper otherwise than the keeper does, so such a new cluster never got a primary. Six existing tests showed that.
+Allowing strangers would let the liar list itself under three addresses.
 
 ## What is left
 
-A node that has heard of fewer still believes the liar. All that it sees is what an honest cluster of one keeper shows after a change of the secret, and that must start. `--adopt-users` is the operator's own word.
+All of it. The next thing to try is to demand the same unsigned list from two of the keepers that the node has heard of.
+A node that has heard only of the liar sees just what an honest cluster of one keeper shows after a change of the secret, and that must start.
 
 ## Tests
 
-`test_it_cannot_bring_back_a_dropped_user` in `test/security/test_lone_keeper.py`. Its case "liar" is expected to fail.
-
-## Cost
-
-A new or restored cluster of one keeper beside two spare ones needs `--storage-nodes` for its first primary.
+`test_it_cannot_bring_back_a_dropped_user` in `test/security/test_lone_keeper.py`. Its cases "addresses" and "liar" are expected to fail.

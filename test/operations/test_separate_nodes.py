@@ -105,7 +105,8 @@ def test_a_cluster_is_built_by_hand(packages, tmp_path):
         start(["etcd", "--data-dir", tmp_path / "etcd", "--listen-peer-urls", f"http://{host(99, 1)}", "--logger=zap", "--log-level=error",
                "--listen-client-urls", f"http://{host(99)}", "--advertise-client-urls", f"http://{host(99)}"])
 
-        eventually(lambda: [node["state"] for node in status().get("nodes", [])] == 6 * ["up"] and status()["serving"])
+        eventually(lambda: [node["state"] for node in status().get("nodes", []) if node["name"] != "etcd-0"] == 6 * ["up"] and status()["serving"])
+        assert [node["name"] for node in status()["nodes"] if node["role"] == "etcd" and node["state"] != "up"] == ["etcd-0"]
         assert "storage-127.0.1.2" in [node["name"] for node in status()["nodes"]]
         assert host(6, 3) in [node.get("client_address") for node in status()["nodes"]]
         assert host(6, 3) in run_spillway("status", "--config", config).stdout

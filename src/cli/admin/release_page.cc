@@ -78,7 +78,6 @@ Result<std::string> release_without_primary(Target& target, const RepairRequest&
                           .guards_first_tree = false,  // It uses no memory node.
                           .known_keepers = target.known_keepers()};
   ASSIGN_OR_RETURN(options.storage_nodes, target.keepers());
-  options.known_keepers.heard_of = options.storage_nodes;
   const io::Deadline deadline = io::after(patience);
   // Database nodes keep trying to start meanwhile, and one of them may take the log from us.
   for (bool is_first = true;; is_first = false) {

@@ -150,7 +150,6 @@ log::KnownKeepers Election::known_keepers() {
   known.recorded = watcher_.recorded_keepers();
   known.named = options_.storage_nodes;
   known.record = &record_;
-  known.heard_of = storage_nodes();
   known.vacant_epoch = vacant_epoch_;
   return known;
 }

@@ -53,24 +53,7 @@ bool MembershipCheck::is_created_with_two_known(const Membership& shown) const {
                    count_among(shown.voters, known_.named)}) >= 2;
 }
 
-// KK5.
-bool MembershipCheck::fits_those_heard_of(const Membership& shown) const {
-  if (known_.heard_of.size() < 3) return true;
-  const Members everyone = shown.everyone();
-  return count_among(everyone, known_.heard_of) == everyone.size() &&
-         (shown.voters.size() != 1 || shown.voters == known_.named) &&
-         (shown.incoming.empty() || shown.incoming.size() == shown.voters.size());
-}
-
 Result<Membership> MembershipCheck::believe(const io::Address& node, Membership shown) const {
-  if (keyring_ && believes_any() && !fits_those_heard_of(shown) && !is_signed(shown)) {
-    return error(Code::not_permitted,
-                 "storage node {} says that the log is kept at {}, but cannot prove it, and this node has "
-                 "heard of the keepers {}. "
-                 "If it is right, name just those in --storage-nodes. If not, one of them is lying: see "
-                 "docs/guide/security.md",
-                 node, fmt::join(shown.everyone(), ", "), fmt::join(known_.heard_of, ", "));
-  }
   // A replacement keeps the number of voters. But a cluster of one keeper may have been restored onto three,
   // and that keeper still has its signed membership.
   const bool is_suddenly_alone =

@@ -7,9 +7,7 @@
 //        if it has only voters that the asker knows, and as many.
 //   KK3. One that `--create` has made is also believed if the asker knows two of its voters, and all of them
 //        answer. If it were a lie, one of the two would show a later one.
-//   KK4. An asker that remembers no membership believes any, but for KK5. One without a secret believes all.
-//   KK5. If it has heard of three keepers, one without a signature must have no stranger, and more than one
-//        voter unless the operator has named just that one.
+//   KK4. An asker that knows no keepers believes every membership. So does one without a secret.
 #pragma once
 
 #include <optional>
@@ -29,7 +27,6 @@ struct KnownKeepers {
   Members named;                              // By the operator.
   std::vector<TimelinePoint> durable_points;  // That the log has reached, in this history or in another.
   MembershipRecord* record = nullptr;         // It must outlive the writer.
-  Members heard_of = {};                      // All that are named, or have announced themselves as keepers.
   std::optional<Epoch> vacant_epoch;          // In which it has found no writer. None if it was appointed.
 };
 
