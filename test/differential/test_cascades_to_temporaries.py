@@ -27,3 +27,17 @@ def test_what_depends_on_the_dropped_object_goes(twins, spillway_dsn, postgres_d
         assert not twins.check(f"DROP {used.split()[0]} used CASCADE").sqlstate
         for statement in ["TABLE draft", *PROBES, "ROLLBACK", "BEGIN ISOLATION LEVEL SERIALIZABLE", *PROBES, "ROLLBACK", "DISCARD TEMP"]:
             owner.check(statement)
+
+
+@pytest.mark.parametrize("first", ["LOCK other IN ACCESS SHARE MODE", "SHOW transaction_isolation", "NOTIFY somebody"])
+def test_the_cascade_takes_no_snapshot_before_the_first_query(twins, spillway_dsn, postgres_dsn, first):
+    twins.check(f"CREATE {ENUM}; CREATE TABLE other (n int)")
+    with psycopg.connect(spillway_dsn) as spillway, psycopg.connect(postgres_dsn) as postgres:
+        owner = Twins(spillway, postgres)
+        owner.check("CREATE TEMPORARY TABLE draft (id int, s used)")
+        owner.check("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        twins.check("DROP TYPE used CASCADE")
+        owner.check(first)
+        twins.check("INSERT INTO other VALUES (1)")
+        for statement in "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "TABLE other", "TABLE draft", "COMMIT", "DISCARD TEMP":
+            assert not owner.check(statement).sqlstate

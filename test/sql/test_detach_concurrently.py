@@ -22,12 +22,14 @@ def holder(connect):
     connection.execute("DROP TABLE t, p, parent")
 
 
+@pytest.mark.timing
 def test_new_readers_do_not_see_the_partition_while_the_detach_waits(connect, holder):
     detacher, reader, importer = connect(), connect(), connect()
+    reader.execute("SET statement_timeout = '10s'")
     with ThreadPoolExecutor() as threads, holder.transaction():
         holder.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE t")
         detach = threads.submit(detacher.execute, f"{DETACH} CONCURRENTLY", prepare=True)
-        eventually(lambda: reader.execute(IDS).fetchone() == ([2],))
+        eventually(lambda: reader.execute(IDS).fetchone() == ([2],), timeout_s=3)
         assert holder.execute(IDS).fetchone() == ([1, 2],)
         with importer.transaction():
             snapshot, = holder.execute("SELECT pg_export_snapshot()").fetchone()
@@ -59,3 +61,32 @@ def test_an_interrupted_detach_can_be_finished(connect, holder, ending):
     detacher.execute(f"{DETACH} {ending}")
     assert detacher.execute(PENDING).fetchall() == []
     assert detacher.execute("TABLE p").fetchall() == [(1, 1, 7)]
+
+
+def begin_to_detach(detacher):
+    detacher.execute("SET lock_timeout = 10")
+    with pytest.raises(psycopg.errors.LockNotAvailable):
+        detacher.execute(f"{DETACH} CONCURRENTLY")
+    assert detacher.execute(PENDING).fetchall() == [(True,)]
+
+
+def test_a_stable_function_keeps_the_partition_as_long_as_its_caller(connect, holder):
+    for name, volatility, value in (("total", "STABLE", "(SELECT count(*) FROM t)"), ("nested", "STABLE", "pg_temp.total()"),
+                                    ("fresh", "VOLATILE", "(SELECT count(*) FROM t)")):
+        holder.execute(f"CREATE FUNCTION pg_temp.{name}() RETURNS bigint {volatility} LANGUAGE plpgsql AS 'BEGIN RETURN {value}; END'")
+    with holder.transaction():
+        holder.execute("DECLARE report CURSOR FOR SELECT id, pg_temp.total(), pg_temp.fresh(), pg_temp.nested() FROM t")
+        assert holder.execute("FETCH report").fetchone() == (1, 2, 2, 2)
+        begin_to_detach(connect())
+        assert holder.execute("SELECT pg_temp.total()").fetchone() == (1,)
+        assert holder.execute("FETCH report").fetchone() == (2, 2, 1, 2)
+        assert holder.execute(IDS).fetchone() == ([2],)
+
+
+def test_truncate_empties_the_partition_that_its_snapshot_keeps(connect, holder):
+    with holder.transaction():
+        holder.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        begin_to_detach(connect())
+        holder.execute("TRUNCATE t")
+        assert holder.execute("TABLE t").fetchall() == []
+    assert holder.execute("TABLE p").fetchall() == []

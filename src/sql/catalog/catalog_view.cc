@@ -258,6 +258,18 @@ bool CatalogView::hide_indexes_newer_than(const View& view, std::span<const Tree
   return true;
 }
 
+bool CatalogView::keep_partitions_for(const View* view) {
+  std::vector<ObjectId> kept;
+  for (const auto& [partition, since] : leaving_since_) {
+    if (view != nullptr && !view->shows(since) && !txn::ReadReplica::has_snapshot(transaction_))
+      kept.push_back(partition);
+  }
+  if (kept == kept_for_view_) return false;
+  kept_for_view_ = std::move(kept);
+  rebuild();
+  return true;
+}
+
 void CatalogView::note_rewrite(TreeId from, TreeId to) {
   const auto earlier = rewritten_from_.find(from);
   rewritten_from_.emplace(to, earlier == rewritten_from_.end() ? from : earlier->second);
@@ -336,12 +348,14 @@ void CatalogView::rebuild(std::shared_ptr<const Schema> of_snapshot) {
   own.insert(temporaries_.begin(), temporaries_.end());
   schema_ = own.empty() ? committed : catalog_.overlay(committed, own);
   std::vector<ObjectId> hidden = newer_than_views_;
+  std::ranges::copy(kept_for_view_, std::back_inserter(hidden));
+  const auto noticed = std::exchange(leaving_since_, {});
   for (const Object* object : schema_->objects()) {
     std::ranges::copy(indexes_newer_than_snapshot(*object), std::back_inserter(hidden));
     const auto* table = object->as<Table>();
-    if (table == nullptr || !table->partition_of.is_leaving || !of_snapshot ||
-        !txn::ReadReplica::has_snapshot(transaction_))
-      continue;
+    if (table == nullptr || !table->partition_of.is_leaving) continue;
+    leaving_since_[table->id] = noticed.contains(table->id) ? noticed.at(table->id) : position;
+    if (!of_snapshot || !txn::ReadReplica::has_snapshot(transaction_)) continue;
     if (const auto* then = of_snapshot->find<Table>(table->id); then != nullptr && !of_snapshot->omits(*then))
       hidden.push_back(table->id);  // V10.
   }

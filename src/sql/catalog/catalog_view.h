@@ -16,7 +16,8 @@
 //       locked or seen something later. The session's replies depend on it.
 //   V9. A setval that goes back gets 40001 if others have drawn from the sequence since the transaction's
 //       first DDL began. PostgreSQL would have made them wait, so a migration may not reckon with them.
-//   V10. A transaction that has its snapshot keeps the partitions that begin to leave.
+//   V10. A transaction that has its snapshot keeps the partitions that begin to leave. So does a function
+//        that reads through an older view.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -128,9 +129,12 @@ class CatalogView final : public EnumCatalog {
 
   // V3 for a function that reads through its caller's view. True if that has changed schema().
   bool hide_indexes_newer_than(const View& view, std::span<const TreeId> tables);
+  // V10 likewise. Null stands for a view that is yet to be taken.
+  bool keep_partitions_for(const View* view);
   // Before each of the client's statements.
   void forget_views() {
-    if (!newer_than_views_.empty()) [[unlikely]] {
+    if (!newer_than_views_.empty() || !kept_for_view_.empty()) [[unlikely]] {
+      kept_for_view_.clear();
       newer_than_views_.clear();
       rebuild();
     }
@@ -173,6 +177,8 @@ class CatalogView final : public EnumCatalog {
   SchemaVersion version_{};
   bool hides_indexes_ = false;
   std::vector<ObjectId> newer_than_views_;
+  std::map<ObjectId, LogPosition> leaving_since_;  // As far as this session has noticed.
+  std::vector<ObjectId> kept_for_view_;
   ObjectChanges changes_;
   MemoryShare room_;  // The most that they have added to the schema, since ROLLBACK TO may bring that back.
   std::optional<DrawStamp> first_ddl_;

@@ -76,7 +76,7 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
   for (const std::shared_ptr<const Table>& named : std::vector(tables)) {
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
     for (const Table* partition : partitions_of(*schema, *named)) {
-      if (!partition->partition_of.is_leaving && ids.insert(partition->id).second)
+      if (!schema->omits(*partition) && ids.insert(partition->id).second)
         tables.push_back(std::static_pointer_cast<const Table>(
             session.catalog.lock(partition->id, LockMode::exclusive, sequences)));
     }

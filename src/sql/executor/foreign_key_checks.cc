@@ -48,12 +48,13 @@ void ForeignKeyChecks::Item::pack(Encoder& out) const {
       .put(follows_confined_action)
       .put_sized(parent_key)
       .put_sized(row)
-      .put(earlier_triggers);
+      .put(earlier_triggers)
+      .put(has_only_moved);
 }
 
 ForeignKeyChecks::Item ForeignKeyChecks::Item::unpack(Decoder& in) {
-  return {unpack_pointer<Reference>(in), in.get<Kind>(),  in.get<bool>(), std::string(in.get_sized()),
-          std::string(in.get_sized()),   in.get<size_t>()};
+  return {unpack_pointer<Reference>(in), in.get<Kind>(),   in.get<bool>(), std::string(in.get_sized()),
+          std::string(in.get_sized()),   in.get<size_t>(), in.get<bool>()};
 }
 
 void ForeignKeyChecks::add(Item item) {
@@ -68,11 +69,13 @@ void ForeignKeyChecks::begin_row(absl::FunctionRef<size_t()> queue_triggers) {
   queued_triggers_ = queue_triggers();
 }
 
-void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row) {
+void ForeignKeyChecks::note_child(const Reference& reference, Bytes key, const Value* row,
+                                  bool has_only_moved) {
   Item item{.reference = &reference,
             .kind = Item::Kind::child,
             .row = std::string(key),
-            .earlier_triggers = queued_triggers_};
+            .earlier_triggers = queued_triggers_,
+            .has_only_moved = has_only_moved};
   if (reference.encode_parent_key(row, item.parent_key) && item.parent_key.empty()) return;
   // Those of the first row are about to be read, or were known to the plan.
   if (waiting_.size() >= batch_size || (!waiting_.empty() && waiting_.at(0).row != key))
@@ -132,9 +135,10 @@ void ForeignKeyChecks::work_off(Execution& execution) {
       triggers.end_writes();
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
-    } else if (!is_deferred(item)) {
+    } else if (!is_deferred(item) && (!item.has_only_moved || set_aside_ == 0)) {
       require(item);
     } else if (!passes(item)) {
+      has_moved_orphans_ |= !is_deferred(item);
       deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
     }
   }

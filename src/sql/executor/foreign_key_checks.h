@@ -9,6 +9,8 @@
 //   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
 //   FK6. Each check and action has its place in the queue of AFTER triggers, as in PostgreSQL. A trigger that
 //        comes earlier may supply the parent, or save the children from a cascade. Deferred checks come last.
+//   FK7. A child that a function has only given another primary key needs its parent once the calling
+//        statements have done their checks and actions.
 #pragma once
 
 #include <map>
@@ -53,7 +55,7 @@ class ForeignKeyChecks {
   // ---- While a statement writes. `new_row` is null for a row that is deleted.
   // `queue_triggers` returns how many of the statement's triggers come before the row's work (FK6).
   void begin_row(absl::FunctionRef<size_t()> queue_triggers);
-  void note_child(const Reference& reference, Bytes key, const Value* row);
+  void note_child(const Reference& reference, Bytes key, const Value* row, bool has_only_moved = false);
   void note_removed_parent(const Reference& reference, const Value* old_row, const Value* new_row);
   bool is_empty() const { return waiting_.empty() && set_aside_ == 0 && deferred_.is_all_done(); }
   // Then the statement should write all its index entries, and call try_batch().
@@ -61,6 +63,7 @@ class ForeignKeyChecks {
   void try_batch(const Plan& plan);
   void finish_statement(Execution& execution) {
     if (!waiting_.empty()) work_off(execution);
+    if (set_aside_ == 0 && std::exchange(has_moved_orphans_, false)) check_immediate();
     queued_triggers_ = 0;
   }
 
@@ -100,6 +103,7 @@ class ForeignKeyChecks {
     std::string parent_key = {};
     std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
     size_t earlier_triggers = 0;  // FK6.
+    bool has_only_moved = false;  // FK7.
   };
 
   void add(Item item);
@@ -131,6 +135,7 @@ class ForeignKeyChecks {
   bool is_in_confined_action_ = false;
   size_t set_aside_ = 0;  // The items of the statements that have called the running one.
   DeferredWork<Item> deferred_;
+  bool has_moved_orphans_ = false;  // They wait in deferred_ (FK7).
   Modes modes_;
   std::string found_;
 };

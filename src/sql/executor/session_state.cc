@@ -21,17 +21,27 @@
 namespace spillway::sql {
 namespace {
 
-// Drivers and pools take the success of these for granted, so the wait for a turn must not fail them.
-bool controls_transaction_or_session(std::string_view text) {
-  static constexpr auto verbs = std::to_array<std::string_view>(
-      {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "listen", "prepare", "release",
-       "reset", "rollback", "savepoint", "set", "start", "unlisten"});
+bool is_empty_or_begins_with(std::span<const std::string_view> verbs, std::string_view text) {
   const auto unchecked = io::InterruptScope::uninterruptible();
   Lexer lexer(text);
   Token first = lexer.next();
   while (first.is(';')) first = lexer.next();
   return first.kind == TokenKind::end ||
          std::ranges::any_of(verbs, [&](std::string_view verb) { return first.is(verb); });
+}
+
+// Drivers and pools take the success of these for granted, so the wait for a turn must not fail them.
+bool controls_transaction_or_session(std::string_view text) {
+  static constexpr auto verbs = std::to_array<std::string_view>(
+      {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "listen", "prepare", "release",
+       "reset", "rollback", "savepoint", "set", "start", "unlisten"});
+  return is_empty_or_begins_with(verbs, text);
+}
+
+bool takes_no_snapshot(std::string_view text) {
+  static constexpr auto verbs =
+      std::to_array<std::string_view>({"checkpoint", "fetch", "lock", "move", "notify", "show"});
+  return controls_transaction_or_session(text) || is_empty_or_begins_with(verbs, text);
 }
 
 // Whether a bound write may go by its plan although this object has been made, changed or dropped since.
@@ -208,8 +218,8 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   }
   if (begins_transaction) block.begin(statement_start_);
   catalog.forget_views();
-  if (finish_cascades != nullptr && !block.has_failed() &&
-      (begins_transaction || !controls_transaction_or_session(text))) [[unlikely]] {
+  if (finish_cascades != nullptr && !block.has_failed() && (begins_transaction || !takes_no_snapshot(text)))
+      [[unlikely]] {
     finish_cascades(*this, begins_transaction);
   }
   if (block.is_explicit() && client.awaits_answer()) transaction.answer_early();

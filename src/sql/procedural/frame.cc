@@ -264,7 +264,8 @@ Frame::Prepared Frame::prepare(FragmentId fragment, const FragmentPlan::Dynamic*
       planned = &plan(fragment, dynamic);
       return *planned->plan;
     });
-  } while (view_ != nullptr && session_.catalog.hide_indexes_newer_than(*view_, planned->plan->tables));
+  } while (session_.catalog.keep_partitions_for(view_) ||
+           (view_ != nullptr && session_.catalog.hide_indexes_newer_than(*view_, planned->plan->tables)));
   const std::string_view writes_as = planned->plan->writes_as;
   if (!writes_as.empty() && parsed_.function.volatility != Volatility::is_volatile) {
     fail(sqlstate::feature_not_supported, "{} is not allowed in a non-volatile function", writes_as);

@@ -11,6 +11,7 @@ TABLE fired
 DROP TABLE IF EXISTS a, b, c, tree, fired; DROP FUNCTION IF EXISTS note
 
 -- Transition rows that a trigger has seen stay as they are, and the statement's triggers fire again
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
 CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE CASCADE); CREATE TABLE fired (n serial, what text); INSERT INTO tree SELECT n, CASE WHEN n > 3 THEN n - 3 END FROM generate_series(1, 12) n
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF TG_WHEN = 'BEFORE' THEN INSERT INTO fired (what) VALUES (TG_NAME); ELSE INSERT INTO fired (what) SELECT TG_NAME || array_agg(id ORDER BY id)::text FROM gone; END IF; RETURN NULL; END $$
 CREATE TRIGGER begins BEFORE DELETE ON tree EXECUTE FUNCTION note(); CREATE TRIGGER ends AFTER DELETE ON tree REFERENCING OLD TABLE gone EXECUTE FUNCTION note()
@@ -23,6 +24,7 @@ TABLE fired
 DROP TABLE IF EXISTS a, b, c, tree, fired; DROP FUNCTION IF EXISTS note
 
 -- A partitioned child's trigger for the statement fires after those of all partitions
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
 CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int, a int REFERENCES a ON DELETE CASCADE) PARTITION BY LIST (id); CREATE TABLE b1 PARTITION OF b FOR VALUES IN (1); CREATE TABLE b2 PARTITION OF b FOR VALUES IN (2); CREATE TABLE fired (n serial, what text)
 INSERT INTO a VALUES (1), (2); INSERT INTO b VALUES (1, 1), (2, 1), (1, 2), (2, 2)
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO fired (what) VALUES (concat(TG_TABLE_NAME, TG_NAME, OLD, (SELECT count(*) FROM b))); RETURN NULL; END $$
@@ -32,6 +34,7 @@ TABLE fired
 DROP TABLE IF EXISTS a, b, c, tree, fired; DROP FUNCTION IF EXISTS note
 
 -- SET CONSTRAINTS fires the trigger that supplies a parent
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
 CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY, a int REFERENCES a INITIALLY DEFERRED)
 CREATE FUNCTION supply() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO a VALUES (NEW.a); RETURN NULL; END $$
 CREATE CONSTRAINT TRIGGER "Early" AFTER INSERT ON b INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION supply()
@@ -40,7 +43,27 @@ TABLE b
 DROP TABLE IF EXISTS a, b, c, tree, fired; DROP FUNCTION IF EXISTS note
 
 -- A row that its trigger's condition moves is still checked
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
 CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY, a int REFERENCES a)
 CREATE FUNCTION move() RETURNS bool LANGUAGE sql AS 'UPDATE b SET id = id + 1; SELECT false'; CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
 CREATE TRIGGER moves AFTER INSERT ON b FOR EACH ROW WHEN (move()) EXECUTE FUNCTION nothing()
 INSERT INTO b VALUES (1, 1)
+
+-- A trigger renumbers children whose cascade is still to come, and an orphan is found all the same
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
+CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY, a int REFERENCES a ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO a SELECT generate_series(1, 5); INSERT INTO b SELECT id, id FROM a
+CREATE FUNCTION renumber() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE b SET id = id + 100; RETURN NULL; END'
+CREATE TRIGGER late AFTER DELETE OR UPDATE ON a FOR EACH ROW WHEN (old.id IN (1, 3)) EXECUTE FUNCTION renumber()
+DELETE FROM a WHERE id < 3
+UPDATE a SET id = -id
+CREATE TRIGGER "Early" AFTER INSERT ON b FOR EACH ROW EXECUTE FUNCTION renumber()
+BEGIN
+INSERT INTO b VALUES (9, 9)
+COMMIT
+TABLE b ORDER BY id
+
+-- An upsert needs no new key for a row that its condition leaves out
+DROP TABLE IF EXISTS a, b, c, tree, fired CASCADE; DROP FUNCTION IF EXISTS note
+CREATE TABLE a (id int PRIMARY KEY, v int); CREATE TABLE b (a int REFERENCES a); INSERT INTO a VALUES (1, 0), (2, 0); INSERT INTO b VALUES (2)
+INSERT INTO a VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET id = current_setting('no.such')::int WHERE a.v = 9
+INSERT INTO a VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET id = current_setting('no.such')::int WHERE a.v = 0

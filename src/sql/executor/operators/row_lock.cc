@@ -141,7 +141,11 @@ RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string
   }
   return mode_;
 } catch (const SqlError& error) {
-  if (!error.state.code.starts_with("22") && !error.state.code.starts_with("23")) throw;
+  // A conflict, a lack of resources or a cancellation might not come again when the value is computed in
+  // earnest.
+  for (const std::string_view error_class : {"40", "53", "57"}) {
+    if (error.state.code.starts_with(error_class)) throw;
+  }
   return mode_;  // The statement's condition may yet leave the row out.
 }
 

@@ -44,8 +44,9 @@ void TableReferences::note_update(EntryQueue& entries, const Table& table, Bytes
   // The holds on the row name its old key, and whoever later removes it would not find them.
   if (moves) block.row_shares().acquire(table, old_key, RowLockMode::update);
   for (const Reference* reference : to_parents) {
-    if (may_be_pending || any_differs(table, reference->child_columns, old_row, new_row))
-      checks.note_child(*reference, new_key, new_row);
+    const bool differs = any_differs(table, reference->child_columns, old_row, new_row);
+    if (differs || may_be_pending)
+      checks.note_child(*reference, new_key, new_row, /*has_only_moved=*/!differs);
   }
   try_batch_if_full(entries, checks);
 }
