@@ -23,8 +23,7 @@ So **until the operator acts, such a row keeps its old value.** PostgreSQL too k
 
 The first attempt passed over every check with a user's function, which a repair's session could not call. That session now can, as the table's owner
 and in a transaction that only reads. A rule that needs more, such as a writer's search path or `nextval`, cannot be judged, and the node's log says so.
-Such a check at first stayed valid, which claimed more than was known. It now becomes NOT VALID too. Letting the function write was rejected, since a rollback undoes no `setval`.
-A domain or a generated column has no such mark, and gets only the warning.
+Such a check stays valid, which claims more than is known. Marking it NOT VALID was undone: it hit sound checks, and VALIDATE CONSTRAINT cannot call a user's function. Letting the function write was rejected, since a rollback undoes no `setval`.
 
 ## Test
 

@@ -10,7 +10,7 @@
 A flag in the one number would have travelled by itself, but every place that stores a domain would have had to strip it.
 The first try left out `anyarray` parameters, so `$1[2]` was checked as a new value, and a missing element broke a NOT NULL domain. Sets and users' aggregates had lost their domains too.
 
-**What remains:** An array of a domain still cannot be declared, so a column, a field or a variable that takes such an array has the base type, as has one that PL/pgSQL returns.
+**What remains:** An array of a domain still cannot be declared, so a column, a field or a variable that takes such an array has the base type.
 
 **Test:** `test/differential/scripts/domains.sql`.
 

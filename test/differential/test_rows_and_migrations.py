@@ -30,6 +30,9 @@ CASES = {
                 "UPDATE t SET b = 3"),
     "partition: star": ("p", "t", PARTS, "SELECT f(x.*) FROM @ x"),
     "partition: view": ("p", "t", PARTS, "CREATE VIEW v AS SELECT f(x) FROM @ x"),
+    "overload: index": ("ON t (size(c))",
+                "ON t (c)", CENTS, "CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'",
+                "CREATE INDEX @", "SELECT size(c) FROM t", "SELECT c FROM t WHERE size(c) = 77", "SELECT c FROM t WHERE size(c) = 1"),
     "overload: alter": ("lower", "other", "CREATE TABLE t (v varchar, n int)",
                 "CREATE FUNCTION k(v varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(v)'; CREATE INDEX ON t (k(v))",
                 "CREATE FUNCTION @(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT pg_catalog.lower($1)'",
@@ -93,9 +96,28 @@ def test_a_row_in_from_is_printed_with_the_names_that_the_view_knows(twins, call
     assert outcome_of(twins.spillway, Statement(printed.decode())).rows == [[b"1"]], printed
 
 
-def test_an_index_that_would_hide_an_overload_is_refused(twins):
+@known_bug("no security barrier")
+def test_a_view_can_be_a_security_barrier(twins):
+    twins.check("CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a")
+
+
+@known_bug("a label renamed after RETURN NEXT")
+def test_returned_rows_follow_a_renamed_label(twins):
+    twins.check("""CREATE TYPE s AS ENUM ('a'); CREATE FUNCTION g() RETURNS SETOF s LANGUAGE plpgsql
+        AS $$BEGIN RETURN NEXT 'a'::s; ALTER TYPE s RENAME VALUE 'a' TO 'm'; END$$""")
+    twins.check("SELECT g()::text")
+
+
+@known_bug("an index on a function that calls an overload")
+def test_a_unique_index_follows_an_overload(twins):
     twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
-    assert outcome_of(twins.spillway, Statement("CREATE INDEX ON t (size(c))")).sqlstate == "0A000"
+    twins.check("CREATE UNIQUE INDEX ON t (size(c))")
+    twins.check("INSERT INTO t VALUES (2)")
+
+
+def test_a_unique_index_that_would_hide_an_overload_is_refused(twins):
+    twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
+    assert outcome_of(twins.spillway, Statement("CREATE UNIQUE INDEX ON t (size(c))")).sqlstate == "0A000"
     twins.check("SELECT size(c) FROM t")
 
 

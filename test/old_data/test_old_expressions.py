@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, eventually, noise
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import private_network
 from operations.test_standby_reads import first_reader
 
@@ -37,6 +37,11 @@ RULES = CENTS + """
     CREATE TABLE visit (n int CHECK (is_open())); INSERT INTO visit VALUES (1);
     CREATE SEQUENCE calls; CREATE FUNCTION counts() RETURNS bool LANGUAGE sql AS 'SELECT nextval(''calls'') > 0';
     CREATE TABLE counted (n int CHECK (counts())); INSERT INTO counted VALUES (1);
+    CREATE DOMAIN later AS float8 CHECK (to_timestamp(VALUE) > now());
+    CREATE TABLE offer (ends later); INSERT INTO offer VALUES (extract(epoch FROM now()) + 1);
+    CREATE FUNCTION secret(numeric) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT $1 > 0'; REVOKE ALL ON FUNCTION secret FROM PUBLIC;
+    CREATE TABLE duty (rate numeric CHECK (secret(rate)) CONSTRAINT below CHECK (cents(rate) < 1000)); CREATE INDEX ON duty (secret(rate));
+    INSERT INTO duty VALUES (9.999); CREATE ROLE clerk; ALTER TABLE duty OWNER TO clerk;
     CREATE DOMAIN cheap AS numeric CHECK (cents(VALUE) < 1000);
     CREATE TABLE bonus (id int PRIMARY KEY, rate cheap); INSERT INTO bonus VALUES (4, 9.999);
     CREATE TABLE tip (id int PRIMARY KEY, rate cheap, total numeric GENERATED ALWAYS AS (round(cents(rate), 1)) STORED);
@@ -51,12 +56,24 @@ def wait_until_healthy(cluster):
     eventually(lambda: cluster.status()["health"] == "healthy")
 
 
-def test_no_old_row_breaks_a_rule_of_a_healthy_cluster(tmp_path):
+def restore_rules(tmp_path):
     with tarfile.open(RULES_FIXTURE) as fixture:
         fixture.extractall(tmp_path)
     cluster = Cluster(memory_nodes=0, standbys=0)
     cluster.run("restore", *cluster.flags(), "--from", tmp_path / "backup")
-    with cluster, cluster.connect(dbname="shop") as shop:
+    return cluster
+
+
+@known_bug("an old check that cannot be judged")
+def test_every_old_check_is_judged(tmp_path):
+    with restore_rules(tmp_path) as cluster, cluster.connect(dbname="shop") as shop:
+        shop.execute("DELETE FROM tip; DELETE FROM bonus")
+        wait_until_healthy(cluster)
+        assert "cannot be checked against" not in cluster.logs()
+
+
+def test_no_old_row_breaks_a_rule_of_a_healthy_cluster(tmp_path):
+    with restore_rules(tmp_path) as cluster, cluster.connect(dbname="shop") as shop:
         for complaint, remedy in (("id = '2' breaks the", "UPDATE tip SET rate = 9.99 WHERE id = 2"),
                                   ("id = '3' breaks the generation expression", "UPDATE tip SET total = DEFAULT WHERE id = 3"),
                                   ("id = '4' breaks the domain", "DELETE FROM bonus")):
@@ -64,8 +81,7 @@ def test_no_old_row_breaks_a_rule_of_a_healthy_cluster(tmp_path):
             shop.execute(remedy)
         wait_until_healthy(cluster)
         invalid = shop.execute("SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE NOT convalidated").fetchall()
-        assert sorted(invalid) == [("counted", "counted_check"), ("fee", "below"), ("fee_1", "below"), ("toll", "raises"),
-                                   ("toll", "reads"), ("visit", "visit_check")]
+        assert sorted(invalid) == [("duty", "below"), ("fee", "below"), ("fee_1", "below"), ("toll", "raises"), ("toll", "reads")]
         assert 'constraint "counted_check": cannot execute nextval() in a read-only transaction' in cluster.logs()
         with pytest.raises(psycopg.errors.CheckViolation):
             shop.execute("INSERT INTO fee VALUES (1, 9.999)")

@@ -49,8 +49,11 @@ void TableDraft::follow_schema() {
   planner_.binder().set_case_rules(case_rules_of(*scratch_.schema, table_.parent));
 }
 
-void TableDraft::require_room_for(std::string_view column) const {
+void TableDraft::make_room_for(std::string_view column) {
   require_unused_column_name(column);
+  // It must not capture the bare name of a whole row.
+  if (old_ && (column == table_.name || column == "old" || column == "new"))
+    rename_in_expressions({}, column);
   if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
   }
@@ -61,7 +64,7 @@ void TableDraft::require_room_for(std::string_view column) const {
 }
 
 void TableDraft::add_column(const ast::ColumnDef& definition) {
-  require_room_for(definition.name);
+  make_room_for(definition.name);
   const size_t position = table_.columns.size();
   Column& column = table_.columns.emplace_back(read_column(definition, execution_.session()));
   follow_schema();
@@ -82,7 +85,7 @@ void TableDraft::add_column(const ast::ColumnDef& definition) {
 }
 
 void TableDraft::add_plain_column(std::string_view name, Type type, ObjectId domain) {
-  require_room_for(name);
+  make_room_for(name);
   require_fixed_fields(type, execution_.schema());
   if (const ObjectId definition = DeclaredType{type}.definition(); definition != ObjectId{})
     lock_type(execution_.session(), definition);

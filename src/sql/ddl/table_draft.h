@@ -96,7 +96,7 @@ class TableDraft {
 
  private:
   void follow_schema();
-  void require_room_for(std::string_view column) const;
+  void make_room_for(std::string_view column);
   // Without an identity, it is for a serial column.
   void add_sequence(size_t position, const ast::IdentityDef* identity);
   const Sequence& identity_sequence(ObjectId id) const;

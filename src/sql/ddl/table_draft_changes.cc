@@ -44,10 +44,25 @@ bool is_widening(Type from, Type to) {
   return (to.is(TypeId::varchar) || is_time) && from.modifier <= to.modifier;
 }
 
+// Whether the value may be the whole row of the table that it is computed for, as coalesce(NEW, OLD) is.
+bool passes_whole_row(const ast::Expr& value, const Table& table, const Schema& schema) {
+  bool does = false;
+  walk(value, [&](const ast::Expr& node) {
+    const auto* name = node.as<ast::ColumnRef>();
+    does |= node.is<ast::Star>() || (name != nullptr && !table.find_column(name->column));
+    const auto* call = node.as<ast::FunctionCall>();
+    if (call == nullptr) return true;
+    const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
+    return function == nullptr || function->is_polymorphic();
+  });
+  return does;
+}
+
 // Stored text names a field as in (f(x)).amount, and would read another one once that has taken the name.
 void require_unselected_field(const Schema& schema, const Table& owner, std::string_view field) {
+  bool is_own_text = false;
   const auto makes_its_rows = [&](const ast::Expr& row) {
-    bool does = false;
+    bool does = is_own_text && passes_whole_row(row, owner, schema);
     walk(row, [&](const ast::Expr& node) {
       if (const auto* cast = node.as<ast::TypeCast>()) does |= stored_type_id(cast->type.name) == owner.id;
       if (const auto* call = node.as<ast::FunctionCall>()) {
@@ -71,6 +86,7 @@ void require_unselected_field(const Schema& schema, const Table& owner, std::str
   for (std::vector<const Object*> waiting{&owner}; !waiting.empty();) {
     const Object& user = *waiting.back();
     waiting.pop_back();
+    is_own_text = user.id == owner.id;
     if (const auto* table = user.as<Table>()) {
       std::ranges::for_each(table->columns, refuse_selection, &Column::default_text);
       std::ranges::for_each(table->checks, refuse_selection, &Check::text);
@@ -144,7 +160,7 @@ void TableDraft::rename_in_expressions(std::string_view old_name, std::string_vi
   };
   std::ranges::for_each(table_.checks, rename, &Check::text);
   for (Column& column : table_.columns) {
-    if (column.is_generated) rename(column.default_text);
+    if (column.is_generated && !column.default_text.empty()) rename(column.default_text);
   }
   for (Index& index : table_.indexes) for_each_text_of(index, rename);
   for (Trigger& trigger : table_.triggers) {
@@ -210,6 +226,9 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   set_declared_type(retyped, change.type, execution_.session());
   follow_schema();
   const Type to = retyped.type;
+  // PostgreSQL does not keep such a default, which would hide that of a domain.
+  if (column.default_text == "NULL" && column.domain == ObjectId{} && from == from.unmodified())
+    column.default_text.clear();
   if (to.unmodified() != from.unmodified()) spell_out_types(position);
   column.type = to;
   column.domain = retyped.domain;

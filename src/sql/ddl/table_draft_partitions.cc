@@ -62,7 +62,7 @@ void TableDraft::require_outside_partition_key(size_t position, std::string_view
 
 // As in PostgreSQL 15, an identity is the table's alone.
 void TableDraft::inherit_column(const Column& column) {
-  require_room_for(column.name);
+  make_room_for(column.name);
   Column& copy = table_.columns.emplace_back(column);
   copy.identity = Identity::none;
   copy.identity_sequence = {};

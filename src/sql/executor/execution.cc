@@ -1,5 +1,7 @@
 #include "sql/executor/execution.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/check.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/operator.h"
@@ -10,7 +12,9 @@ namespace spillway::sql {
 namespace {
 
 // A catalog, or a pseudo-type.
-bool may_be_only_in_postgres(Type kind, std::string_view name) {
+bool may_be_only_in_postgres(Type kind, std::string_view written) {
+  const std::string name =
+      absl::AsciiStrToLower(absl::StripAsciiWhitespace({written.data(), written.size()}));
   const auto begins_with_any = [&](std::initializer_list<std::string_view> prefixes) {
     return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
   };

@@ -43,6 +43,15 @@ Value checked_value(const Expression& node, EvaluationContext& context) {
   return value;
 }
 
+Value checked_elements(const Expression& node, EvaluationContext& context) {
+  const Value array = node.argument(0).evaluate(context);
+  if (array.is_null()) return array;
+  for (const Value element : elements_of(Array(array))) {
+    if (!element.is_null()) convert_element(*node.element, element, context);
+  }
+  return array;
+}
+
 }  // namespace
 
 const Expression* make_row(Type type, std::vector<CompositeField> fields, Expressions values, Arena& arena) {
@@ -86,7 +95,15 @@ const Expression* make_checked(const Expression* value, const Expression* check,
                    {&value, 1}, arena);
 }
 
-bool is_checked(const Expression& node) { return node.evaluator == checked_value; }
+const Expression* make_checked_elements(const Expression* array, const Expression* check, Arena& arena) {
+  Expression node = *make_checked(array, check, arena);
+  node.evaluator = checked_elements;
+  return arena.make(node);
+}
+
+bool is_checked(const Expression& node) {
+  return node.evaluator == checked_value || node.evaluator == checked_elements;
+}
 
 const Expression* without_checks(const Expression& root, Arena& arena) {
   return rewrite(root, arena, [&](const Expression& node) {

@@ -22,6 +22,8 @@ const Expression* make_field(const Expression* row, size_t position, const Compo
 
 // The value, once `check` has been evaluated over it as column 0.
 const Expression* make_checked(const Expression* value, const Expression* check, Arena& arena);
+// The same for each element that is not NULL.
+const Expression* make_checked_elements(const Expression* array, const Expression* check, Arena& arena);
 bool is_checked(const Expression& node);
 // For an index, which is computed without a session, and must find the key of a stored row that fails them.
 const Expression* without_checks(const Expression& root, Arena& arena);

@@ -71,10 +71,14 @@ class Deparser {
   void operator()(const ast::ColumnRef& node) {
     if (!renaming_) return put_name({node.schema, node.table, node.column});
     const auto& [table, columns, old_column, new_column] = *renaming_;
-    if (!table.empty() && std::ranges::count(columns, node.column) == 0) return put_name({table});
-    const bool is_row_of_trigger = table.empty() && node.table.empty();
-    put_name({table.empty() ? node.table : "",
-              node.column == old_column && !is_row_of_trigger ? new_column : node.column});
+    const bool is_column = table.empty() ? !node.table.empty() : std::ranges::count(columns, node.column) > 0;
+    if (is_column)
+      return put_name(
+          {table.empty() ? node.table : "", node.column == old_column ? new_column : node.column});
+    const std::string_view row = table.empty() ? node.column : table;
+    if (row != new_column && std::ranges::count(columns, row) == 0) return put_name({row});
+    // A column hides the bare name, and a bare star in a ROW would stand for the columns.
+    write("COALESCE(", quote_identifier(row), ".*)");
   }
 
   void operator()(const ast::TypeCast& node) {

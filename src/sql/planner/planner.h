@@ -85,6 +85,8 @@ class Planner final : public EnumCatalog, public RowTypes {
   // These are in row_types.cc.
   std::vector<CompositeField> written_fields(Type type) const override;
   void note_selection(const ast::FieldSelect& selection, Type type, size_t position) override;
+  // Rounds and checks those that are not NULL, unless they have the domain already, or it is zero.
+  const Expression* constrain_elements(const Expression* array, uint32_t domain);
   const Expression* domain_check(Type type, uint32_t domain) override;
   Type parent_row_type(Type type) const override;
   void note_short_row(uint32_t offset, size_t missing) override;

@@ -3,6 +3,8 @@
 
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_type.h"
+#include "sql/expression/casts.h"
+#include "sql/expression/records.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/table_rules.h"
@@ -39,6 +41,16 @@ const Expression* Planner::domain_check(Type type, uint32_t domain) {
   if (rules == nullptr) return nullptr;
   if (view_context_.view == nullptr) plan_.found_by_path.insert(schema().holder_of(ObjectId{domain}));
   return fold_constants(*rules, arena());
+}
+
+const Expression* Planner::constrain_elements(const Expression* array, uint32_t domain) {
+  if (domain == 0 || array->element_domain == domain) return array;
+  const auto* defined = schema().find<UserType>(ObjectId{domain});
+  if (defined == nullptr) return array;
+  array = make_cast(array, defined->type.array(), Coercion::assignment, arena());
+  if (const Expression* check = domain_check(defined->type, domain))
+    array = make_checked_elements(array, check, arena());
+  return with_domains(array, {0, domain}, arena());
 }
 
 Type Planner::parent_row_type(Type type) const {

@@ -208,22 +208,26 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   for (size_t place = 0; const FunctionParameter* parameter : function.arguments()) {
     const Type type = parameter->declared.type;
     const ObjectId domain = parameter->declared.domain;
+    const auto element_domain = static_cast<uint32_t>(parameter->declared.element_domain);
+    const bool is_spread = match.is_spread && parameter->mode == ParameterMode::variadic;
     std::vector<const Expression*> given;
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (match.places[i] != place) continue;
       const Expression* argument = planner.binder().infer_domain(
           arguments[i], {type, parameter->is_input() ? static_cast<uint32_t>(domain) : 0});
       given.push_back(planner.binder().coerce(argument, match.types[i], Coercion::implicit));
+      if (is_spread && element_domain != 0 && argument->domain != element_domain)
+        given.back() = scope.constrain(given.back(), element_domain);
     }
     ++place;
     if (!parameter->is_input()) continue;
-    const bool is_spread = match.is_spread && parameter->mode == ParameterMode::variadic;
     const Expression* value =
         is_spread ? make_array(type.element(), given, planner.arena())
         : given.empty()
             ? plan_default({.name = parameter->name, .type = type, .default_text = parameter->default_text},
                            planner)
             : given.front();
+    if (!is_spread) value = planner.constrain_elements(value, element_domain);
     // One that has the domain may be the NULL of an outer join.
     const bool fits = domain == ObjectId{} || value->domain == static_cast<uint32_t>(domain);
     inputs.push_back(fits ? value : scope.constrain(value, static_cast<uint32_t>(domain)));
@@ -250,12 +254,11 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   Expression node = *make_external(external, function.name, function.type_of_call(), inputs, planner.arena());
   node.index = static_cast<uint32_t>(function.id);
   node.domain = static_cast<uint32_t>(function.result.domain);
-  // Nothing checks the elements that a body in PL/pgSQL assigns.
-  if (function.language == Language::sql)
-    node.element_domain = static_cast<uint32_t>(function.result.element_domain);
   // Even an immutable one needs the session, which the planner's folding of constants lacks.
   if (function.volatility != Volatility::is_volatile) node.stability = Stability::stable;
-  return make_node(node, inputs, planner.arena());
+  const Expression* result = make_node(node, inputs, planner.arena());
+  if (function.returns_set || function.is_procedure) return result;  // Their callers need the bare call.
+  return planner.constrain_elements(result, static_cast<uint32_t>(function.result.element_domain));
 }
 
 }  // namespace spillway::sql

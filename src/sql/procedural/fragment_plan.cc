@@ -235,6 +235,7 @@ class FragmentPlanner final : public Variables {
       converted = binder.coerce(binder.coerce(value, between, Coercion::explicit_cast), declared.type,
                                 Coercion::explicit_cast);
     }
+    converted = planner_->constrain_elements(converted, static_cast<uint32_t>(declared.element_domain));
     // A result that has the domain may be the NULL of an outer join. A target also gets a NULL for no row.
     const bool fits = fragment_.targets.empty() && value->domain == static_cast<uint32_t>(declared.domain);
     if (declared.domain == ObjectId{} || fits) return converted;
@@ -268,7 +269,7 @@ class FragmentPlanner final : public Variables {
            to_string(declared.type));
     reject(declared.domain != ObjectId{} && !bound.field, "assigning to an element of a domain");
     bound.array_check = planner_->domain_check(declared.type, static_cast<uint32_t>(declared.domain));
-    return {declared.type.element()};
+    return {declared.type.element(), declared.element_domain};
   }
 
   void plan_value() {

@@ -71,15 +71,15 @@ Status check_rules_again(const RebuildTools& tools, ObjectId table) {
   const Status checked = run_guarded([&] {
     for (const Violation& violation : scan_old_rows(tools, table)) {
       const std::string finding = describe_violation(violation, *listed, name);
-      if (violation.check != ObjectId{}) {
+      if (!violation.obstacle.empty()) {
+        spdlog::warn("{}", finding);  // RU3.
+      } else if (violation.check != ObjectId{}) {
         RepairSession session(tools, table);
         invalidate_check(session, table, violation.check);
         session.commit();
         spdlog::warn("{}; the constraint becomes NOT VALID", finding);
-      } else if (violation.obstacle.empty()) {
-        outcome = error(Code::invalid_argument, "{}; update or delete such rows", finding);  // RU2.
       } else {
-        spdlog::warn("{}", finding);  // RU3.
+        outcome = error(Code::invalid_argument, "{}; update or delete such rows", finding);  // RU2.
       }
     }
   });

@@ -3,9 +3,8 @@
 //        a copy.
 //   RU2. No row is changed, since that would fire triggers or bypass them. One that breaks a domain, or has
 //        another value than its generated column gives, keeps the upgrade from ending until it is updated.
-//   RU3. RU1 also holds for a check that the table's owner cannot compute in a fresh session that only reads.
-//   Such a domain
-//        or generated column gets a warning.
+//   RU3. A rule that the table's owner cannot compute in a fresh session that only reads stays as it is, with
+//        a warning. VALIDATE CONSTRAINT could not make such a check valid again.
 #pragma once
 
 #include "sql/repair/rebuild.h"

@@ -1,10 +1,13 @@
 #include "sql/repair/violations.h"
 
+#include <re2/re2.h>
+
 #include <functional>
 #include <optional>
 
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/user_type.h"
 #include "sql/executor/owner_scope.h"
 #include "sql/planner/table_rules.h"
 #include "sql/rows/row_format.h"
@@ -16,6 +19,7 @@ struct RowRule {
   std::function<bool(Evaluation&)> holds;
   std::string description;
   ObjectId check{};
+  std::vector<Requirement> requirements;  // Its own, so that a missing privilege hinders no other rule.
 };
 
 auto is_not_false(const Expression* condition) {
@@ -25,23 +29,46 @@ auto is_not_false(const Expression* condition) {
   };
 }
 
+bool reads_clock(const Check& check) {
+  static const LazyRE2 clock = {R"((?i)\b((now|(clock|statement|transaction)_timestamp)\(\))"
+                                R"(|(current_(date|timestamp)|localtime(stamp)?)\b))"};
+  return RE2::PartialMatch(check.text, *clock);
+}
+
+// A check that reads the clock had to hold only when the value was written.
+auto fits_or_has_expired(const Expression* condition, const UserType* domain) {
+  return [=](Evaluation& evaluate) {
+    try {
+      return is_not_false(condition)(evaluate);
+    } catch (const SqlError& failure) {
+      const auto check = std::ranges::find(domain->checks, failure.constraint, &Check::name);
+      if (check == domain->checks.end() || !reads_clock(*check)) throw;
+      return true;
+    }
+  };
+}
+
 std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice, Planner& planner) {
   std::vector<RowRule> rules;
   const auto of_column = [&](std::string_view rule, size_t column) {
     return fmt::format(R"({} of column "{}")", rule, table.columns[column].name);
   };
-  rules.reserve(choice.required.size() + choice.checks.size());
+  const auto add = [&](std::function<bool(Evaluation&)> holds, std::string description, ObjectId check = {}) {
+    rules.push_back(
+        {std::move(holds), std::move(description), check, std::exchange(planner.plan().requirements, {})});
+  };
   for (const size_t column : choice.required) {
-    rules.push_back({[column](Evaluation& evaluate) { return !evaluate.context().row[column].is_null(); },
-                     of_column("NOT NULL", column)});
+    add([column](Evaluation& evaluate) { return !evaluate.context().row[column].is_null(); },
+        of_column("NOT NULL", column));
   }
   for (const Check* check : choice.checks) {
-    rules.push_back({is_not_false(plan_check(*check, table, planner)),
-                     fmt::format(R"(check constraint "{}")", check->name), check->id});
+    add(is_not_false(plan_check(*check, table, planner)),
+        fmt::format(R"(check constraint "{}")", check->name), check->id);
   }
   for (const size_t column : choice.domains) {
+    const auto* domain = planner.schema().find<UserType>(table.columns[column].domain);
     if (const Expression* condition = plan_domain_rules(table, column, planner))
-      rules.push_back({is_not_false(condition), of_column("the domain", column)});
+      add(fits_or_has_expired(condition, domain), of_column("the domain", column));
   }
   for (const size_t column : choice.generations) {
     const Expression* const generation = plan_generation(table, column, planner);
@@ -49,7 +76,7 @@ std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice
     const auto is_current = [=](Evaluation& evaluate) {
       return stored_form(field, evaluate(*generation)) == stored_form(field, evaluate.context().row[column]);
     };
-    rules.push_back({is_current, of_column("the generation expression", column)});
+    add(is_current, of_column("the generation expression", column));
   }
   return rules;
 }
@@ -100,6 +127,18 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
   std::vector<RowRule> unbroken = plan_row_rules(table, choice, planner);
 
   std::vector<Violation> violations;
+  std::erase_if(unbroken, [&](const RowRule& rule) {
+    try {
+      Approvals none;
+      session.execution().session().rights.require_all(rule.requirements, none);
+      return false;
+    } catch (const SqlError& refusal) {
+      if (refusal.state != sqlstate::insufficient_privilege) throw;
+      violations.push_back(
+          {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
+      return true;
+    }
+  });
   const RowReader reader(table);
   std::vector<Value> row(table.columns.size());
   for (auto batch = or_fail(rows.next_batch()); !batch.empty() && !unbroken.empty();

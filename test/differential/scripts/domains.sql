@@ -73,3 +73,19 @@ DELETE FROM parent WHERE id = 4
 UPDATE plan SET day = 1
 UPDATE plan_1 SET day = day + 0
 TABLE plan
+-- No element counts as being of its domain unchecked.
+CREATE DOMAIN fare AS numeric(5, 1) CHECK (VALUE > 0); CREATE TABLE ride (f fare); INSERT INTO ride VALUES (1)
+CREATE FUNCTION scaled(anyarray, numeric) RETURNS anyarray LANGUAGE sql IMMUTABLE AS 'SELECT ARRAY[$1[1] * $2]'
+CREATE FUNCTION patched(l anyarray, n numeric) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN l[1] := n; RETURN l[1]; END'
+CREATE FUNCTION replaced(l anyarray, n numeric) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN l := ARRAY[n]; RETURN l[1]; END'
+CREATE FUNCTION latter(VARIADIC anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[2]'; CREATE FUNCTION head(anyelement, anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $2[1]'
+SELECT (scaled(ARRAY[f], 1.26))[1]::text, patched(ARRAY[f], 1.26)::text, replaced(ARRAY[f], 1.26)::text, latter(f, '1.26')::text, head(f, '{1.26}')::text FROM ride
+SELECT (scaled(ARRAY[f], -1))[1] FROM ride
+SELECT patched(ARRAY[f], -1) FROM ride
+SELECT replaced(ARRAY[f], -1) FROM ride
+SELECT latter(f, '-1') FROM ride
+SELECT head(f, '{-1}') FROM ride
+CREATE UNIQUE INDEX ON ride (scaled(ARRAY[f], 0.1))
+INSERT INTO ride VALUES (1.1)
+INSERT INTO ride VALUES (0.1)
+INSERT INTO ride VALUES (2)

@@ -114,3 +114,4 @@ SELECT * FROM span WHERE ('2024-01-01 12:00' BETWEEN first AND last)
 SELECT CASE WHEN false THEN 'absent'::regtype END
 DO $$BEGIN FOR i IN 1..2 LOOP IF to_regtype('later') IS NOT NULL THEN PERFORM 'later'::regtype; ELSE CREATE TYPE public.later AS ENUM (); END IF; END LOOP; END$$
 SELECT 1 FROM pg_proc WHERE proname = 'absent' AND prorettype IN ('point'::regtype, 'internal'::regtype, '"any"'::regtype, 'anyrange'::regtype, 'cstring[]'::regtype, 'fdw_handler'::regtype, 'pg_catalog.internal'::regtype, 'pg_node_tree'::regtype, 'time with time zone'::regtype, 'bit varying'::regtype, 'oidvector'::regtype)
+SELECT 1 FROM pg_proc WHERE proname = 'absent' AND prorettype = 'INTERNAL'::regtype

@@ -34,3 +34,10 @@ CREATE DOMAIN price AS numeric(9, 2) DEFAULT 4; CREATE TABLE item (p price DEFAU
 CREATE FUNCTION abs(price) RETURNS numeric LANGUAGE sql AS 'SELECT 77'
 SELECT pg_get_constraintdef(oid), (SELECT count(*) FROM pg_attrdef WHERE adrelid = conrelid) FROM pg_constraint WHERE conrelid = 'item'::regclass
 INSERT INTO item VALUES (1), (1.1), (DEFAULT) ON CONFLICT (round(p)) DO NOTHING RETURNING p
+-- A function with a syntax of its own keeps no cast to the old type.
+CREATE DOMAIN calendar_day AS date; CREATE TABLE shift (s calendar_day CHECK (extract(epoch FROM s) <= 86400)); CREATE UNIQUE INDEX ON shift (extract(epoch FROM s))
+ALTER TABLE shift ALTER s TYPE timestamp
+INSERT INTO shift VALUES ('1970-01-02 12:00')
+INSERT INTO shift VALUES ('1970-01-01 01:00'), ('1970-01-01 02:00')
+CREATE TABLE offer (p numeric DEFAULT NULL, q numeric(9, 2) DEFAULT NULL); ALTER TABLE offer ALTER p TYPE price, ALTER q TYPE price
+INSERT INTO offer DEFAULT VALUES RETURNING *

@@ -43,3 +43,28 @@ INSERT INTO part VALUES (0, 1)
 CREATE TABLE point (x int, y int); CREATE FUNCTION at(int) RETURNS public.point LANGUAGE sql AS 'SELECT $1, 0'; CREATE TABLE mark (a int CHECK ((at(a)).x > 0))
 ALTER TABLE point RENAME y TO height
 ALTER TABLE point RENAME x TO width -- 0A000
+CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1'; CREATE TABLE passed (a int, b int, c int); ALTER TABLE passed ADD CHECK ((same(passed)).a > 0)
+CREATE TRIGGER either AFTER UPDATE ON passed FOR EACH ROW WHEN ((coalesce(NEW, OLD)).b > 0) EXECUTE FUNCTION noted()
+ALTER TABLE passed RENAME c TO z
+ALTER TABLE passed RENAME a TO x -- 0A000
+ALTER TABLE passed RENAME b TO y -- 0A000
+-- A ROW that is cast to a table's type has NULL for later columns.
+CREATE TABLE grown (a int, b int); CREATE FUNCTION first_of(grown) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.a'
+ALTER TABLE grown ADD CHECK (first_of(ROW(grown.*)) > 0), ADD CONSTRAINT padded CHECK (ROW(grown.*)::grown::text <> '(5,5,)'); CREATE UNIQUE INDEX ON grown (first_of(ROW(grown.*)))
+CREATE TRIGGER cast_row AFTER INSERT ON grown FOR EACH ROW WHEN (first_of(ROW(NEW.*)) > 0) EXECUTE FUNCTION noted()
+INSERT INTO grown VALUES (1, 1); ALTER TABLE grown ADD c int
+INSERT INTO grown VALUES (2, 1, 1)
+INSERT INTO grown VALUES (1, 1, 1)
+INSERT INTO grown VALUES (0, 1, 1)
+INSERT INTO grown VALUES (5, 5, 5)
+SELECT pg_get_constraintdef(oid) LIKE '%ROW(a, b, NULL)%' FROM pg_constraint WHERE conrelid = 'grown'::regclass
+-- No column captures the name of a whole row.
+CREATE TABLE h1 (a int, b int, CHECK (h1 IS NOT NULL)); CREATE TABLE h2 (a int, b int, CHECK (h2 IS NOT NULL)); CREATE TABLE h3 (a int, b int, CHECK (h3 IS NOT NULL))
+CREATE FUNCTION is_low(h2) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT $1.b < 9'; ALTER TABLE h2 ADD CHECK (is_low(h2)); CREATE INDEX ON h2 (is_low(h2))
+ALTER TABLE h1 RENAME TO a; ALTER TABLE h2 RENAME a TO h2; ALTER TABLE h3 ADD h3 int; ALTER TABLE a ALTER b TYPE bigint
+INSERT INTO a VALUES (1, NULL)
+INSERT INTO h2 VALUES (1, NULL)
+INSERT INTO h2 VALUES (1, 9)
+INSERT INTO h3 VALUES (1, NULL, 1)
+INSERT INTO a VALUES (1, 1); INSERT INTO h2 VALUES (1, 1); INSERT INTO h3 VALUES (1, 1, 1)
+SELECT pg_get_constraintdef(oid) LIKE '%h2.*%' FROM pg_constraint WHERE conrelid = 'h2'::regclass

@@ -146,6 +146,7 @@ const Expression* NodeBinder::bind(const ast::RowExpr& row) {
     members.push_back({arena_.copy(fmt::format("f{}", members.size() + 1)), value});
   Expression made = *make_anonymous_row(members, arena_);
   made.index = row.position;  // For coerce_row().
+  if (row.is_stored) binder_.note_stored_row(made);
   return arena_.make(made);
 }
 

@@ -182,6 +182,8 @@ class Binder {
 
   // See TimeContext::is_stored_text.
   void set_reads_stored_text(bool reads) { reads_stored_text_ = reads; }
+  // Such a ROW may be older than the last fields of the type that it is cast to, which are then NULL.
+  void note_stored_row(const Expression& row) { stored_rows_.insert(row.arguments.data()); }
 
   // A string, whose type is still unknown.
   const Expression* quoted(const ast::Literal& literal);
@@ -216,6 +218,7 @@ class Binder {
   bool looks_up_objects_ = false;
   std::vector<const Expression*> time_literals_;
   std::set<const char*> stored_strings_;  // Where the values of those begin that come from the catalog.
+  std::set<const Expression* const*> stored_rows_;  // Where their arguments begin.
   bool reads_stored_text_ = false;
   bool has_c_collation_ = false;
   CaseRules case_rules_ = CaseRules::ascii;

@@ -19,7 +19,8 @@ const Expression* Binder::coerce_row(const Expression& row, Type type, Coercion 
   const std::vector<CompositeField> fields = enums_->row_fields(type);
   const Expressions given = values_of_constructor(row);
   if (given.size() != fields.size()) {
-    if (given.size() != row_types_->written_fields(type).size()) {
+    const bool is_older = given.size() < fields.size() && stored_rows_.contains(row.arguments.data());
+    if (!is_older && given.size() != row_types_->written_fields(type).size()) {
       fail(sqlstate::cannot_coerce, "cannot cast a row of {} fields to a row type of {}", given.size(),
            fields.size());
     }

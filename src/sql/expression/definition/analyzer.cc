@@ -409,7 +409,9 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
                                 stand_ins(term.arguments, arena_))) {
     term.type = routine->result;
     for (size_t i = 0; i < term.arguments.size(); ++i) {
-      term.arguments[i] = passed_as(term.arguments[i], {routine->parameters[i], ""});
+      // SQL's own syntax means no overload, and a cast in it would outlast a change of the column's type.
+      term.arguments[i] = written.has_sql_syntax ? converted(term.arguments[i], routine->parameters[i])
+                                                 : passed_as(term.arguments[i], {routine->parameters[i], ""});
     }
   }
   return make(std::move(term));
@@ -536,6 +538,12 @@ Term Analyzer::unified(TermKind kind, std::string name, Terms arguments) {
 }
 
 TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
+  if (term->kind == call && term->text == "ROW" && type.has_named_rows() && context_.time.enums != nullptr) {
+    Term row = *term;  // Its type may have got more fields. See Binder::coerce_row().
+    row.arguments.resize(std::max(row.arguments.size(), context_.time.enums->row_fields(type).size()),
+                         make({word, unknown, "NULL"}));
+    term = make(std::move(row));
+  }
   type = type.unmodified();
   if (term->type.unmodified() == type) return term;
   if (term->kind == collation) {

@@ -75,7 +75,8 @@ struct ArrayExpr {
 
 struct RowExpr {
   Exprs fields;
-  int32_t position = 0;  // Counted from 1.
+  int32_t position = 0;    // Counted from 1.
+  bool is_stored = false;  // In a text from the catalog.
 };
 
 // array[index], or the slice array[index:upper], of which either bound may be absent.

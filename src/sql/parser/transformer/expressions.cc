@@ -30,7 +30,7 @@ Expr Transformer::expression(const RawNode& node) {
           ast::ArrayExpr{expressions(nodes(node.a_array_expr->elements, node.a_array_expr->n_elements))});
     case PG_QUERY__NODE__NODE_ROW_EXPR:
       return make<Expr>(ast::RowExpr{expressions(nodes(node.row_expr->args, node.row_expr->n_args)),
-                                     node.row_expr->location + 1});
+                                     node.row_expr->location + 1, is_stored_text_});
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
       return indirection(*node.a_indirection);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
