@@ -14,8 +14,11 @@ would then have outlived an update of that column. The lock prevented such updat
 The value is remembered under the key and a SHA-256 digest of the columns that it is computed from (RC2 in `row_conversion.h`), and the lock has gone.
 A digest of the whole row would be simpler, but would draw a new number for each payment to it.
 
+The tester of this fix found that `USING setval('t_id_seq', id)` then gave a concurrent insert an id that was taken. A conversion that calls `setval` therefore still locks from the start.
+
 ## Tests
 
+`OnlineBuild.AConversionThatSetsASequenceKeepsItsWritersOut`,
 `HeldBuild.AVolatileConversionIsComputedAgainOnlyIfItsColumnsChange` and `OnlineBuild.AVolatileConversionBlocksNoWriterAndLosesNoUpdate`.
 
 ## Cost

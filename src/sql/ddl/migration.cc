@@ -10,6 +10,7 @@
 #include "sql/ddl/online/online_build.h"
 #include "sql/executor/owner_scope.h"
 #include "sql/executor/session_state.h"
+#include "sql/expression/tree.h"
 
 namespace spillway::sql {
 namespace {
@@ -51,6 +52,16 @@ void create_index_trees(Transaction& transaction, Table& table) {
   }
 }
 
+bool sets_a_sequence(const ColumnOrigin& origin) {
+  if (origin.value == nullptr) return false;
+  bool is_found = false;
+  sql::visit(*origin.value, [&](const Expression& node) {
+    is_found |= node.kind == ExpressionKind::external && node.name == "setval";
+    return true;
+  });
+  return is_found;
+}
+
 class Migration {
  public:
   Migration(Execution& execution, const Alteration& alteration, Table& table)
@@ -71,6 +82,8 @@ class Migration {
     find_unused_trees();
     // Even a RENAME rewrites a table that has too many fields.
     if (!unused_trees_.empty()) require_no_open_query(execution_.session(), old());
+    // USING setval('t_id_seq', id) takes the sequence back, so an insert beside it would repeat an id.
+    if (std::ranges::any_of(alteration_.origins, sets_a_sequence)) lock();
 
     RowConversion conversion(execution_, old(), table_, alteration_.origins, planner);
     if (conversion.has_work()) {

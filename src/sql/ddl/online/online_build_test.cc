@@ -211,6 +211,18 @@ TEST(OnlineBuild, AVolatileConversionBlocksNoWriterAndLosesNoUpdate) {
   });
 }
 
+TEST(OnlineBuild, AConversionThatSetsASequenceKeepsItsWritersOut) {
+  with_engine([](TestEngine& engine) {
+    TestSession ddl(engine);
+    TestSession other(engine);
+    ddl.must("CREATE TABLE t (id serial, v int); INSERT INTO t (v) SELECT generate_series(1, 100)");
+    ddl.start_blocked(
+        "ALTER TABLE t ALTER id TYPE bigint USING setval('t_id_seq', id) + length(pg_sleep(0.1)::text)");
+    EXPECT_EQ(other("INSERT INTO t (v) VALUES (0) RETURNING id::text"), "101");
+    EXPECT_EQ(ddl.finish(), "ALTER TABLE");
+  });
+}
+
 TEST_F(HeldBuild, ARowThatIsWrittenMeanwhileMustKeepTheNewConstraintToo) {
   const std::array<const char*, 3> cases[] = {
       {"CREATE UNIQUE INDEX ON t (code)", "code = 7", "23505"},
