@@ -241,10 +241,10 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-39 | Open: "lagging store on a narrow link" |
 | known-40 | Open: "link that narrows under load" |
 | known-41 | Open, no test: the lease lapses for moments on a narrow link |
-| known-42 | Open: "slow rounds" |
-| known-43 | Open, no test: a bulk writer walks history |
+| known-42 | Fixed: [Under a cache of 1 MiB, a CREATE INDEX beside many clients takes up to a minute or more](bugs/txn-slow-rounds.md). Open in part, no test: its scan and load |
+| known-43 | Fixed: [A writer with one snapshot walks a leaf's history for each row](bugs/txn-snapshot-writers-walk-history.md). Open in part, no test: writes in random order |
 | known-48 | Open: "old tables of idle sessions" |
-| known-49 to known-51 | Open, no test: waits behind a lagging build, a throttled log and a dead store |
+| known-49 to known-51 | Fixed: [Payments paused for a build that reports had starved, or that bulk changes had put behind](bugs/txn-starved-build-pauses-payments.md). The others are open, with no attempt and no test: waits behind a throttled log and a dead store |
 | known-57 | Open: "release without a proof" |
 | known-58 | Fixed: [A primary that crawled could stay for an hour if its standby had crawled too](bugs/failover-standby-that-has-crawled.md). Open in part, no test: a standby that has crawled three times |
 | known-71, known-72 | [Not reproduced](suspected-losses.md) |
@@ -257,7 +257,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-30 to known-36 | Fixed: [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md). Open: ["a node that remembers no keepers"](bugs/security-node-without-memory-believed-a-liar.md), ["users of a forged backup"](bugs/security-users-of-a-forged-backup.md). known-31 is no bug, since `GuessLimiter` slows wrong passwords down. known-32 to known-34 take new features |
 | known-53 | Fixed: [The order of a queue alone made a deadlock](bugs/txn-cycle-of-queue-order.md) |
 | known-14, known-15, known-17 to known-24 | Some are fixed, and [each of the others has its verdict](differences-that-stay.md). Of known-24, DROP OWNED follows PostgreSQL's manual, and Z5 demands that a lost membership counts at once |
-| known-59, known-61, known-64 to known-66, known-69, known-70 | Open, no test: Django's suites, blocked writers, blind spots of `status`, a warm successor's reads, and a login that timed out. By its code, known-66 looks fixed |
+| known-59, known-61, known-64 to known-66, known-69, known-70 | Fixed: [ALTER TYPE with a volatile USING held the table from the start](bugs/schema-volatile-using-held-the-table.md). Open, no test: Django's suites, blind spots of `status`, a warm successor's reads, and a login that timed out. By its code, known-66 looks fixed |
 | known-63, known-67, known-68 | [The first repeats, the second does not](bugs/limits-that-were-narrowed.md). The third is [fixed but for a race](bugs/txn-fold-beside-a-serializable-reader.md), which has no test |
 | known-85 to known-98 | [Most of these tests are strict again](strict-judges.md). Those of known-93 to known-95 are not |
 | cascades-4, cascades-6 | Fixed: [A STABLE function got 40001 beside a new index](bugs/sql-stable-function-beside-a-new-index.md); [A child got 40001 when its parent got another primary key](bugs/txn-parent-with-another-primary-key.md) |
@@ -287,3 +287,8 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | failing-8 | Fixed: [A command died of its own progress line](bugs/backup-output-on-a-full-disk.md) |
 | drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). Open in part, no test: the taker's other connections |
 | failing-6, failing-10 | Fixed: [A backup that was named by a link lost its base or its log](bugs/backup-named-by-a-link.md). Open, no test and no attempt: a link on a backup server |
+| turns-1 to turns-5 | Fixed: [A STABLE function lost a partition in mid-statement](bugs/sql-stable-function-lost-a-partition.md); [TRUNCATE left rows that its transaction still saw](bugs/sql-truncate-beside-a-leaving-partition.md); [A child that was renumbered before its cascade counted as an orphan](bugs/sql-child-renumbered-before-its-cascade.md); [A cascade to a temporary table took the snapshot before LOCK](bugs/sql-snapshot-before-lock.md); [An upsert failed over a key that it did not need](bugs/sql-upsert-computed-an-unused-key.md) |
+| definitions-1 to definitions-8 | Fixed: [An unchecked element counted as being of its domain](bugs/sql-unchecked-elements.md); [ADD COLUMN broke a table with a stored cast of a ROW](bugs/sql-stored-row-was-too-short.md); [A column captured the name of a whole row](bugs/sql-column-captured-a-whole-row.md); [After ALTER TYPE, EXTRACT read the old type](bugs/sql-extract-kept-the-old-type.md); [Expired values held up the upgrade](bugs/repair-expired-values-held-up-the-upgrade.md). Open: "an old check that cannot be judged", "a label renamed after RETURN NEXT" |
+| seats-1 to seats-3 | [The first is fixed](bugs/log-damaged-control-file-and-a-power-cut.md), and [the fix that brought the others is undone](bugs/log-power-cut-after-a-second-restore.md) |
+| forced-1 to forced-7 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md); [The audit log cut a long refusal](bugs/rights-audit-cut-a-long-refusal.md); [A PREPARE that got `53000` existed](bugs/clients-refused-prepare.md); [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md); [ALTER TYPE with a volatile USING held the table from the start](bugs/schema-volatile-using-held-the-table.md). Open, no test: a refused DEALLOCATE of a statement of the protocol |
+| Reads on a standby | Not reproduced: in each of two recorded runs, one read under READ COMMITTED got `40001` |

@@ -136,6 +136,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](repair-to-date-was-not-in-doubt.md) |
 |  | [A new store never got its shards beside a lost one that was back, but cut off](store-awaited-one-undid-moves.md) |
 |  | [A sync that found the disk full stopped its node](store-sync-on-a-full-disk.md) |
+|  | [Expired values held up the upgrade](repair-expired-values-held-up-the-upgrade.md) |
 
 ## Backups and the commands
 
@@ -295,6 +296,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Who had waited for a lock missed the holder's commit in its next transaction](txn-lock-as-a-barrier.md) |
 |  | [A child got 40001 when its parent got another primary key](txn-parent-with-another-primary-key.md) |
 |  | [Two holders of LOCK IN SHARE MODE excluded each other](txn-two-holders-of-share.md) |
+|  | [ALTER TYPE with a volatile USING held the table from the start](schema-volatile-using-held-the-table.md) |
+|  | [Payments paused for a build that reports had starved, or that bulk changes had put behind](txn-starved-build-pauses-payments.md) |
 
 ## SQL
 
@@ -405,6 +408,15 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A trigger could not save children from a cascade](sql-trigger-before-a-cascade.md) |
 |  | [A BEFORE trigger filled a NULL that its domain forbids](sql-trigger-filled-a-forbidden-null.md) |
 |  | [After RENAME TO, a table whose check reads its whole row took no writes](sql-whole-row-after-a-rename.md) |
+|  | [A child that was renumbered before its cascade counted as an orphan](sql-child-renumbered-before-its-cascade.md) |
+|  | [A column captured the name of a whole row](sql-column-captured-a-whole-row.md) |
+|  | [After ALTER TYPE, EXTRACT read the old type](sql-extract-kept-the-old-type.md) |
+|  | [A cascade to a temporary table took the snapshot before LOCK](sql-snapshot-before-lock.md) |
+|  | [A STABLE function lost a partition in mid-statement](sql-stable-function-lost-a-partition.md) |
+|  | [ADD COLUMN broke a table with a stored cast of a ROW](sql-stored-row-was-too-short.md) |
+|  | [TRUNCATE left rows that its transaction still saw](sql-truncate-beside-a-leaving-partition.md) |
+|  | [An unchecked element counted as being of its domain](sql-unchecked-elements.md) |
+|  | [An upsert failed over a key that it did not need](sql-upsert-computed-an-unused-key.md) |
 
 ## Clients and the library
 

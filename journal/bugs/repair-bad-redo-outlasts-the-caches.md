@@ -19,6 +19,9 @@ After damage to a key or a slot, those are another row's, and the store finds th
 We first took any such edit, and an independent test showed that this invents values. A balance of 987654321 was zeroed, and then set to 500. The patch left out the high bytes, which were zero already,
 so the store made it 987628020. A patch now needs two sound bytes on each side of the damage, not counting 0x00 and 0xff. No release had that bug.
 
+A second independent test did the same with the rule for one bit: 1,000,000 was zeroed and set to 100, the patch's only byte was wrong in one bit, and the store made it 1,000,036.
+A patch whose old bytes are all 0x00 or 0xff is no longer forced. Other wide damage can still look like one bit, if all that it changed beyond the patch equals the new value.
+
 Old rights do not come back with a leaf of the catalog. The witnesses hold the newer signed head, so the rows that miss it are ignored.
 
 ## What is left

@@ -118,12 +118,19 @@ bool may_be_misdirected(const Edit& edit, const Page& page) {
   return false;
 }
 
+// Unlike those of memory that was wiped.
+bool is_telling(char byte) { return byte != '\0' && byte != '\xff'; }
+
+// Say 0x0140 is zeroed, and then set to 7. The patch has one byte, in which just one bit is wrong.
+bool may_be_wiped_beyond(const Edit& edit) {
+  return shape_of(edit.kind).is_patch() && std::ranges::none_of(edit.before, is_telling);
+}
+
 // A patch leaves out the bytes that it need not change, and those may have been damaged too. Say 0x0105 is
 // zeroed, and then set to 7: to force that would give 0x0107. So the damage must end within the patch, on
 // both sides.
 bool covers_all_damage(const Edit& edit, Bytes stored) {
   const auto begins_soundly = [](auto named, auto end, auto found) {
-    const auto is_telling = [](char byte) { return byte != '\0' && byte != '\xff'; };
     return std::count_if(named, std::mismatch(named, end, found).first, is_telling) >= 2;
   };
   return !shape_of(edit.kind).is_patch() ||
@@ -140,8 +147,9 @@ std::optional<Page::Position> search_and_follow_damage(const Edit& edit, Page& p
     return position;
   const Bytes stored = page.value(position.index).substr(edit.offset, edit.before.size());
   const int bits = count_differing_bits(edit.before, stored);
-  const bool is_damage = bits == 1 || (bits > 1 && page.is_leaf() && covers_all_damage(edit, stored) &&
-                                       !may_be_misdirected(edit, page));
+  const bool is_damage =
+      (bits == 1 && !may_be_wiped_beyond(edit)) ||
+      (bits > 1 && page.is_leaf() && covers_all_damage(edit, stored) && !may_be_misdirected(edit, page));
   if (is_damage && !PageEditor(page).splice(position.index, edit.offset, edit.before.size(), edit.before))
     return std::nullopt;
   return position;

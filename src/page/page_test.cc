@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
+#include "page/page_editor.h"
 #include "page/testing/redo_story.h"
 
 namespace spillway::page {
@@ -200,6 +201,13 @@ TEST_F(PageTest, AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothe
   redo.update("keya", std::string(400, '\0'), "7" + std::string(399, '\0'));
   EXPECT_FALSE(apply_or_quarantine(story.next_record(), zeroed).ok());
   EXPECT_EQ(zeroed.value(0), page.value(0));
+
+  zeroed = page;  // Likewise if that byte has lost only one bit.
+  ASSERT_TRUE(PageEditor(zeroed).splice(0, 0, 1, "@"));
+  redo.begin_change(zeroed);
+  redo.update("keya", std::string(400, '\0'), "7" + std::string(399, '\0'));
+  EXPECT_FALSE(apply_or_quarantine(story.next_record(), zeroed).ok());
+  EXPECT_EQ(zeroed.value(0).front(), '@');
 
   redo.begin_change(page);
   redo.erase("keya", std::string(400, 'b'));  // The damage was to a key.
