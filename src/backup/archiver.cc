@@ -57,7 +57,8 @@ Status repair_records(const Destination& archive, ClusterId cluster, const io::A
 
 Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
                                                  const storage::StoreOptions& options,
-                                                 const std::string& archive, log::RedoFeed& feed) {
+                                                 const std::string& archive, log::RedoFeed& feed,
+                                                 Lsn unrecorded_until) {
   ASSIGN_OR_RETURN(Destination destination, open_destination(environment, archive, io::Duration::zero()));
   LocalRepository* local = nullptr;
   if (!storage::Location::names_servers(archive)) {
@@ -66,6 +67,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(io::Environment& environment,
     destination.repositories.front() = std::move(repository);
   }
   std::unique_ptr<Archiver> archiver(new Archiver(environment, options, std::move(destination), feed));
+  archiver->unrecorded_until_ = unrecorded_until;
   if (local != nullptr) {
     archiver->is_local_ = true;
     archiver->burst_bytes_ = std::min(archiver->burst_bytes_, largest_local_burst_bytes);
@@ -241,7 +243,8 @@ Status Archiver::write_gathered() {
   Result<size_t> server = size_t{0};
   watching_disk([&] {
     const Status marked = owes_starting_mark_
-                              ? write_starting_mark(archive_, cluster_, self_.to_string(), gathered_.start)
+                              ? write_starting_mark(archive_, cluster_, self_.to_string(),
+                                                    std::max(gathered_.start, unrecorded_until_))
                               : Status();
     owes_starting_mark_ = !marked.ok();
     server = marked.ok() ? write(writer_, gathered_, servers) : marked;

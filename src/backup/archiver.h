@@ -37,7 +37,8 @@ class Archiver final : public storage::LogArchive {
   // See Location for the form of `archive`.
   static Result<std::unique_ptr<Archiver>> open(io::Environment& environment,
                                                 const storage::StoreOptions& options,
-                                                const std::string& archive, log::RedoFeed& feed);
+                                                const std::string& archive, log::RedoFeed& feed,
+                                                Lsn unrecorded_until = no_lsn);
   ~Archiver() override;
 
   void report(const log::StoreProgress& progress) override;
@@ -112,6 +113,7 @@ class Archiver final : public storage::LogArchive {
   std::vector<io::Address> peers_;
   io::Instant peers_settled_at_;
   Lsn own_servers_from_{};
+  Lsn unrecorded_until_{};  // See keeper_upgrade.h.
   bool owes_starting_mark_ = false;
   bool has_ended_ = false;
 

@@ -10,7 +10,7 @@
 namespace spillway::backup {
 namespace {
 
-// Without an archive nobody ever clears them away.
+// They outlast their records, since the keepers tell each new archive of their latest backups.
 constexpr size_t most_inherited_tombstones = 100;
 
 Status set_marks(const Destination& where, const std::string& name, bool is_marked) {
@@ -72,7 +72,9 @@ std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
 }
 
 // BE7. One that cannot be left only keeps more log, and must not stop an expiry that is to make room.
-void leave_tombstones(const Destination& where, ClusterId cluster, bool is_dry_run, ExpiryReport& report) {
+void leave_tombstones(const Destination& where, ClusterId cluster, const ExpiryOptions& options,
+                      ExpiryReport& report) {
+  const uint32_t directory = checksum_of_path(absolute_location(options.backups, where.path));
   std::set<Tombstone> tombstones;
   CatalogEntry* heir = nullptr;
   for (size_t index = 0; index < report.backups.size(); ++index) {
@@ -80,7 +82,7 @@ void leave_tombstones(const Destination& where, ClusterId cluster, bool is_dry_r
     if (backup.plan.cluster != cluster) continue;
     if (report.fates[index] == BackupFate::kept) heir = &backup;
     if (report.fates[index] != BackupFate::expired) continue;
-    tombstones.insert({backup.plan.began_at, backup.plan.id});
+    tombstones.insert({backup.plan.began_at, backup.plan.id, directory});
     for (const Tombstone& inherited :
          backup.tombstones | std::views::reverse | std::views::take(most_inherited_tombstones))
       tombstones.insert(inherited);
@@ -88,7 +90,7 @@ void leave_tombstones(const Destination& where, ClusterId cluster, bool is_dry_r
   CHECK(heir != nullptr);
   for (const Tombstone& tombstone : tombstones) {
     heir->tombstones.insert(tombstone);
-    if (is_dry_run) continue;
+    if (options.is_dry_run) continue;
     for (const auto& repository : where.repositories)
       repository->add_record(path_in(path_in(where.path, heir->name), tombstone.to_string()), "").ignore();
   }
@@ -102,7 +104,7 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
                    open_destination(environment, options.backups, patience_of_expiry));
   ASSIGN_OR_RETURN(ExpiryReport report, mark_expired(environment, where, options, show));
   const std::set<ClusterId> clusters = clusters_with_kept_backups(report);
-  for (const ClusterId cluster : clusters) leave_tombstones(where, cluster, options.is_dry_run, report);
+  for (const ClusterId cluster : clusters) leave_tombstones(where, cluster, options, report);
   // The newest go first, so that no complete backup is ever left without its base.
   for (size_t index = report.backups.size(); index-- > 0 && !options.is_dry_run;) {
     if (report.fates[index] != BackupFate::expired) continue;
@@ -111,7 +113,7 @@ Result<ExpiryReport> expire_backups(io::Environment& environment, const ExpiryOp
     }
   }
   // The disk may have had no room for them.
-  for (const ClusterId cluster : clusters) leave_tombstones(where, cluster, options.is_dry_run, report);
+  for (const ClusterId cluster : clusters) leave_tombstones(where, cluster, options, report);
   if (options.archive.empty()) return report;
 
   ASSIGN_OR_RETURN(const Destination archive,

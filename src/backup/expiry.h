@@ -25,7 +25,7 @@
 
 namespace spillway::backup {
 
-inline constexpr BackupId unrecorded_backups{};
+inline constexpr CopyId unrecorded_backups{};
 inline constexpr std::string_view name_of_unrecorded_backups = "unrecorded";
 
 struct ExpiryOptions {
@@ -42,8 +42,8 @@ struct ExpiryOptions {
   // those then restore only to their own ends. Turn it on if that is all that they are kept for
   // (journal/bugs/backup-log-of-other-directories.md).
   bool ignores_other_backups = false;
-  // The operator's word that these are gone wherever they are missing (RT4), or `unrecorded_backups` (RT5).
-  std::set<BackupId> forgotten;
+  // The operator's word that these are gone if they are missing (RT4), or `unrecorded_backups` (RT5).
+  std::set<CopyId> forgotten;
 };
 
 struct ExpiryReport {

@@ -46,7 +46,7 @@ class LogExpiry {
           return files[index].repository->remove_from_archive(files[index].path);
         }));
     RETURN_IF_ERROR(remove_records_of_gone_backups());
-    remove_needless_tombstones();
+    remove_tombstones_of_returned_backups();
     return add_records();  // Last, since the archive may have been full.
   }
 
@@ -68,6 +68,9 @@ class LogExpiry {
 
   void note_backup(const std::string& location, CatalogEntry backup) {
     backup.name = path_in(location, backup.name);
+    std::erase_if(backup.tombstones, [here = checksum_of_path(location)](const Tombstone& tombstone) {
+      return tombstone.directory != here;
+    });
     if (backup.plan.cluster == cluster_)
       directories_[checksum_of_directory(location)].push_back(std::move(backup));
   }
@@ -91,7 +94,7 @@ class LogExpiry {
       if (record.is_starting_mark() || record.place.empty()) continue;
       const auto [outcome, is_new] = outcomes.try_emplace(record.directory);
       if (is_new) outcome->second = list_other_directory(record.place.substr(0, record.place.rfind('/') + 1));
-      if (outcome->second.ok() || options_.forgotten.contains(record.backup)) continue;
+      if (outcome->second.ok() || options_.forgotten.contains(record.copy())) continue;
       return error(
           outcome->second.code(),
           "no log is removed, since the directory of the backup {} cannot be read: {}. If it is gone for "
@@ -105,7 +108,7 @@ class LogExpiry {
     std::string ids;
     for (const BackupRecord& record : records_) {
       if (record.directory == directory)
-        ids += fmt::format("{}{:016x}", ids.empty() ? "" : ",", raw(record.backup));
+        ids += fmt::format("{}{}", ids.empty() ? "" : ",", record.copy().to_string());
     }
     return ids;
   }
@@ -129,7 +132,7 @@ class LogExpiry {
     std::vector<BackupRecord> missing;
     if (!are_all_recorded_from(listing_.files.front().name.start, records_) &&
         !options_.forgotten.contains(unrecorded_backups))
-      missing.push_back({unrecorded_backups});
+      missing.push_back({unrecorded_backups.backup});
     for (const BackupRecord& record : records_) {
       if (has_whereabouts(record, Whereabouts::missing)) missing.push_back(record);
     }
@@ -197,15 +200,20 @@ class LogExpiry {
     return {};
   }
 
-  // A tombstone outlasts its record until another backup expires. A keeper may just be copying the record to
-  // another server, and where each keeper has an archive on its own disk, the other two have yet to see it.
-  void remove_needless_tombstones() const {
-    if (std::ranges::count(report_.fates, BackupFate::expired) == 0) return;
+  bool stays_here(BackupId backup) const {
+    for (size_t index = 0; index < report_.backups.size(); ++index) {
+      if (report_.backups[index].plan.id == backup && report_.fates[index] != BackupFate::expired)
+        return true;
+    }
+    return false;
+  }
+
+  void remove_tombstones_of_returned_backups() const {
     for (size_t index = 0; index < report_.backups.size(); ++index) {
       const CatalogEntry& backup = report_.backups[index];
       if (backup.plan.cluster != cluster_ || report_.fates[index] != BackupFate::kept) continue;
       for (const Tombstone& tombstone : backup.tombstones) {
-        if (std::ranges::count(records_, tombstone.backup, &BackupRecord::backup) > 0) continue;
+        if (!stays_here(tombstone.backup)) continue;
         for (const auto& repository : where_.repositories)
           repository->remove_from_archive(path_in(path_in(where_.path, backup.name), tombstone.to_string()))
               .ignore();

@@ -181,9 +181,9 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
 }
 
 Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
-                             const std::set<BackupId>& forgotten) {
+                             const std::set<CopyId>& forgotten) {
   CHECK(!record.is_starting_mark());
-  bool is_gone = forgotten.contains(record.backup);
+  bool is_gone = forgotten.contains(record.copy());
   if (const auto directory = directories.find(record.directory); directory != directories.end()) {
     for (const CatalogEntry& backup : directory->second) {
       if (backup.plan.id == record.backup) return Whereabouts::present;

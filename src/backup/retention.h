@@ -59,7 +59,7 @@ enum class Whereabouts : uint8_t { present, missing, gone };
 
 // RT4. A copy in another directory changes nothing.
 Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
-                             const std::set<BackupId>& forgotten);
+                             const std::set<CopyId>& forgotten);
 
 // RT5.
 bool are_all_recorded_from(Lsn position, const std::vector<StoredRecord>& records);

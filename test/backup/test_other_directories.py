@@ -8,7 +8,7 @@ import pytest
 from chaos.disks import Volume
 from harness import Cluster, eventually, noise, run_spillway
 from harness.machines import create_cluster
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 
 from .tools import let_the_archive_catch_up, restore_and_ask
 
@@ -108,6 +108,55 @@ def test_a_copy_that_expires_does_not_speak_for_an_absent_original(expire, tmp_p
     shutil.copytree(tmp_path / "monthly/january", tmp_path / "daily/january")
     (tmp_path / "monthly").rename(tmp_path / "unmounted")
     assert expire().returncode == 1 and has_first_log(tmp_path) and not (tmp_path / "daily/january").exists()
+
+
+def expire_in(directory, archive):
+    return run_spillway("expire-backups", "--in", directory, "--keep", 1, "--archive", archive, check=False)
+
+
+def put_a_recorded_copy_in_the_safe(tmp_path):
+    shutil.copytree(tmp_path / "monthly", tmp_path / "usb")
+    assert expire_in(tmp_path / "usb", tmp_path / "archive").returncode == 0
+    (tmp_path / "usb").rename(tmp_path / "safe")
+    (tmp_path / "usb").mkdir()
+
+
+def test_forgetting_one_copy_spares_another_that_is_absent(expire, tmp_path):
+    put_a_recorded_copy_in_the_safe(tmp_path)
+    shutil.rmtree(tmp_path / "monthly/january")
+    refused = expire("--forget", re.search(r"--forget (\w+): \S*monthly/january", expire().stderr)[1])
+    assert has_first_log(tmp_path) and "usb/january" in refused.stderr
+    assert expire(*words_to_forget(refused)).returncode == 0 and not has_first_log(tmp_path)
+
+
+def test_a_copied_tombstone_does_not_speak_for_another_directory(expire, tmp_path):
+    put_a_recorded_copy_in_the_safe(tmp_path)
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    expire_in(tmp_path / "monthly", tmp_path / "archive")
+    shutil.copytree(tmp_path / "monthly/monday", tmp_path / "usb/monday")
+    assert "usb/january" in expire().stderr and has_first_log(tmp_path)
+
+
+@known_bug("copies at one mount point")
+def test_a_copy_that_expires_does_not_speak_for_one_on_another_disk_at_that_mount_point(expire, tmp_path):
+    put_a_recorded_copy_in_the_safe(tmp_path)
+    shutil.copytree(tmp_path / "monthly/january", tmp_path / "usb/january")
+    for directory in "usb", "monthly":
+        shutil.copytree(tmp_path / "daily", tmp_path / directory, dirs_exist_ok=True)
+        expire_in(tmp_path / directory, tmp_path / "archive")
+    assert has_first_log(tmp_path)
+
+
+def test_a_new_archive_does_not_miss_backups_that_have_expired(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    cluster.run("configure", "--archive", tmp_path / "old")
+    for day in range(3):
+        cluster.run("backup", "--to", tmp_path / f"daily/{day}")
+        assert expire_in(tmp_path / "daily", tmp_path / "old").returncode == 0
+    cluster.run("configure", "--archive", tmp_path / "new")
+    eventually(lambda: len(records_of(tmp_path / "new", tmp_path / "daily")) == 9 and any(tmp_path.glob("new/*/*/*.v2")))
+    assert expire_in(tmp_path / "daily", tmp_path / "new").returncode == 0
+    wait_for_records(tmp_path / "new", tmp_path / "daily")
 
 
 def test_log_from_before_the_records_is_kept_until_the_operator_lets_it_go(expire, tmp_path):

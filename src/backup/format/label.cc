@@ -26,10 +26,11 @@
 //   expired                 Nothing. It marks a backup that is       By expire-backups
 //                           about to be removed
 //   outlived-<start>-<id>   Nothing. It is the tombstone of another  By expire-backups
-//                           backup
+//     -<directory>          backup
 #include "backup/format/label.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "backup/format/backup_file.h"
 #include "backup/format/fields.h"
@@ -113,13 +114,19 @@ std::optional<SegmentName> SegmentName::parse(std::string_view name) {
   return SegmentName{Lsn{numbers->first}, Lsn{numbers->second}};
 }
 
-std::string Tombstone::to_string() const { return numbered_name("outlived", raw(began_at), raw(backup)); }
+std::string Tombstone::to_string() const {
+  return fmt::format("{}-{:08x}", numbered_name("outlived", raw(began_at), raw(backup)), directory);
+}
 
 std::optional<Tombstone> Tombstone::parse(std::string_view name) {
-  const auto numbers = numbers_in_name("outlived", name);
+  const size_t dash = name.rfind('-');
+  const auto numbers = numbers_in_name("outlived", name.substr(0, dash));
   if (!numbers) return std::nullopt;
-  return Tombstone{Lsn{numbers->first}, BackupId{numbers->second}};
+  Tombstone parsed{Lsn{numbers->first}, BackupId{numbers->second}};
+  std::from_chars(name.data() + dash + 1, name.data() + name.size(), parsed.directory, 16);
+  return parsed.to_string() == name ? std::optional(parsed) : std::nullopt;
 }
+
 bool is_file_of_backup(std::string_view name) {
   if (is_draft(name)) name = name.substr(0, name.rfind('.'));
   return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||

@@ -204,8 +204,11 @@ class ArchiveReader {
     if (damaged_file_.empty()) return false;
     for (const ArchiveFile& file : log_.files_around(end_.read_until) | std::views::reverse) {
       const Lsn from = file.name.start == end_.read_until ? file.name.start : back_from(end_.read_until, 1);
-      ASSIGN_OR_RETURN(const ArchiveExcerpt last, log_.probe(file, {.from = from}));
-      if (last.stop == ArchiveExcerpt::Stop::end_of_file && last.end > from && !last.has_trailer())
+      // Not by probe(), which stops at the end of the file's timeline, before the trailer.
+      const Result<ArchiveExcerpt> last = file.repository->read_archive(file.path, {log_.cluster, from});
+      if (is_unreadable(last.status())) continue;
+      RETURN_IF_ERROR(last.status());
+      if (last->stop == ArchiveExcerpt::Stop::end_of_file && last->end > from && !last->has_trailer())
         return false;
     }
     return true;

@@ -87,9 +87,7 @@ class HandmadeArchive {
 
   std::vector<std::string> damage(absl::FunctionRef<void()> after_listing = [] {}) {
     const ArchivedLog log = must(open());
-    const Result<uint64_t> readable = chunks();
-    if (!readable.ok()) return {std::string(readable.status().message())};
-    const Lsn end{*readable * chunk_bytes};
+    const Lsn end{must(chunks()) * chunk_bytes};
     after_listing();
     return must(find_archive_damage(machine_, log, no_lsn, end, /*keeper_count=*/0, quietly));
   }
@@ -331,10 +329,14 @@ TEST(ArchiveDamage, SoAreTheLastMomentsThatTwoNodesOrAllHaveLost) {
       archive.add_file(node, 0, {100s});
       newest.push_back(archive.add_file(node, 1, {101s}));
     }
-    for (const std::string& file : newest) {
+    for (const std::string& file : {newest[0], newest[1]}) {
       ASSERT_OK(archive.disk().remove(file));
       EXPECT_THAT(archive.damage(), ElementsAre(HasSubstr("files are missing")));
     }
+    ASSERT_OK(archive.disk().remove(newest[2]));
+    const Result<uint64_t> refused = archive.chunks();
+    EXPECT_CODE(refused, Code::corrupt);
+    EXPECT_THAT(std::string(refused.status().message()), HasSubstr("files are missing"));
   });
 }
 

@@ -69,7 +69,25 @@ Status read_place(StoredRecord& record) {
   return {};  // RC1.
 }
 
+size_t start_of_path(const std::string& location) {
+  if (!storage::Location::names_servers(location)) return 0;
+  return std::min(location.find('/', location.find("//") + 2), location.size());
+}
+
 }  // namespace
+
+std::optional<CopyId> CopyId::parse(std::string_view text) {
+  uint64_t backup = 0;
+  uint32_t directory = 0;
+  const char* const rest = std::from_chars(text.begin(), text.end(), backup, 16).ptr;
+  if (rest != text.end()) std::from_chars(rest + 1, text.end(), directory, 16);
+  const CopyId parsed{BackupId{backup}, directory};
+  return backup != 0 && parsed.to_string() == text ? std::optional(parsed) : std::nullopt;
+}
+
+uint32_t checksum_of_path(const std::string& location) {
+  return checksum_of_directory(location.substr(start_of_path(location)));
+}
 
 uint32_t checksum_of_directory(const std::string& location) {
   return crc32c(Bytes(location).substr(0, location.find_last_not_of('/') + 1));
@@ -125,7 +143,7 @@ Result<std::vector<StoredRecord>> read_backup_records(const Destination& archive
 
 std::string absolute_location(const std::string& location, const std::string& directory) {
   if (storage::Location::names_servers(location))
-    return location.substr(0, location.find('/', location.find("//") + 2)) + directory;
+    return location.substr(0, start_of_path(location)) + directory;
   std::error_code failure;
   const std::filesystem::path absolute = std::filesystem::absolute(directory, failure);
   if (failure) return directory;

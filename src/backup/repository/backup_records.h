@@ -12,6 +12,16 @@ namespace spillway::backup {
 
 inline constexpr std::string_view backup_record_infix = ".backups-";
 
+// One copy of a backup, as the operator names it.
+struct CopyId {
+  BackupId backup{};
+  uint32_t directory = 0;
+
+  std::string to_string() const { return fmt::format("{:016x}_{:08x}", raw(backup), directory); }
+  static std::optional<CopyId> parse(std::string_view text);
+  auto operator<=>(const CopyId&) const = default;
+};
+
 struct BackupRecord {
   BackupId backup{};
   log::TimelineId history{};
@@ -22,6 +32,7 @@ struct BackupRecord {
   static BackupRecord of(const BackupPlan& plan, log::TimelineId history, const std::string& place);
   static BackupRecord starting_mark(Lsn position) { return of({.began_at = position}, {}, "/"); }
 
+  CopyId copy() const { return {backup, directory}; }
   bool is_starting_mark() const { return backup == BackupId{}; }
   static auto fields(auto& r) { return std::tie(r.backup, r.history, r.position, r.directory, r.place); }
 };
@@ -36,6 +47,8 @@ struct StoredRecord : BackupRecord {
 };
 
 uint32_t checksum_of_directory(const std::string& location);
+// Without the servers, which may be spelled in many ways.
+uint32_t checksum_of_path(const std::string& location);
 
 using WriteRecord = Status (Repository::*)(const std::string& path, const std::string& content);
 

@@ -70,13 +70,13 @@ Status complain_of_missing(const std::vector<backup::BackupRecord>& missing) {
   if (missing.empty()) return {};
   std::string lines;
   for (const backup::BackupRecord& record : missing) {
-    if (record.backup == backup::unrecorded_backups) {
+    if (record.copy() == backup::unrecorded_backups) {
       lines += fmt::format(
           "\n  --forget {}: any from before the archive had records, as under 0.3.0. To record those that "
           "you keep, first run this command on each of their directories",
           backup::name_of_unrecorded_backups);
     } else {
-      lines += fmt::format("\n  --forget {:016x}: {}", raw(record.backup),
+      lines += fmt::format("\n  --forget {}: {}", record.copy().to_string(),
                            record.place.empty() ? "its record is damaged" : record.place);
     }
   }

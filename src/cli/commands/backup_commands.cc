@@ -1,4 +1,3 @@
-#include <charconv>
 
 #include "cli/admin/backup.h"
 #include "cli/admin/bulk_work.h"
@@ -75,13 +74,11 @@ void add_check_backup(Commands& commands) {
   add_access_flags(command, flags->access);
 }
 
-backup::BackupId parse_backup_id(const std::string& text) {
+backup::CopyId parse_copy_id(const std::string& text) {
   if (text == backup::name_of_unrecorded_backups) return backup::unrecorded_backups;
-  uint64_t id = 0;
-  std::from_chars(text.data(), text.data() + text.size(), id, 16);
-  if (id == 0 || fmt::format("{:016x}", id) != text)
-    throw CLI::ValidationError("--forget", "expected an id as this command prints it");
-  return backup::BackupId{id};
+  const std::optional<backup::CopyId> id = backup::CopyId::parse(text);
+  if (!id) throw CLI::ValidationError("--forget", "expected an id as this command prints it");
+  return *id;
 }
 
 void add_expire_backups(Commands& commands) {
@@ -118,7 +115,7 @@ void add_expire_backups(Commands& commands) {
                 "Keep no log for the backups in other directories")
       ->needs("--archive");
   const auto forget = [&options](const std::vector<std::string>& ids) {
-    for (const std::string& id : ids) options.forgotten.insert(parse_backup_id(id));
+    for (const std::string& id : ids) options.forgotten.insert(parse_copy_id(id));
   };
   command
       .add_option_function<std::vector<std::string>>(

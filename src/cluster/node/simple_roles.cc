@@ -52,8 +52,9 @@ std::vector<io::Address> registered_keepers(Registry& registry) {
 class StorageRole final : public Role {
  public:
   StorageRole(io::Environment& environment, const NodeSettings& settings, const std::string& directory,
-              std::unique_ptr<storage::Node> node)
-      : node_(std::move(node)),
+              std::unique_ptr<storage::BackupHooks> hooks, std::unique_ptr<storage::Node> node)
+      : hooks_(std::move(hooks)),
+        node_(std::move(node)),
         keeps_log_(settings.self.keeps_log),
         registry_(environment, settings.etcd, settings.cluster),
         tasks_(environment) {
@@ -100,6 +101,7 @@ class StorageRole final : public Role {
     }
   }
 
+  const std::unique_ptr<storage::BackupHooks> hooks_;  // They outlive the node.
   const std::unique_ptr<storage::Node> node_;
   const bool keeps_log_;
   Registry registry_;
@@ -154,7 +156,9 @@ Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, co
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
   storage::NodeOptions named = options;
-  named.backup_hooks = &backup::node_hooks();
+  std::unique_ptr<storage::BackupHooks> hooks =
+      backup::make_node_hooks(environment, options.directory, options.cluster);
+  named.backup_hooks = hooks.get();
   named.name = settings.self.name;
   const auto witness = std::make_shared<std::shared_ptr<Witness>>();  // It needs the node's server.
   named.check_other_files = [&environment, witness, worker = io::worker_index()] {
@@ -164,7 +168,8 @@ Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, c
   if (options.keepers.empty())
     *witness =
         Witness::serve(environment, options.directory, node->server(), io::Service::witness_in_storage);
-  return std::make_unique<StorageRole>(environment, settings, options.directory, std::move(node));
+  return std::make_unique<StorageRole>(environment, settings, options.directory, std::move(hooks),
+                                       std::move(node));
 }
 
 }  // namespace spillway::cluster

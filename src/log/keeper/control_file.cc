@@ -126,6 +126,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
                                            ? decode<ControlState>(encoded, path())
                                            : decode_older_state(encoded, header.version, path()));
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());
+  version_ = std::max(version_, header.version);
   return Copy{header.sequence, std::move(state)};
 }
 

@@ -47,6 +47,8 @@ class ControlFile {
   Status save(const ControlState& state);
   // Whether the file of that name has both copies as they were last saved. If not, the next save mends it.
   bool is_whole();
+  // The latest format version of any copy that has been read.
+  uint32_t version() const { return version_; }
 
  private:
   struct Copy {
@@ -67,6 +69,7 @@ class ControlFile {
   std::unique_ptr<io::File> file_;
   size_t allocated_blocks_ = 0;  // Of each copy.
   uint64_t sequence_ = 0;
+  uint32_t version_ = 0;
   size_t first_to_write_ = 0;  // Never the only good copy.
 };
 
