@@ -216,6 +216,12 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The only keeper did not make its files again](backup-only-keepers-files-not-repaired.md) |
 |  | [A command died of its own progress line](backup-output-on-a-full-disk.md) |
 |  | [The repair of the archive left log with too few copies](backup-repair-left-the-archive-thin.md) |
+|  | [A copied tombstone freed the log of an absent copy](backup-copied-tombstone.md) |
+|  | [Copies of one backup at one mount point share a record](backup-copies-at-one-mount-point.md) |
+|  | [A restore took a damaged first file of a timeline for the end](backup-damage-after-a-restart.md) |
+|  | [A new archive missed backups that had expired](backup-expired-backups-in-a-new-archive.md) |
+|  | [One `--forget` freed every absent copy](backup-forgetting-one-copy.md) |
+|  | [A new archive claimed to know the backups of 0.3.0](backup-new-archive-over-old-log.md) |
 
 ## The pool and the trees
 

@@ -3,6 +3,7 @@
 A store whose disk is full or hangs goes on reporting, so it is never "lost". When a second holder of one of its shards
 dies, the checkpoint stands. In the control, both are dead."""
 import itertools
+import re
 import signal
 
 import psycopg
@@ -28,6 +29,20 @@ def fill_the_log(cluster, ids):
                 cluster.sql("UPDATE cold SET filler = %s WHERE id IN (1, 30001, 60001, 90001, 120001, 149999)", (str(next(ids)),))
 
 
+def shards_on(cluster, name):
+    """As bits, or None until its manifest is up to date. They come just before the placement (manifest.cc)."""
+    manifests = b"".join(path.read_bytes() for path in (cluster.directory / name).glob("pages/manifest-*"))
+    edits = re.findall(rb"(?s)(.{32}).{4}\x02\0\0\0\xff{4}(.{8})", manifests)
+    _, shards = max((int.from_bytes(version, "little"), int.from_bytes(bits, "little")) for bits, version in edits)
+    return shards if shards.bit_count() == cluster.metrics(name)["spillway_store_shards"] else None
+
+
+def two_holders_of_a_shard(cluster):
+    """Neither keeps the log. Which two share shards depends on the order of the first moves, but each of the three has half."""
+    held = {name: eventually(lambda: shards_on(cluster, name)) for name in ("storage-3", "storage-4", "storage-5")}
+    return max((one, other) for one, other in itertools.combinations(held, 2) if held[one] & held[other])
+
+
 @pytest.mark.parametrize("fault", [pytest.param(signal.SIGKILL, id="control"), pytest.param(PAUSE_FLUSHER, id="stalled")])
 def test_a_lost_store_is_replaced_although_the_log_is_full(start_cluster, fault):
     cluster = start_cluster(storage_nodes=6, memory_nodes=0, log_limit="64MiB")
@@ -36,10 +51,11 @@ def test_a_lost_store_is_replaced_although_the_log_is_full(start_cluster, fault)
     load_cold_table(cluster, 150_000)
     wait_for_health(cluster)
 
-    cluster.signal("storage-4", fault)
-    cluster.kill("storage-5")
+    faulty, dead = two_holders_of_a_shard(cluster)
+    cluster.signal(faulty, fault)
+    cluster.kill(dead)
     ids = itertools.count()
     fill_the_log(cluster, ids)
 
-    # storage-5 is lost after 60 s.
+    # The dead store is lost after 60 s.
     eventually(lambda: all(insert(cluster, next(ids), 100_000) for _ in range(20)), timeout_s=90, tolerate=psycopg.Error)
