@@ -137,6 +137,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A new store never got its shards beside a lost one that was back, but cut off](store-awaited-one-undid-moves.md) |
 |  | [A sync that found the disk full stopped its node](store-sync-on-a-full-disk.md) |
 |  | [Expired values held up the upgrade](repair-expired-values-held-up-the-upgrade.md) |
+|  | [A test of a full log stopped two stores that shared no shard](store-test-with-disjoint-stores.md) |
 
 ## Backups and the commands
 
