@@ -49,20 +49,6 @@ void TableDraft::follow_schema() {
   planner_.binder().set_case_rules(case_rules_of(*scratch_.schema, table_.parent));
 }
 
-void TableDraft::make_room_for(std::string_view column) {
-  require_unused_column_name(column);
-  // It must not capture the bare name of a whole row.
-  if (old_ && (column == table_.name || column == "old" || column == "new"))
-    rename_in_expressions({}, column);
-  if (table_.columns.size() == max_columns) {
-    fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
-  }
-  if (table_.last_column_number() == max_column_number) {
-    fail(sqlstate::too_many_columns, "tables can have at most {} columns, dropped ones included",
-         max_column_number);
-  }
-}
-
 void TableDraft::add_column(const ast::ColumnDef& definition) {
   make_room_for(definition.name);
   const size_t position = table_.columns.size();

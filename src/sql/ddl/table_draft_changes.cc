@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/user_type.h"
 #include "sql/ddl/columns.h"
@@ -58,6 +59,32 @@ bool passes_whole_row(const ast::Expr& value, const Table& table, const Schema& 
   return does;
 }
 
+// Visits the stored texts that may use the table's row type.
+void for_each_text_near(
+    const Schema& schema, const Table& owner,
+    absl::FunctionRef<void(const Object& user, const std::string& text, bool is_of_index)> visitor) {
+  std::set<ObjectId> seen{owner.id};
+  for (std::vector<const Object*> waiting{&owner}; !waiting.empty();) {
+    const Object& user = *waiting.back();
+    waiting.pop_back();
+    const auto take = [&](const std::string& text) { visitor(user, text, false); };
+    if (const auto* table = user.as<Table>()) {
+      std::ranges::for_each(table->columns, take, &Column::default_text);
+      std::ranges::for_each(table->checks, take, &Check::text);
+      std::ranges::for_each(table->triggers, take, &Trigger::condition);
+      for (const Index& index : table->indexes)
+        for_each_text_of(index, [&](const std::string& text) { visitor(user, text, true); });
+      if (table != &owner) continue;  // No column has a table's row type.
+    } else if (const auto* domain = user.as<UserType>()) {
+      take(domain->default_text);
+      std::ranges::for_each(domain->checks, take, &Check::text);
+    }
+    for (const Object* dependent : schema.dependents_of(user.id)) {
+      if (seen.insert(dependent->id).second) waiting.push_back(dependent);
+    }
+  }
+}
+
 // Stored text names a field as in (f(x)).amount, and would read another one once that has taken the name.
 void require_unselected_field(const Schema& schema, const Table& owner, std::string_view field) {
   bool is_own_text = false;
@@ -82,25 +109,35 @@ void require_unselected_field(const Schema& schema, const Table& owner, std::str
       return true;
     });
   };
-  std::set<const Object*> seen{&owner};
-  for (std::vector<const Object*> waiting{&owner}; !waiting.empty();) {
-    const Object& user = *waiting.back();
-    waiting.pop_back();
+  for_each_text_near(schema, owner, [&](const Object& user, const std::string& text, bool /*is_of_index*/) {
     is_own_text = user.id == owner.id;
-    if (const auto* table = user.as<Table>()) {
-      std::ranges::for_each(table->columns, refuse_selection, &Column::default_text);
-      std::ranges::for_each(table->checks, refuse_selection, &Check::text);
-      std::ranges::for_each(table->triggers, refuse_selection, &Trigger::condition);
-      for (const Index& index : table->indexes) for_each_text_of(index, refuse_selection);
-      if (table != &owner) continue;  // No column has a table's row type.
-    } else if (const auto* domain = user.as<UserType>()) {
-      refuse_selection(domain->default_text);
-      std::ranges::for_each(domain->checks, refuse_selection, &Check::text);
+    refuse_selection(text);
+  });
+}
+
+// Whether a ROW that lists its fields is cast to the table's type, or passed as one.
+bool casts_row_to(const std::string& text, const Table& table, const Schema& schema) {
+  if (text.find("ROW(") == std::string::npos) return false;
+  const auto is_list = [](const ast::Expr& value) {
+    const auto* row = value.as<ast::RowExpr>();
+    return row != nullptr &&
+           std::ranges::none_of(row->fields, [](const ast::Expr& field) { return field.is<ast::Star>(); });
+  };
+  const auto takes_row = [&](const FunctionParameter& each) {
+    return each.declared.definition() == table.id;
+  };
+  bool does = false;
+  walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
+    if (const auto* cast = node.as<ast::TypeCast>())
+      does |= stored_type_id(cast->type.name) == table.id && is_list(*cast->operand);
+    if (const auto* call = node.as<ast::FunctionCall>()) {
+      const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
+      does |= function != nullptr && std::ranges::any_of(function->parameters, takes_row) &&
+              std::ranges::any_of(call->arguments, is_list);
     }
-    for (const Object* dependent : schema.dependents_of(user.id)) {
-      if (seen.insert(dependent).second) waiting.push_back(dependent);
-    }
-  }
+    return !does;
+  });
+  return does;
 }
 
 void refuse_identity(const Column& column, const Table& table) {
@@ -143,6 +180,37 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
   table_.dropped_numbers.insert(std::ranges::lower_bound(table_.dropped_numbers, number), number);
   table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
   origins_.erase(origins_.begin() + static_cast<ptrdiff_t>(position));
+  // The values of a stored ROW would move to other fields.
+  const auto schema = execution_.session().catalog.schema();
+  for_each_text_near(*schema, table_, [&](const Object& user, const std::string& text, bool /*is_of_index*/) {
+    if (!casts_row_to(text, table_, *schema)) return;
+    const auto* part = user.as<Table>();
+    const bool loses_column = user.id == table_.id || (part != nullptr && part->is_partition() &&
+                                                       partitioned_table_of(*schema, *part).id == table_.id);
+    reject(!loses_column || !mentions_column(text, drop.column),
+           "dropping a column of a table to whose type a stored expression casts a ROW");
+  });
+}
+
+void TableDraft::make_room_for(std::string_view column) {
+  require_unused_column_name(column);
+  // It must not capture the bare name of a whole row.
+  if (old_ && (column == table_.name || column == "old" || column == "new"))
+    rename_in_expressions({}, column);
+  if (table_.columns.size() == max_columns) {
+    fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
+  }
+  if (table_.last_column_number() == max_column_number) {
+    fail(sqlstate::too_many_columns, "tables can have at most {} columns, dropped ones included",
+         max_column_number);
+  }
+  if (!old_) return;
+  // Their keys would be those of shorter rows.
+  const auto schema = execution_.session().catalog.schema();
+  for_each_text_near(*schema, table_, [&](const Object& user, const std::string& text, bool is_of_index) {
+    reject(is_of_index && user.id != table_.id && casts_row_to(text, table_, *schema),
+           "adding a column to a table to whose type an index of another table casts a ROW");
+  });
 }
 
 void TableDraft::rename_column(std::string_view old_name, std::string_view new_name) {

@@ -34,9 +34,8 @@ Type row_type_of(const Names& names, const ast::Star& star, std::span<const RowM
                  Planner& planner) {
   if (!planner.has_standard_rows()) return TypeId::record;
   const std::string_view table = star.table;
-  // Stored text has a star for a bare name that a column hides.
-  const bool is_bare_name =
-      star.position == 0 || (star.is_stored && std::ranges::count(members, table, &RowMember::name) > 0);
+  // Stored text has a star for a bare name that a column hides, or once hid.
+  const bool is_bare_name = star.position == 0 || star.is_stored;
   if (const Type own = names.row_type_of(table);
       own.has_named_rows() || !is_bare_name || planner.view_context().outer != nullptr)
     return own;

@@ -22,7 +22,12 @@ namespace {
 
 // Empty unless a user's function has one OUT parameter, and that has a name.
 std::string_view name_of_sole_output(const Expression& call) {
-  const StoredCall* stored = StoredCall::of(call);
+  const Expression* bare = &call;  // Without what Planner::constrain_elements() adds.
+  if (call.element_domain != 0 && is_checked(*bare)) bare = &bare->argument(0);
+  if (call.element_domain != 0 && StoredCall::of(*bare) == nullptr &&
+      (bare->kind == ExpressionKind::cast || bare->element != nullptr))
+    bare = &bare->argument(0);
+  const StoredCall* stored = StoredCall::of(*bare);
   if (stored == nullptr) return {};
   if (call.type == TypeId::record) {
     fail(sqlstate::syntax_error, R"(a column definition list is required for functions returning "record")");

@@ -68,3 +68,29 @@ INSERT INTO h2 VALUES (1, 9)
 INSERT INTO h3 VALUES (1, NULL, 1)
 INSERT INTO a VALUES (1, 1); INSERT INTO h2 VALUES (1, 1); INSERT INTO h3 VALUES (1, 1, 1)
 SELECT pg_get_constraintdef(oid) LIKE '%h2.*%' FROM pg_constraint WHERE conrelid = 'h2'::regclass
+-- The row keeps its type when no column hides its name any more.
+ALTER TABLE h2 RENAME h2 TO a; INSERT INTO h2 VALUES (2, 2)
+ALTER TABLE h2 ADD h2 int; ALTER TABLE h2 DROP h2; ALTER TABLE h2 RENAME TO b; ALTER TABLE b RENAME TO h2
+SELECT * FROM h2 WHERE is_low(h2)
+INSERT INTO h2 VALUES (1, 9)
+-- The values of a stored ROW stay in their fields, and the keys of other tables stay right.
+CREATE TABLE shape (a int, b int); CREATE FUNCTION second_of(shape) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.b'
+CREATE UNIQUE INDEX own ON shape (second_of(ROW(0, b)))
+BEGIN
+ALTER TABLE shape DROP a, ADD c int -- 0A000
+ROLLBACK
+DROP INDEX own; CREATE TABLE shaped (x int, y int, g int GENERATED ALWAYS AS (second_of(ROW(x, y))) STORED)
+BEGIN
+ALTER TABLE shape DROP a, ADD c int, ADD d int -- 0A000
+ROLLBACK
+CREATE INDEX ON shaped (second_of(ROW(x, y)::shape))
+BEGIN
+ALTER TABLE shape ADD c int -- 0A000
+ROLLBACK
+INSERT INTO shaped VALUES (1, 2) RETURNING g
+DROP TABLE shaped; CREATE INDEX ON shape (second_of(ROW(a, b))); ALTER TABLE shape DROP a
+-- An array of a domain keeps the name of its OUT parameter.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE DOMAIN price AS numeric(5, 2) CHECK (VALUE > 0)
+CREATE FUNCTION listed(x anyelement, OUT l anyarray) LANGUAGE sql AS 'SELECT ARRAY[x]'
+SELECT l::text FROM listed(1::positive)
+SELECT l::text FROM listed(1::price)
