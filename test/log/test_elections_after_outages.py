@@ -11,6 +11,7 @@ from harness import eventually
 from harness.marks import known_bug
 from harness.operators_word import confirm, wait_until_status_says
 from harness.rig import Rig
+from operations.test_lost_slots import MAKE_SLOT, STATUS
 from security.test_lone_keeper import edit_control
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -276,3 +277,62 @@ def test_a_keeper_that_is_left_over_does_not_win_with_the_word(rig):
     vouch(rig, *KEEPERS)
     rig.start(DATABASE)
     wait_until_status_says(rig, "has a log from before the others were created or restored")
+
+
+def has_adopted(rig, number, epoch):
+    """A bare seat shows the promise too, but has no history."""
+    control = (rig.data[number] / "log/control").read_bytes()
+    return control[48:56] == epoch.to_bytes(8, "little") and control[64] > 0
+
+
+def damage_control(rig, number):
+    control = rig.data[number] / "log/control"
+    control.write_bytes(b"\xff" * control.stat().st_size)
+
+
+def commit_in_an_epoch_that_only_the_first_keeper_keeps(rig):
+    """The third misses it, and the second goes back to an old copy. Only the standby, now the primary, is left running."""
+    rig.add_database(STANDBY)
+    for number in 1, 2:
+        copy(rig, number)
+        rig.wait_until_healthy(5)
+    kill(rig, 3, DATABASE)
+    rig.sql_somewhere([STANDBY], "INSERT INTO t SELECT generate_series(1, 100) ON CONFLICT DO NOTHING")
+    wait_until_it_remembers(rig, STANDBY)
+    kill(rig, 1, 2)
+    put_back(rig, 2)
+
+
+@known_bug("old copy that has met the primary", "old_copy", strict=False)
+@pytest.mark.parametrize("fault", [damage_control, put_back], ids=["damaged", "old_copy"])
+def test_a_keeper_that_met_the_primary_hides_no_lost_epoch(rig, fault):
+    create(rig)
+    commit_in_an_epoch_that_only_the_first_keeper_keeps(rig)
+    fault(rig, 1)
+    rig.start(1)
+    eventually(lambda: has_adopted(rig, 1, memory(rig, STANDBY)["keepers"]["epoch"]))
+    kill(rig, 1, STANDBY)
+    start(rig, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+
+
+def test_a_seat_alone_proves_a_lost_epoch(rig):
+    create(rig)
+    commit_in_an_epoch_that_only_the_first_keeper_keeps(rig)
+    kill(rig, STANDBY, ETCD)
+    damage_control(rig, 1)
+    shutil.rmtree(rig.directory / "etcd")
+    start(rig, ETCD, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+
+
+def test_giving_up_an_epoch_beside_a_bare_seat_loses_the_slots(rig):
+    create(rig)
+    rig.sql(DATABASE, MAKE_SLOT)
+    commit_in_an_epoch_that_only_the_first_keeper_keeps(rig)
+    rig.kill(STANDBY)
+    damage_control(rig, 1)
+    vouch(rig, *KEEPERS)
+    rig.start(DATABASE)
+    assert rows(rig, DATABASE) == 0
+    assert rig.sql_somewhere([DATABASE], STATUS) == [("lost",)]

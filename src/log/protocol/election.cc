@@ -183,6 +183,12 @@ bool Election::is_rival_ahead() const {
                               : membership_.majority(hears_a_rival);
 }
 
+std::vector<Recollection> Election::evidence() const {
+  std::vector<Recollection> all = recollections_;
+  all.push_back({.keepers = membership_});
+  return all;
+}
+
 // The word for a bare majority is what an operator gives when a keeper is gone, in the belief that nothing
 // is lost. So it does not overrule a proof to the contrary.
 std::string Election::find_proof_of_age() const {
@@ -194,7 +200,7 @@ std::string Election::find_proof_of_age() const {
     is_overruled = is_overruled && roll_.counts(node) && ballots_.at(node).ballot.is_trusted;
   }
   if (is_overruled) return {};
-  for (const Recollection& known : recollections_) {
+  for (const Recollection& known : evidence()) {
     if (!is_about_this_log(known)) continue;
     const std::string lacking = known.find_what_they_lack(membership_, ballots);
     if (lacking.empty()) continue;
@@ -377,8 +383,9 @@ bool Election::has_gone_back() const {
   }
   // Their promises to us say nothing of which epochs they had seen before.
   const bool has_word = std::ranges::all_of(ballots, &Ballot::is_trusted);
-  return std::ranges::any_of(recollections_, [&](const Recollection& known) {
-    return (has_word && known.keepers.epoch > membership_.epoch) ||
+  const Epoch held = newest_with_a_log(ballots).epoch;
+  return std::ranges::any_of(evidence(), [&](const Recollection& known) {
+    return (has_word && known.keepers.epoch > held) ||
            !known.find_what_they_lack(membership_, ballots).empty();
   });
 }

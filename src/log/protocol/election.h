@@ -84,6 +84,8 @@ class Election {
   // EL9. Both are empty if there is none.
   std::string find_proof_of_age() const;
   std::string find_objection() const;
+  // The recollections, and the newest membership, which may come from a keeper without a log (RL4).
+  std::vector<Recollection> evidence() const;
   void ask_for_promises();
   void decide();
   bool is_vouched_for() const;

@@ -448,6 +448,20 @@ TEST(Election, ASeatWithoutALogDoesNotHideThatTheOthersLackAnEpoch) {
   EXPECT_TRUE(election.mandate());
 }
 
+TEST(Election, AnEpochThatIsShownWithoutItsLogForbidsUntilItIsGivenUp) {
+  for (const Epoch adopted : {Epoch{}, Epoch{2}}) {
+    Election election(me, members);
+    Voter a(0, Standing::incomplete), b(1, Standing::restarted), c(2, Standing::restarted);
+    a.ballot.membership.epoch = a.ballot.report.promised = Epoch{2};
+    a.ballot.report.adopted = adopted;
+    canvass(election, {&a, &b, &c});
+    EXPECT_FALSE(election.mandate());
+    for (Voter* voter : {&a, &b, &c}) voter->trust_disk();
+    canvass(election, {&a, &b, &c});
+    EXPECT_EQ(election.mandate().value().lineage.current(), new_timeline(raw(me), true));
+  }
+}
+
 // A user was dropped at position 900 of timeline 7.
 class ElectionAfterADrop : public testing::Test {
  protected:

@@ -16,22 +16,24 @@ bool has_missed_a_replacement(const Membership& shown, const Membership& known) 
   return known.voters != shown.voters || std::ranges::any_of(shown.voters, is_retired);
 }
 
+bool has_lost_log(const Ballot* ballot) { return ballot->report.standing == Standing::incomplete; }
+
 }  // namespace
+
+Membership newest_with_a_log(std::span<const Ballot* const> ballots) {
+  Membership newest;
+  for (const Ballot* one : ballots) {
+    if (!has_lost_log(one) && one->membership.is_newer_than(newest)) newest = one->membership;
+  }
+  return newest;
+}
 
 std::string Recollection::find_what_they_lack(const Membership& shown,
                                               std::span<const Ballot* const> ballots) const {
-  // One that has only its seat left shows an epoch of which it has no log.
-  const auto has_only_a_seat = [](const Ballot* one) {
-    return one->report.standing == Standing::incomplete && one->report.adopted < one->membership.epoch;
-  };
-  if (std::ranges::any_of(ballots, has_only_a_seat)) {
+  if (std::ranges::any_of(ballots, has_lost_log)) {  // RL4.
     std::vector<const Ballot*> others(ballots.begin(), ballots.end());
-    std::erase_if(others, has_only_a_seat);
-    Membership theirs;
-    for (const Ballot* one : others) {
-      if (one->membership.is_newer_than(theirs)) theirs = one->membership;
-    }
-    return find_what_they_lack(theirs, others);
+    std::erase_if(others, has_lost_log);
+    return find_what_they_lack(newest_with_a_log(others), others);
   }
   // RL3. A later epoch alone gives nothing up: old copies adopt that of a running writer, without its log.
   const auto continues_it = [&](const Ballot* one) {

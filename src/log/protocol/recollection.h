@@ -4,6 +4,8 @@
 //        answers are a proof (RC1) and only a minority of their disks are old.
 //   RL3. A writer whose keepers have restarted takes an epoch above all that are remembered. So what is
 //        remembered of a history that the operator has given up is of an earlier epoch, and forbids nothing.
+//   RL4. A keeper that has lost its log still shows an epoch: its seat's, or that of a writer it has met.
+//        That is one more recollection. It can forbid an election, and never answers another one.
 #pragma once
 
 #include <span>
@@ -15,6 +17,9 @@
 namespace spillway::log {
 
 struct Ballot;
+
+// RL4.
+Membership newest_with_a_log(std::span<const Ballot* const> ballots);
 
 struct Recollection {
   Membership keepers;     // A writer made it, but may not have got to send it.
