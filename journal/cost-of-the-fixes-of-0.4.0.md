@@ -33,3 +33,18 @@ Payments into published tables were not timed. They now take a latch that orders
 
 **In the two quiet rounds the main job was 9% and 17% slower.** In the first, both builds waited over 25 s for the host's cores. The cause was not traced.
 Every written row is now noted for the feed, and the profile that guides the compiler is still that of 0.3.0, so it fits fewer functions.
+
+## After the fixes to lock modes, listeners, the first slot and elections
+
+6daac9f2 ran in turn with f4e54188 in the same way, without TLS. The books balanced in all six runs. Without a slot, each commit now takes its worker's latch of the feed twice.
+
+| | Build | First run | Second run | Third run |
+|---|---|---|---|---|
+| The main job, transactions a second | f4e54188 | 290,001 | 356,104 | 306,887 |
+| | 6daac9f2 | 319,010 | 205,127 | 298,651 |
+| Its p99, ms | f4e54188 | 14.9 | 11.7 | 14.1 |
+| | 6daac9f2 | 12.8 | 65.0 | 14.7 |
+| Waiting for the host's cores, s | f4e54188 | 7 | 1 | 6 |
+| | 6daac9f2 | 1 | 20 | 7 |
+
+The median is 3% lower, and the quietest run 10% lower than the old build's quietest. The rate follows the wait for the host's cores more than the build.
