@@ -293,3 +293,5 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | forced-1 to forced-7 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md); [The audit log cut a long refusal](bugs/rights-audit-cut-a-long-refusal.md); [A PREPARE that got `53000` existed](bugs/clients-refused-prepare.md); [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md); [ALTER TYPE with a volatile USING held the table from the start](bugs/schema-volatile-using-held-the-table.md). Open, no test: a refused DEALLOCATE of a statement of the protocol |
 | Reads on a standby | Not reproduced: in each of two recorded runs, one read under READ COMMITTED got `40001` |
 | copies-1 to copies-6 | Fixed: [A restore took a damaged first file of a timeline for the end](bugs/backup-damage-after-a-restart.md); [A new archive claimed to know the backups of 0.3.0](bugs/backup-new-archive-over-old-log.md); [A new archive missed backups that had expired](bugs/backup-expired-backups-in-a-new-archive.md); [A copied tombstone freed the log of an absent copy](bugs/backup-copied-tombstone.md); [One `--forget` freed every absent copy](bugs/backup-forgetting-one-copy.md). Open: ["copies at one mount point"](bugs/backup-copies-at-one-mount-point.md), and with no test, a needless `--forget` after 100 expiries |
+| seats-4 to seats-6 | Fixed: [A keeper that showed an epoch without its log hid that the epoch was lost](bugs/log-epoch-shown-without-its-log.md). Open, with no attempt: "old copy that has met the primary" |
+| stored-1 to stored-13 | Fixed: [Stored rows changed their meaning with their table's columns](bugs/sql-stored-rows-after-a-change-of-type.md); [An array of a domain lost the name of its OUT parameter](bugs/sql-array-output-lost-its-name.md). Open, with no attempt: ["stale keys of a whole row"](bugs/sql-stale-keys-of-a-whole-row.md), and [six more](bugs/sql-open-after-the-fixes-to-stored-rows.md) |

@@ -77,6 +77,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A deposed primary went on with an old copy that had the operator's word](log-thawed-primary-beside-a-trusted-copy.md) |
 |  | [After a power cut without etcd, a second primary could depose the first at once](log-two-elections-after-a-power-cut.md) |
 |  | [`status` said Healthy while a member of etcd was dead](status-dead-member-of-etcd.md) |
+|  | [A keeper that showed an epoch without its log hid that the epoch was lost](log-epoch-shown-without-its-log.md) |
 
 ## Damaged and old disks
 
@@ -424,6 +425,10 @@ among the [known issues](../../docs/known-issues.md).
 |  | [TRUNCATE left rows that its transaction still saw](sql-truncate-beside-a-leaving-partition.md) |
 |  | [An unchecked element counted as being of its domain](sql-unchecked-elements.md) |
 |  | [An upsert failed over a key that it did not need](sql-upsert-computed-an-unused-key.md) |
+|  | [An array of a domain lost the name of its OUT parameter](sql-array-output-lost-its-name.md) |
+|  | [ADD COLUMN leaves stale keys in an index over the table's own row](sql-stale-keys-of-a-whole-row.md) |
+|  | [Stored rows changed their meaning with their table's columns](sql-stored-rows-after-a-change-of-type.md) |
+|  | [What the fixes to stored rows and cascades left open](sql-open-after-the-fixes-to-stored-rows.md) |
 
 ## Clients and the library
 
