@@ -47,8 +47,8 @@ ANSWERS = {
 }
 DUMPS = {
     "null field: default": ("NULL", "0", "CREATE TYPE m AS (amount numeric, unit text); CREATE TABLE u (p m DEFAULT ROW(@, 'EUR')::m)"),
-    "null field: padded index": ("ALTER a TYPE bigint", "ALTER a SET DEFAULT 0", F, "CREATE UNIQUE INDEX ON t (f(ROW(t.*)))", "ALTER TABLE t ADD c int",
-                                 "ALTER TABLE t @"),
+    "null field: padded index": ("ALTER a TYPE bigint", "ALTER a SET DEFAULT 0", F, "CREATE UNIQUE INDEX ON t (f(ROW(t.*)))",
+                                 "ALTER TABLE t ADD c int", "ALTER TABLE t @"),
     "null field: domain": ("NOT NULL", "", F, USER, "CREATE DOMAIN d AS int @ DEFAULT 1", "ALTER TABLE t ADD c d"),
     "cast to the own type": ("::t", "", T, "ALTER TABLE t ADD CHECK (ROW(a, b)@::text <> '(5,5)')"),
 }
