@@ -295,3 +295,9 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | copies-1 to copies-6 | Fixed: [A restore took a damaged first file of a timeline for the end](bugs/backup-damage-after-a-restart.md); [A new archive claimed to know the backups of 0.3.0](bugs/backup-new-archive-over-old-log.md); [A new archive missed backups that had expired](bugs/backup-expired-backups-in-a-new-archive.md); [A copied tombstone freed the log of an absent copy](bugs/backup-copied-tombstone.md); [One `--forget` freed every absent copy](bugs/backup-forgetting-one-copy.md). Open: ["copies at one mount point"](bugs/backup-copies-at-one-mount-point.md), and with no test, a needless `--forget` after 100 expiries |
 | seats-4 to seats-6 | Fixed: [A keeper that showed an epoch without its log hid that the epoch was lost](bugs/log-epoch-shown-without-its-log.md). Open, with no attempt: "old copy that has met the primary" |
 | stored-1 to stored-13 | Fixed: [Stored rows changed their meaning with their table's columns](bugs/sql-stored-rows-after-a-change-of-type.md); [An array of a domain lost the name of its OUT parameter](bugs/sql-array-output-lost-its-name.md). Open, with no attempt: ["stale keys of a whole row"](bugs/sql-stale-keys-of-a-whole-row.md), and [six more](bugs/sql-open-after-the-fixes-to-stored-rows.md) |
+
+## What the latest recorded check covered
+
+It ran on 4dbd55f8 with three members of etcd: 184 faults, 329,613 commits and 479,439 reads, with no loss or wrong answer. It judged 97 promises, many only in part.
+It did not judge those that need a quiet machine or far more load (W11, B3, B6, C4, C5, N4, Q11), those whose case its loads do not bring about (I9, I14, H7 to H11, V1, M3 to M5, O5, S6, S7),
+nor most of those on backups, upgrades, the library and security. Other tests tried backups, drivers and the library.
