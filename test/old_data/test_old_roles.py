@@ -134,6 +134,43 @@ def test_a_writers_materialized_view_is_not_refreshed_with_the_administrators_ri
         assert upgraded.sql(f"TABLE {view}") == rows
 
 
+def assert_views_are_held_back(cluster, **login):
+    with cluster.connect(**login) as session:
+        for view in "planted", "spy", "killer", "dropper", "climber":
+            with pytest.raises(errors.InsufficientPrivilege, match="materialized view"):
+                session.execute(f"REFRESH MATERIALIZED VIEW {view}")
+        session.execute("REFRESH MATERIALIZED VIEW direct")
+        assert session.execute("TABLE direct").fetchall() == [(0,)]
+
+
+def test_a_writers_materialized_view_gains_nothing_by_another_owner(upgraded):
+    upgraded.sql("CREATE ROLE boss SUPERUSER; CREATE ROLE heir")
+    owners = {"planted": "boss", "spy": "boss", "killer": "heir", "dropper": "heir", "climber": "boss", "direct": "boss"}
+    for view, owner in owners.items():
+        upgraded.sql(f"ALTER MATERIALIZED VIEW {view} OWNER TO {owner}")
+    upgraded.sql("REASSIGN OWNED BY heir TO boss; CREATE INDEX ON spy (query)")
+    assert_views_are_held_back(upgraded)
+    upgraded.run("switchover")
+    assert_views_are_held_back(upgraded)
+
+
+def test_a_writers_materialized_view_gains_nothing_by_a_dump(upgraded):
+    source = upgraded.dsn
+    for copy in "first", "second":
+        upgraded.sql(f"CREATE DATABASE {copy}")
+        script = subprocess.run(["pg_dump", source], capture_output=True, check=True).stdout
+        source = f"{upgraded.dsn} dbname={copy}"
+        subprocess.run(["psql", "-qX", "-v", "ON_ERROR_STOP=1", source], input=script, check=True)
+        assert_views_are_held_back(upgraded, dbname=copy)
+
+
+def test_a_view_of_an_unknown_author_may_count_sessions(upgraded):
+    [(printed,)] = upgraded.sql("SELECT pg_get_viewdef('spy')")
+    mark = printed[:printed.index("*/ ") + 3]
+    upgraded.sql(f"CREATE MATERIALIZED VIEW busy AS {mark}SELECT sum(numbackends) > 0 FROM pg_stat_database")
+    assert upgraded.sql("TABLE busy") == [(True,)]
+
+
 def test_a_writers_check_or_default_sets_nothing_that_bears_on_rights(upgraded):
     upgraded.sql("""CREATE TABLE copied (LIKE by_default INCLUDING ALL); ALTER TABLE by_check RENAME setting TO renamed;
         CREATE TABLE anew (a text DEFAULT set_config('search_path', 'tenant', false))""")

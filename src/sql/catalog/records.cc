@@ -170,7 +170,7 @@ void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definit
 
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
   io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets);
-  io.in_one_byte(view.is_mergeable, view.has_standard_rows);
+  io.in_one_byte(view.is_mergeable, view.has_standard_rows, view.is_marked_unknown_author);
   if (!view.has_standard_rows) return;
   for (auto& column : view.columns) io(column.domain);
 }
@@ -197,7 +197,9 @@ struct Writer {
   void unless_empty(const auto& list) {
     if (!list.empty()) put(list);
   }
-  void in_one_byte(bool first, bool second) { out.put<uint8_t>((first ? 1 : 0) | (second ? 2 : 0)); }
+  void in_one_byte(bool first, bool second, bool third = false) {
+    out.put<uint8_t>((first ? 1 : 0) | (second ? 2 : 0) | (third ? 4 : 0));
+  }
 
   void put(bool flag) { out.put<uint8_t>(flag); }
   void put(const std::string& text) { out.put_sized(text); }
@@ -227,10 +229,12 @@ struct Reader {
   void unless_empty(auto& list) {
     if (in.rest().size() >= sizeof(uint32_t)) get(list);
   }
-  void in_one_byte(bool& first, bool& second) {
-    const auto flags = in.get<uint8_t>();
-    first = (flags & 1) != 0;
-    second = (flags & 2) != 0;
+  void in_one_byte(std::same_as<bool> auto&... flags) {
+    unsigned bits = in.get<uint8_t>();
+    for (bool* flag : {&flags...}) {
+      *flag = (bits & 1) != 0;
+      bits >>= 1;
+    }
   }
 
   void get(bool& flag) { flag = get_flag(in); }

@@ -48,10 +48,16 @@ OwnerScope::~OwnerScope() {
   session_.settings.rollback_to(settings_);
 }
 
+bool has_unknown_author(const Object& object, std::string_view owner) {
+  const auto* view = object.as<Table>();
+  if (view == nullptr || view->definition == nullptr) return false;
+  return view->definition->is_marked_unknown_author ||
+         (!view->definition->has_standard_rows && owner == administrator_name);
+}
+
 void OwnerScope::doubt_author_of(const Table& view) {
   CHECK(confined_ == Confined::yes);
-  const bool is_old = !view.definition->has_standard_rows;
-  if (is_old && owner_ == administrator_name) doubted_view_ = &view;
+  if (has_unknown_author(view, owner_) && session_.rights.authority().is_superuser) doubted_view_ = &view;
 }
 
 const Table* SessionRights::doubted_view() const {

@@ -24,6 +24,9 @@
 
 namespace spillway::sql {
 
+// Whether it is a materialized view that OS4 speaks of.
+bool has_unknown_author(const Object& object, std::string_view owner);
+
 class OwnerScope {
  public:
   enum class Confined : bool { no, yes };

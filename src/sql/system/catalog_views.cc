@@ -83,7 +83,7 @@ constexpr DeclaredView all_catalog_views[] = {
       FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid JOIN
         pg_namespace n ON n.oid = t.relnamespace)"},
     {"pg_stat_database", R"(
-      SELECT d.oid AS datid, datname, ((SELECT count(*) FROM pg_stat_activity WHERE datid = d.oid))::int4 AS
+      SELECT d.oid AS datid, datname, pg_stat_get_db_numbackends(d.oid) AS
         numbackends, NULL::int8 AS xact_commit, NULL::int8 AS xact_rollback, NULL::int8 AS blks_read,
         NULL::int8 AS blks_hit, NULL::int8 AS tup_returned, NULL::int8 AS tup_fetched, NULL::int8 AS
         tup_inserted, NULL::int8 AS tup_updated, NULL::int8 AS tup_deleted, NULL::int8 AS conflicts,

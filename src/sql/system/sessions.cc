@@ -81,11 +81,11 @@ std::string_view mode_of(LockKind kind) {
   UNREACHABLE();
 }
 
-ObjectId database_of(const ActivityReport& session, const RowWriter& writer) {
-  const auto* entry = writer.schema().find<DatabaseEntry>(cluster_id, session.database);
+ObjectId database_of(const ActivityReport& session, Execution& execution) {
+  const auto* entry = execution.schema().find<DatabaseEntry>(cluster_id, session.database);
   if (entry == nullptr) return {};
   // Queries for blockers match locks by this number, so all names of one database must give the same.
-  const SessionState& reader = writer.execution().session();
+  const SessionState& reader = execution.session();
   return entry->database() == reader.search_path().database() ? reader.database_entry() : entry->database();
 }
 
@@ -140,7 +140,7 @@ class LockLister {
   // The relation is NULL for one that its transaction has yet to commit.
   void add_on_relation(const ActivityReport& session, LockTarget target) {
     add(session, target.kind == LockKind::row ? "tuple" : "relation", mode_of(target.kind));
-    writer_.amend({{"database", database_of(session, writer_)}});
+    writer_.amend({{"database", database_of(session, writer_.execution())}});
     if (relations_.contains(target.tree)) writer_.amend({{"relation", relations_.at(target.tree)}});
   }
 
@@ -240,6 +240,15 @@ bool reload_configuration(Call call) {
   return true;
 }
 
+// pg_stat_database counts by this, so that it needs no right to read pg_stat_activity.
+int64_t sessions_in_database(Call call, int64_t oid) {
+  int64_t count = 0;
+  for_each_session(session_of(call).activity.registry(), [&](const ActivityReport& session) {
+    if (database_of(session, Execution::of(call.context)) == static_cast<ObjectId>(oid)) ++count;
+  });
+  return count;
+}
+
 // Each statement looks afresh anyway.
 std::string_view clear_snapshot() { return ""; }
 
@@ -248,7 +257,7 @@ std::string_view clear_snapshot() { return ""; }
 void fill_activity(RowWriter& writer) {
   const Authority& reader = writer.execution().session().rights.authority_to("read pg_stat_activity");
   for_each_session(writer.execution().session().activity.registry(), [&](const ActivityReport& session) {
-    writer.add({{"datid", database_of(session, writer)},
+    writer.add({{"datid", database_of(session, writer.execution())},
                 {"datname", session.database},
                 {"pid", session.backend_id},
                 {"usesysid", session.user.id()},
@@ -289,6 +298,7 @@ Routines session_control_routines() {
       {"pg_export_snapshot", {}, text, strict<export_snapshot>, each_time},
       {"pg_reload_conf", {}, boolean, strict<reload_configuration>, each_time},
       {"pg_stat_clear_snapshot", {}, text, strict<clear_snapshot>, each_time},
+      {"pg_stat_get_db_numbackends", {oid}, int4, strict<sessions_in_database>, each_time},
       {"pg_terminate_backend", {int4}, boolean, strict<terminate_backend>, each_time},
       {"pg_terminate_backend", {int4, int8}, boolean, strict<terminate_and_wait>, each_time},
   };
