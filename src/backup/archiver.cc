@@ -242,10 +242,11 @@ Status Archiver::write_gathered() {
   if (std::exchange(must_end_file_, false)) writer_.end_file();
   Result<size_t> server = size_t{0};
   watching_disk([&] {
-    const Status marked = owes_starting_mark_
-                              ? write_starting_mark(archive_, cluster_, self_.to_string(),
-                                                    std::max(gathered_.start, unrecorded_until_))
-                              : Status();
+    const BackupRecord mark = unrecorded_until_ > gathered_.start
+                                  ? BackupRecord::starting_mark(unrecorded_until_, MarkKind::after_old_log)
+                                  : BackupRecord::starting_mark(gathered_.start);
+    const Status marked =
+        owes_starting_mark_ ? write_starting_mark(archive_, cluster_, self_.to_string(), mark) : Status();
     owes_starting_mark_ = !marked.ok();
     server = marked.ok() ? write(writer_, gathered_, servers) : marked;
   });

@@ -233,8 +233,9 @@ class LogExpiry {
           RETURN_IF_ERROR(add(BackupRecord::of(backup.plan, backup.point.history, backup.name)));
       }
     }
-    return options_.forgotten.contains(unrecorded_backups) ? add(BackupRecord::starting_mark(no_lsn))
-                                                           : Status();
+    return options_.forgotten.contains(unrecorded_backups)
+               ? add(BackupRecord::starting_mark(no_lsn, MarkKind::operators))
+               : Status();
   }
 
   io::Environment& environment_;

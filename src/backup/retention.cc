@@ -195,9 +195,14 @@ Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirector
 }
 
 bool are_all_recorded_from(Lsn position, const std::vector<StoredRecord>& records) {
-  return std::ranges::any_of(records, [&](const BackupRecord& record) {
-    return record.is_starting_mark() && record.position <= position;
-  });
+  bool is_claimed = false;
+  bool is_denied = false;
+  for (const BackupRecord& record : records) {
+    if (record.is_starting_mark(MarkKind::operators)) return true;
+    is_claimed |= record.is_starting_mark() && record.position <= position;
+    is_denied |= record.is_starting_mark(MarkKind::after_old_log) && record.position > position;
+  }
+  return is_claimed && !is_denied;
 }
 
 Lsn oldest_needed_log(const std::vector<CatalogEntry>& backups, const std::vector<BackupFate>& fates,

@@ -109,7 +109,7 @@ Status write_backup_record(const Destination& archive, ClusterId cluster, std::s
 }
 
 Status write_starting_mark(const Destination& archive, ClusterId cluster, std::string_view keeper,
-                           Lsn position) {
+                           const BackupRecord& mark) {
   Status outcome;
   ArchiveListing listing;
   std::vector<Repository*> servers;
@@ -123,7 +123,6 @@ Status write_starting_mark(const Destination& archive, ClusterId cluster, std::s
   const auto is_mark = [](const auto& entry) { return entry.second.is_starting_mark(); };
   if (!listing.files.empty() && std::ranges::none_of(records, is_mark)) return {};
 
-  const BackupRecord mark = BackupRecord::starting_mark(position);
   bool is_written = false;
   for (Repository* server : servers) {
     outcome = server->add_keepers_record(path_of_record(archive, cluster, keeper, mark), mark.place);

@@ -10,6 +10,13 @@
 
 namespace spillway::backup {
 
+// It stands where a backup's record has the history.
+enum class MarkKind : uint8_t {
+  keepers,        // One that has copied its log cannot tell which version wrote that.
+  after_old_log,  // An earlier version wrote the log before it. This overrules the first kind.
+  operators       // No unknown backup needs any log. This overrules both.
+};
+
 inline constexpr std::string_view backup_record_infix = ".backups-";
 
 // One copy of a backup, as the operator names it.
@@ -30,10 +37,15 @@ struct BackupRecord {
   std::string place;       // Empty if all its files are damaged.
 
   static BackupRecord of(const BackupPlan& plan, log::TimelineId history, const std::string& place);
-  static BackupRecord starting_mark(Lsn position) { return of({.began_at = position}, {}, "/"); }
+  static BackupRecord starting_mark(Lsn position, MarkKind kind = MarkKind::keepers) {
+    return of({.began_at = position}, log::TimelineId{static_cast<uint8_t>(kind)}, "/");
+  }
 
   CopyId copy() const { return {backup, directory}; }
   bool is_starting_mark() const { return backup == BackupId{}; }
+  bool is_starting_mark(MarkKind kind) const {
+    return is_starting_mark() && raw(history) == static_cast<uint8_t>(kind);
+  }
   static auto fields(auto& r) { return std::tie(r.backup, r.history, r.position, r.directory, r.place); }
 };
 
@@ -58,7 +70,7 @@ Status write_backup_record(const Destination& archive, ClusterId cluster, std::s
 
 // RC2. It does without the servers that fail, as long as one does not.
 Status write_starting_mark(const Destination& archive, ClusterId cluster, std::string_view keeper,
-                           Lsn position);
+                           const BackupRecord& mark);
 
 Result<std::vector<StoredRecord>> read_backup_records(const Destination& archive, ClusterId cluster);
 
