@@ -16,5 +16,4 @@ Records are compared only with keepers that have not lost their log, and the new
 ## Cost, and what remains
 A rebuilt keeper that has the log again, but no vote yet, does not answer a record either.
 
-If that keeper has an old copy instead of a damaged file, it does not know of its loss, and still hides the epoch. The case `old_copy` is an expected failure.
-No fix was tried. By reasoning, the ballots equal those after a writer died before its first commit, with one old disk, which must heal (RL2). The record would have to say that the epoch has committed.
+An old copy does not know of its loss, and needed [another fix](log-old-copy-met-the-primary.md).

@@ -157,7 +157,7 @@ def test_nor_do_copies_that_an_earlier_release_has_created_without_an_id(rig):
     copy_new_keepers_and_commit(rig, have_run=False)
     put_back(rig, *KEEPERS)
     for number in KEEPERS:
-        edit_control(rig.data[number], lambda state: state[:-52] + bytes(8) + state[-44:])
+        edit_control(rig.data[number], lambda state: state[:-60] + bytes(8) + state[-52:])
     start(rig, *KEEPERS, DATABASE)
     assert_refuses_or_has_every_row(rig)
 
@@ -303,7 +303,6 @@ def commit_in_an_epoch_that_only_the_first_keeper_keeps(rig):
     put_back(rig, 2)
 
 
-@known_bug("old copy that has met the primary", "old_copy", strict=False)
 @pytest.mark.parametrize("fault", [damage_control, put_back], ids=["damaged", "old_copy"])
 def test_a_keeper_that_met_the_primary_hides_no_lost_epoch(rig, fault):
     create(rig)
@@ -314,6 +313,23 @@ def test_a_keeper_that_met_the_primary_hides_no_lost_epoch(rig, fault):
     kill(rig, 1, STANDBY)
     start(rig, *KEEPERS, DATABASE)
     assert_refuses_or_has_every_row(rig)
+
+
+def test_a_copy_that_met_the_primary_alone_proves_a_lost_epoch(rig):
+    create(rig)
+    commit_in_an_epoch_that_only_the_first_keeper_keeps(rig)
+    put_back(rig, 1)
+    rig.start(1)
+    eventually(lambda: has_adopted(rig, 1, memory(rig, STANDBY)["keepers"]["epoch"]))
+    kill(rig, 1, STANDBY, ETCD)
+    shutil.rmtree(rig.directory / "etcd")
+    start(rig, ETCD, *KEEPERS, DATABASE)
+    assert_refuses_or_has_every_row(rig)
+    vouch(rig, *KEEPERS)
+    commit(rig)
+    kill(rig, DATABASE, *KEEPERS)
+    start(rig, *KEEPERS, DATABASE)
+    assert rows(rig, DATABASE) == 100
 
 
 def test_a_seat_alone_proves_a_lost_epoch(rig):

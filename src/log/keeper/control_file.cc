@@ -5,7 +5,7 @@
 //
 //   Offset  Bytes  Field
 //   0       4      Checksum of the rest of the header and the state
-//   4       4      Format version, 4. Version 3 has the same layout. control_file_upgrade.cc reads 1 and 2
+//   4       4      Format version, 5. control_file_upgrade.cc reads the earlier ones
 //   8       8      SPILLLOG
 //   16      8      Cluster id
 //   24      8      Sequence number
@@ -36,6 +36,8 @@
 //   which position. Not in version 1
 //   The running time and the wall time of the latest     8 + 8
 //   tick. Not in versions 1 and 2
+//   How far the writer has called the log durable.       8
+//   Not before version 5
 //
 // It is written for every vote, adoption and freed segment, and otherwise once a second if the log has
 // grown.
@@ -52,8 +54,7 @@ namespace {
 
 constexpr uint64_t magic_of_control = 0x474f4c4c4c495053;  // "SPILLLOG"
 constexpr uint64_t magic_of_seat = 0x544145534c495053;     // "SPILSEAT"
-constexpr uint32_t format_version = 4;
-constexpr uint32_t first_version_with_ids = 3;
+constexpr uint32_t format_version = 5;
 constexpr size_t copy_count = 2;
 // The blocks of the two copies alternate, so that both can grow. One each is the rule.
 constexpr size_t block_bytes = 32 * KiB;
@@ -122,7 +123,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
                  raw(header.cluster), raw(cluster_));
   }
   const Bytes encoded = Bytes(copy).substr(sizeof header, header.state_bytes);
-  ASSIGN_OR_RETURN(ControlState state, header.version >= first_version_with_ids
+  ASSIGN_OR_RETURN(ControlState state, header.version == format_version
                                            ? decode<ControlState>(encoded, path())
                                            : decode_older_state(encoded, header.version, path()));
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());

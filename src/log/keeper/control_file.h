@@ -23,14 +23,15 @@ struct ControlState {
   Lsn base{};     // The log reaches at least up to here, and recovery looks for its end from here.
   Cuts cuts;
   page::ClusterTime time;  // No tick before `base` is later.
+  Lsn told_durable{};      // Like `durable`, but it may lie beyond this log (RL5).
 
   static auto fields(auto& s) {
-    return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base, s.cuts, s.time);
+    return std::tie(s.segment_bytes, s.acceptor, s.start, s.durable, s.base, s.cuts, s.time, s.told_durable);
   }
   bool operator==(const ControlState&) const = default;
 };
 
-// Reads the state of versions 1 and 2, which 0.1.0 and 0.2.0 wrote.
+// Reads the state of an earlier format version.
 Result<ControlState> decode_older_state(Bytes bytes, uint32_t version, std::string_view what);
 
 class ControlFile {

@@ -169,7 +169,8 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
                       state.lineage,
                       acceptor.vouches(),
                       replica_->time(),
-                      acceptor.is_trusted()};
+                      acceptor.is_trusted(),
+                      replica_->told_durable()};
   return send(session.channel, ballot, io::after(timing_.silence));
 }
 

@@ -67,7 +67,8 @@ void Replica::recover_time() {
 
 ControlState Replica::current_state() const {
   ControlState state{
-      saved_.segment_bytes, acceptor_.state(), start(), durable(), synced(), saved_.cuts, time_};
+      saved_.segment_bytes, acceptor_.state(), start(), durable(), synced(), saved_.cuts, time_,
+      told_durable()};
   state.cuts.forget_before(start());
   return state;
 }
@@ -119,6 +120,7 @@ Status Replica::adopt(const Elected& elected) {
     RETURN_IF_ERROR(begin_epoch(elected));
   } else if (acceptor_.state_after(elected) != saved_.acceptor) {
     ControlState state = current_state();
+    state.told_durable = std::max(state.told_durable, elected.durable);  // RL5.
     state.acceptor = acceptor_.state_after(elected);
     RETURN_IF_ERROR(save(std::move(state)));
   }
@@ -137,6 +139,8 @@ Status Replica::begin_epoch(const Elected& elected) {
   ASSIGN_OR_RETURN(state.base, acceptor_.cut_for(elected, synced(), durable()));
   CHECK(state.base >= durable());  // AC2.
   state.acceptor = acceptor_.state_after(elected);
+  // RL5. What an earlier writer has said may have been given up since.
+  state.told_durable = std::max(state.durable, elected.durable);
   if (state.base < synced()) {
     spdlog::info("epoch {} cuts the log from {} back to {}", elected.epoch(), synced(), state.base);
   }

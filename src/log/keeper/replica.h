@@ -48,6 +48,7 @@ class Replica {
   const Segments& segments() const { return segments_; }
   Lsn start() const { return saved_.start; }
   Lsn durable() const { return std::min(guidance_.durable, synced()); }
+  Lsn told_durable() const { return std::max(guidance_.durable, saved_.told_durable); }  // RL5.
   Lsn synced() const { return log_.synced(); }
   Lsn received() const { return log_.received(); }
   Lsn prepared() const { return segments_.end_of_run(received()); }

@@ -11,8 +11,6 @@
 namespace spillway::log {
 namespace {
 
-LogTip tip_of(const Ballot& ballot) { return ballot.history.tip_at(ballot.report.synced); }
-
 // Of two durable logs of one history, one is a prefix of the other. And they are the same as far as their
 // epochs are (EH1), which tells even if a keeper has not yet saved how far its log is durable.
 bool are_of_one_history(const Ballot& one, const Ballot& other) {
@@ -63,7 +61,8 @@ Election::Election(WriterId writer, Members seeds, MembershipCheck check, std::v
       seeds_(std::move(seeds)),
       check_(std::move(check)),
       earlier_ids_(std::move(earlier_ids)),
-      recollections_{{.keepers = check_.known().remembered}, {.keepers = check_.known().recorded}},
+      recollections_{{.keepers = check_.known().remembered},
+                     {.keepers = check_.known().recorded, .has_committed = true}},
       has_asked_others_(check_.known().record == nullptr) {}
 
 Members Election::nodes() const {
@@ -186,6 +185,11 @@ bool Election::is_rival_ahead() const {
 std::vector<Recollection> Election::evidence() const {
   std::vector<Recollection> all = recollections_;
   all.push_back({.keepers = membership_});
+  for (const auto& [node, received] : ballots_) {
+    const Ballot& ballot = received.ballot;
+    if (!is_stranger(ballot))
+      all.push_back({ballot.membership, ballot.lineage.point_at(ballot.told_durable)});
+  }
   return all;
 }
 
@@ -252,7 +256,7 @@ void Election::decide() {
     const Ballot& ballot = received.ballot;
     if (!roll_.counts(node) || is_stranger(ballot)) continue;
     CHECK(ballot.report.promised == epoch_ && ballot.promised_to == writer_);  // EL2.
-    if (best == nullptr || tip_of(ballot) > tip_of(*best)) best = &ballot;
+    if (best == nullptr || ballot.tip() > best->tip()) best = &ballot;
     remembered_from = std::max(remembered_from, ballot.lineage.timelines.front().start);
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
     mandate.time = std::max(mandate.time, ballot.time);

@@ -84,7 +84,7 @@ class Election {
   // EL9. Both are empty if there is none.
   std::string find_proof_of_age() const;
   std::string find_objection() const;
-  // The recollections, and the newest membership, which may come from a keeper without a log (RL4).
+  // The recollections, and what the keepers know of log that they do not hold (RL4, RL5).
   std::vector<Recollection> evidence() const;
   void ask_for_promises();
   void decide();

@@ -444,6 +444,10 @@ TEST(Election, ASeatWithoutALogDoesNotHideThatTheOthersLackAnEpoch) {
   canvass(election, {&a, &b, &c});
   EXPECT_FALSE(election.mandate());
   b.ballot.membership = later;
+  b.ballot.history = {{{later.epoch, Lsn{0}}}};
+  canvass(election, {&a, &b, &c});
+  EXPECT_FALSE(election.mandate()) << "it has adopted the epoch, but lacks its marker";
+  b.ballot.report.synced = Lsn{marker_bytes};
   canvass(election, {&a, &b, &c});
   EXPECT_TRUE(election.mandate());
 }
@@ -460,6 +464,54 @@ TEST(Election, AnEpochThatIsShownWithoutItsLogForbidsUntilItIsGivenUp) {
     canvass(election, {&a, &b, &c});
     EXPECT_EQ(election.mandate().value().lineage.current(), new_timeline(raw(me), true));
   }
+}
+
+// All have the log up to 500, and the first has met the writer that went on from there.
+class ElectionAfterAMeeting : public testing::Test {
+ protected:
+  ElectionAfterAMeeting() {
+    for (Voter* voter : {&a_, &b_, &c_}) {
+      voter->ballot.history = {{{Epoch{1}, Lsn{0}}}};
+      voter->ballot.report.synced = Lsn{500};
+    }
+    meet(a_);
+  }
+
+  static void meet(Voter& voter) {
+    voter.ballot.history.entries.push_back({Epoch{2}, Lsn{500}});
+    voter.ballot.membership.epoch = voter.ballot.report.promised = voter.ballot.report.adopted = Epoch{2};
+  }
+
+  bool elects() {
+    canvass(election_, {&a_, &b_, &c_});
+    return election_.mandate().has_value();
+  }
+
+  Election election_{me, members};
+  Voter a_{0, Standing::restarted}, b_{1, Standing::restarted}, c_{2, Standing::restarted};
+};
+
+TEST_F(ElectionAfterAMeeting, HealsIfThatWriterHadCommittedNothing) {
+  a_.ballot.told_durable = Lsn{500};
+  election_.on_recollections({{.keepers = a_.ballot.membership}});
+  EXPECT_TRUE(elects());
+}
+
+TEST_F(ElectionAfterAMeeting, HealsIfAnotherKeeperHasItsCommits) {
+  meet(b_);
+  a_.ballot.told_durable = b_.ballot.report.synced = Lsn{900};
+  EXPECT_TRUE(elects());
+}
+
+TEST_F(ElectionAfterAMeeting, NeedsTheWordIfNobodyHasAllOfThem) {
+  a_.ballot.told_durable = Lsn{900};
+  for (const Lsn end : {Lsn{500}, Lsn{508}, Lsn{899}}) {
+    a_.ballot.report.synced = end;
+    EXPECT_FALSE(elects());
+  }
+  for (Voter* voter : {&a_, &b_, &c_}) voter->trust_disk();
+  ASSERT_TRUE(elects());
+  EXPECT_EQ(election_.mandate().value().lineage.current(), new_timeline(raw(me), true));
 }
 
 // A user was dropped at position 900 of timeline 7.

@@ -4,6 +4,8 @@
 //        keeper has been replaced since the membership that is recorded, except as that one says.
 //   MR2. Only a writer writes it, and only if it has held its lease since it read the record. Nobody puts it
 //        back from memory, since what they remember may be old.
+//   MR3. It does so only once its marker is durable. So some voter of any proof has log of that epoch, or of
+//   a later one.
 // Any task may call it.
 #pragma once
 
@@ -30,7 +32,7 @@ class MembershipRecord {
   virtual std::vector<Recollection> recall() {
     const Result<Entry> entry = read();
     if (!entry.ok()) return {};
-    return {{.keepers = entry->membership}};
+    return {{.keepers = entry->membership, .has_committed = true}};
   }
 };
 

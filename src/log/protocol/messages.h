@@ -118,7 +118,9 @@ struct Ballot {
   bool vouches = false;     // That it has forgotten nothing of its timeline (LI1).
   page::ClusterTime time;   // Of the latest tick that it has held.
   bool is_trusted = false;  // The operator has given the word for its disk, even if that is empty.
+  Lsn told_durable{};       // By the writer that it follows. Its own log may end before (RL5).
 
+  LogTip tip() const { return history.tip_at(report.synced); }
   TimelinePoint durable_point() const { return lineage.point_at(report.durable); }
   // A point on a timeline that it has forgotten was not abandoned.
   bool holds(const TimelinePoint& point) const {
@@ -127,7 +129,7 @@ struct Ballot {
   }
   static auto fields(auto& m) {
     return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership,
-                    m.lineage, m.vouches, m.time, m.is_trusted);
+                    m.lineage, m.vouches, m.time, m.is_trusted, m.told_durable);
   }
 };
 
@@ -142,10 +144,11 @@ struct Elected {
   io::Address recipient;
   Lineage lineage;
   bool has_majority = false;  // A majority of the keepers follow this writer now.
+  Lsn durable{};              // RL5.
 
   Epoch epoch() const { return history.last_epoch(); }
   static auto fields(auto& m) {
-    return std::tie(m.writer, m.history, m.membership, m.recipient, m.lineage, m.has_majority);
+    return std::tie(m.writer, m.history, m.membership, m.recipient, m.lineage, m.has_majority, m.durable);
   }
 };
 

@@ -42,8 +42,10 @@ std::string Recollection::find_what_they_lack(const Membership& shown,
   if (keepers.epoch < shown.epoch && std::ranges::none_of(ballots, continues_it)) return {};
   if (has_missed_a_replacement(shown, keepers))
     return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
-  if (keepers.epoch > shown.epoch &&
-      std::ranges::none_of(ballots, [&](const Ballot* one) { return one->report.promised >= keepers.epoch; }))
+  const auto has_reached_epoch = [&](const Ballot* one) {
+    return keepers.epoch <= (has_committed ? one->tip().epoch : one->report.promised);
+  };
+  if ((has_committed || keepers.epoch > shown.epoch) && std::ranges::none_of(ballots, has_reached_epoch))
     return fmt::format("the log has reached epoch {}", keepers.epoch);
   if (std::ranges::none_of(ballots, [&](const Ballot* one) { return one->holds(durable); }))
     return fmt::format("the log has reached position {}", durable.position);

@@ -6,6 +6,8 @@
 //        remembered of a history that the operator has given up is of an earlier epoch, and forbids nothing.
 //   RL4. A keeper that has lost its log still shows an epoch: its seat's, or that of a writer it has met.
 //        That is one more recollection. It can forbid an election, and never answers another one.
+//   RL5. So may one that lags, or an old copy, and neither knows of a loss. So a keeper stores, in the same
+//        write as the epoch, how far the writer has called the log durable. That is a recollection too.
 #pragma once
 
 #include <span>
@@ -24,6 +26,8 @@ Membership newest_with_a_log(std::span<const Ballot* const> ballots);
 struct Recollection {
   Membership keepers;     // A writer made it, but may not have got to send it.
   TimelinePoint durable;  // The log was durable up to here.
+  // The marker of that epoch was durable. A standby cannot know: it only sees that keepers adopt an epoch.
+  bool has_committed = false;
 
   // For people: what shows that all these voters are behind. Empty if nothing does. `shown` is the newest
   // membership among them.

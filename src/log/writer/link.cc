@@ -70,7 +70,7 @@ void Link::send_elected() {
   const bool has_majority =
       membership.majority([&](const io::Address& node) { return context_.tracker.is_connected(node); });
   if (try_send(*connection_.channel, Elected{mandate.writer, mandate.history, membership, keeper_,
-                                             mandate.lineage, has_majority})) {
+                                             mandate.lineage, has_majority, context_.tracker.durable()})) {
     connection_.membership_version = membership.version;
   }
 }
