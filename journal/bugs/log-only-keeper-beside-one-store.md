@@ -17,7 +17,7 @@ answers, and its progress now says so.
 
 ## Tests
 
-`test/operations/test_only_keeper.py`.
+`test/operations/test_only_keeper.py`. The wait for a dead store is its expected failure "the only keeper beside a dead store".
 
 ## Cost
 

@@ -6,6 +6,7 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, Machines
+from harness.marks import known_bug
 
 ORDER = ("replace-storage", "storage-127.0.2.1", "--with", "storage-127.0.2.6")
 
@@ -51,5 +52,19 @@ def test_an_order_that_waits_for_stores_says_so(machines):
     with subprocess.Popen([SPILLWAY, *ORDER, "--config", machines.config]) as order:
         try:
             eventually(lambda: "each page needs 3 other storage nodes" in machines.operate("status", check=False).stdout)
+        finally:
+            order.kill()
+
+
+@known_bug("the only keeper beside a dead store")
+def test_beside_a_dead_store_an_order_ends_or_is_refused(machines):
+    add_store(machines, 5)
+    machines.wait_until_healthy_with(4)
+    start_spare(machines)
+    machines.kill(5)
+    with subprocess.Popen([SPILLWAY, *ORDER, "--config", machines.config]) as order:
+        try:
+            eventually(lambda: order.poll() is not None or "each page needs 3 other" in machines.operate("status", check=False).stdout)
+            assert order.poll() is not None
         finally:
             order.kill()
