@@ -23,3 +23,4 @@ Both only forbid. Both name log that a majority had stored, so a power cut with 
 
 ## Cost
 The control file, now of version 5, and the messages `Elected` and `Ballot` have eight bytes more. A commit's path is unchanged.
+Copies that were put back beside a running writer now need `--trust-disk` even if nobody else remembers that writer. `Histories.ACopyThatIsPutBackBesideAWriter*` had expected that loss to pass without the word.

@@ -185,6 +185,11 @@ TEST_F(Histories, ACopyThatIsPutBackBesideAWriterIsNotGivenUp) {
     EXPECT_CODE(old.writer().wait_until_fenced(io::after(5s)), Code::fenced);
     pass(5s);
     old.crash();
+    SimulatedPrimary& refused = keepers.add_primary();
+    EXPECT_CODE(refused.take_over(), Code::unavailable);  // RL5.
+    refused.crash();
+    for (size_t node = 0; node < 3; ++node) keepers.node(node).trust_disk = true;
+    copy_all(keepers);
     ASSERT_OK(keepers.elect().commit("after it"));
     EXPECT_THAT(keepers.durable_log(0), ElementsAre("in the copy", "after it"));
   });
