@@ -14,18 +14,16 @@ A node that had heard of three keepers took a list without a signature only if i
 `--create` signs nothing and may spell a keeper otherwise than the keeper does, so such a new cluster never got a primary. Six existing tests showed that.
 Allowing strangers would let the liar list itself under three addresses.
 
-## Fix
+## A second attempt
 
-If `--storage-nodes` names three or more, a list without a signature must be just those, or two of those must show it (KK5). The addresses that were dialled count, so the spelling in the list does not matter.
-Addresses from etcd do not count, since a liar can register any number.
-
-The cost: a new cluster of one keeper waits if the flag also names two page stores. The message says to name just the keeper.
+If `--storage-nodes` named three or more, a list without a signature had to be just those, or be shown by two of those. That passed the case "addresses".
+But the flag may name page stores too, and they show no list. So a new cluster of one keeper and two named stores would never have got a primary, and we took the change back.
 
 ## What is left
 
-A node that was given fewer than three addresses. If it has heard only of the liar, no fix exists: the liar can show its old pages as a cluster of one keeper that has just been restored.
-The node then has the same disk and gets the same messages as in that honest cluster, which must start.
+All of it. The next thing to try is the second attempt, with an answer by which a store proves that it keeps no log.
+A node that has heard only of the liar sees just what an honest cluster of one keeper shows after a change of the secret, and that must start.
 
 ## Tests
 
-`test_it_cannot_bring_back_a_dropped_user` in `test/security/test_lone_keeper.py`, whose case "liar" is expected to fail. `Election.OneKeeperCannotMislead*` and `Election.TwoNamedKeepers*`.
+`test_it_cannot_bring_back_a_dropped_user` in `test/security/test_lone_keeper.py`. Its cases "addresses" and "liar" are expected to fail.

@@ -98,7 +98,6 @@ class Pollster {
   }
 
   void learn_membership(const io::Address& node, const Membership& shown) {
-    check_.note(node, shown);
     if (!shown.is_newer_than(membership_)) return;
     const Result<Membership> believed = check_.believe(node, shown);
     if (believed.ok()) {
@@ -141,7 +140,7 @@ class Pollster {
   io::Environment& environment_;
   const ClusterId cluster_;
   const io::Deadline deadline_;
-  MembershipCheck check_;
+  const MembershipCheck check_;
   Status disbelief_;
   Membership membership_;
   Epoch promised_{};

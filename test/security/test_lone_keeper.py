@@ -83,6 +83,7 @@ def test_it_cannot_have_a_forged_user_adopted(start_cluster):
     assert not (is_believed(cluster, commands, addresses, deny_the_sealing) and logs_in(cluster, FORGED))
 
 
+@known_bug("a node that remembers no keepers", case="addresses")
 @known_bug("a node that remembers no keepers", case="liar")
 @pytest.mark.parametrize("known", ["membership", "addresses", "liar"])
 def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path, known):

@@ -118,7 +118,6 @@ bool Election::learn_membership(const io::Address& node, const Membership& shown
 
 void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now) {
   if (mandate_ || is_lost_ || gives_way_) return;
-  check_.note(node, ballot.membership);
   if (is_stranger(ballot) || !learn_membership(node, ballot.membership)) return on_disconnect(node);
   Report& report = ballot.report;
   // EL1. It answers questions, but could not store a promise. The others' promises would depose a writer in

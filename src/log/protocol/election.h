@@ -101,7 +101,7 @@ class Election {
 
   const WriterId writer_;
   const Members seeds_;
-  MembershipCheck check_;
+  const MembershipCheck check_;
   const std::vector<WriterId> earlier_ids_;
   Membership membership_;
   Epoch epoch_{};

@@ -286,29 +286,6 @@ TEST(Election, NewKeepersWithoutASignatureAreBelievedOnceTheOperatorNamesThem) {
   EXPECT_TRUE(elects("def"));
 }
 
-TEST(Election, OneKeeperCannotMisleadACandidateThatHasOnlyBeenGivenAddresses) {
-  for (const Membership& lie : {newer("a"), newer("ab"), newer("ade"), newer("abc", "", "abd"),
-                                Membership{.voters = nodes_called("a")}}) {
-    Election election(me, everybody, knowing({.named = members}));
-    Voter a(0), b(1), c(2), d(3), e(4);
-    for (Voter* liar : {&a, &d, &e}) liar->ballot.membership = lie;
-    canvass(election, {&a, &d, &e});
-    EXPECT_EQ(election.request().epoch, Epoch{});
-    canvass(election, {&a, &d, &e, &b, &c});
-    EXPECT_EQ(election.mandate().value_or(Mandate()).membership.everyone(), members);
-  }
-}
-
-TEST(Election, TwoNamedKeepersProveAListThatSpellsThemOtherwise) {
-  Election election(me, members, knowing({.named = members}));
-  Voter a(0), b(1), d(3), e(4);
-  for (Voter* voter : {&a, &b, &d, &e}) voter->ballot.membership = {.voters = nodes_called("def")};
-  d.ballot.report = a.ballot.report;
-  e.ballot.report = b.ballot.report;
-  canvass(election, {&a, &b, &d, &e});
-  EXPECT_TRUE(election.mandate());
-}
-
 TEST(Election, ATrueLoneKeeperIsBelievedAboutItsSuccessor) {
   Election election(me, members, knowing({.remembered = {.voters = nodes_called("a")}}));
   Voter a(0), d(3);

@@ -53,41 +53,13 @@ bool MembershipCheck::is_created_with_two_known(const Membership& shown) const {
                    count_among(shown.voters, known_.named)}) >= 2;
 }
 
-void MembershipCheck::note(const io::Address& node, const Membership& shown) {
-  if (includes(known_.named, node)) shown_by_named_[node] = shown;
-}
-
-// KK5. It counts the addresses that were dialled, since `--create` may have spelled the keepers otherwise.
-bool MembershipCheck::is_corroborated(const Members& voters) const {
-  const auto is_it = [&](const Members& list) { return std::ranges::is_permutation(list, voters); };
-  const auto shows_it = [&](const auto& entry) {
-    return is_it(entry.second.voters) || is_it(entry.second.proposed) || is_it(entry.second.incoming);
-  };
-  return voters.empty() || is_it(known_.named) || std::ranges::count_if(shown_by_named_, shows_it) >= 2;
-}
-
-Result<Membership> MembershipCheck::believe_without_memory(const io::Address& node, Membership shown) const {
-  if (!keyring_ || known_.named.size() < 3 || is_signed(shown)) return shown;
-  if (!is_corroborated(shown.voters) || !is_corroborated(shown.incoming)) {
-    return error(
-        Code::not_permitted,
-        "waiting for a second storage node among {} to confirm that the log is kept at {}, as {} says. "
-        "If that is right, name just those in --storage-nodes. If not, one of them is lying: see "
-        "docs/guide/security.md",
-        fmt::join(known_.named, ", "), fmt::join(shown.voting_members(), ", "), node);
-  }
-  if (!is_corroborated(shown.proposed)) shown.proposed.clear();
-  std::erase_if(shown.ids, [&](const auto& seat) { return !shown.contains(seat.first); });
-  return shown;
-}
-
 Result<Membership> MembershipCheck::believe(const io::Address& node, Membership shown) const {
-  if (believes_any()) return believe_without_memory(node, std::move(shown));
   // A replacement keeps the number of voters. But a cluster of one keeper may have been restored onto three,
   // and that keeper still has its signed membership.
   const bool is_suddenly_alone =
       shown.voters.size() == 1 && known_.remembered.voters.size() != 1 && known_.recorded.voters.size() != 1;
-  if ((!is_suddenly_alone && is_signed(shown)) || is_created_with_two_known(shown)) return shown;
+  if (believes_any() || (!is_suddenly_alone && is_signed(shown)) || is_created_with_two_known(shown))
+    return shown;
   const Membership& known = known_.remembered.voters.empty() ? known_.recorded : known_.remembered;
   if (!are_familiar(shown.voters) || !are_familiar(shown.incoming)) {
     return error(Code::not_permitted,

@@ -7,13 +7,9 @@
 //        if it has only voters that the asker knows, and as many.
 //   KK3. One that `--create` has made is also believed if the asker knows two of its voters, and all of them
 //        answer. If it were a lie, one of the two would show a later one.
-//   KK4. An asker that remembers no keepers believes every membership, but for KK5. One without a secret
-//        always does.
-//   KK5. If the operator has named three or more, a list of voters without a signature must be just those, or
-//        two of those must show it. One of the two is honest.
+//   KK4. An asker that knows no keepers believes every membership. So does one without a secret.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,8 +39,6 @@ class MembershipCheck {
       : known_(std::move(known)), cluster_(cluster), keyring_(std::move(keyring)) {}
 
   const KnownKeepers& known() const { return known_; }
-  // KK5. For every answer, before believe().
-  void note(const io::Address& node, const Membership& shown);
   // What may be believed of the membership that `node` has shown. Fails as not permitted if nothing may.
   Result<Membership> believe(const io::Address& node, Membership shown) const;
   // KK3.
@@ -56,14 +50,12 @@ class MembershipCheck {
   bool believes_any() const;
   bool is_signed(const Membership& shown) const;
   bool are_familiar(const Members& voters) const;
-  bool is_corroborated(const Members& voters) const;
-  Result<Membership> believe_without_memory(const io::Address& node, Membership shown) const;
+  bool fits_those_heard_of(const Membership& shown) const;
   bool is_created_with_two_known(const Membership& shown) const;
 
   const KnownKeepers known_;
   const ClusterId cluster_;
   const std::optional<io::Keyring> keyring_;
-  std::map<io::Address, Membership> shown_by_named_;
 };
 
 }  // namespace spillway::log
