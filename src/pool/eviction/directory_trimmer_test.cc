@@ -65,6 +65,14 @@ TEST(DirectoryTrimmer, ADeposedPrimaryCannotTellWhoFreedAForgottenPage) {
   });
 }
 
+TEST(DirectoryTrimmer, ADeposedPrimaryCannotTellThatAPageWasNeverWritten) {
+  SimulatedPool::run({.directory = {8, 0, 1s}}, [](SimulatedPool& rig) {
+    EXPECT_CODE(rig.pool().pin(PageId{1'000'000}, Need::whole(), io::no_deadline), Code::not_found);
+    rig.storage().tail().fail(error(Code::fenced, "a successor leads"));
+    EXPECT_CODE(rig.pool().pin(PageId{1'000'000}, Need::whole(), io::no_deadline), Code::fenced);
+  });
+}
+
 TEST(DirectoryTrimmer, ASuccessorLearnsAndRefillsOnlyTheBlocksThatTheNodesHold) {
   SimulatedPool::run({.pages = 4000, .node_pages = 100, .directory = {32, 600, 1s}}, [](SimulatedPool& rig) {
     rig.kill_node(0);

@@ -110,12 +110,12 @@ Status Loader::load(PinnedPage& pinned, const Need& need, io::Deadline deadline)
 Status Loader::recall_if_freed(PageId id, Entry& entry) {
   if (!entry.residence.is_absent() || entry.residence.version() != no_lsn || standbys_fetches_ != nullptr)
     return {};
-  const Lsn floor = directory_.floor_of(id);
-  if (floor == no_lsn) return {};
-  // Unless we still lead, a successor may have freed it, and a sound tree would look damaged.
+  // Unless we still lead, a successor may have freed it, and a sound tree would look damaged. That holds for
+  // a block that we learn for the first time too.
   RETURN_IF_ERROR(tail_.failure());
   if (tail_.is_cut_off() || tail_.lacks_majority()) return tail_.explain_silence();
-  entry.residence.set_freed(Lsn{raw(floor) - 1});
+  const Lsn floor = directory_.floor_of(id);
+  if (floor != no_lsn) entry.residence.set_freed(Lsn{raw(floor) - 1});
   return {};
 }
 
