@@ -155,6 +155,7 @@ class FragmentPlanner final : public Variables {
     made_.expression = value;
     columns_ = {{{ast::column_name(statement.as<ast::SelectStmt>()->targets.front()), value->type}}};
     columns_->front().domain = value->domain;
+    columns_->front().element_domain = value->element_domain;
     return true;
   } catch (const SqlError& error) {
     if (!Clause::needs_query(error)) throw;
@@ -236,8 +237,8 @@ class FragmentPlanner final : public Variables {
                                 Coercion::explicit_cast);
     }
     converted = planner_->constrain_elements(converted, static_cast<uint32_t>(declared.element_domain));
-    // A result that has the domain may be the NULL of an outer join. A target also gets a NULL for no row.
-    const bool fits = fragment_.targets.empty() && value->domain == static_cast<uint32_t>(declared.domain);
+    // A value that has the domain may be a missing element, or the NULL of an outer join.
+    const bool fits = value->domain == static_cast<uint32_t>(declared.domain);
     if (declared.domain == ObjectId{} || fits) return converted;
     if (const Object* domain = planner_->schema().holder_of(declared.domain))
       planner_->plan().found_by_path.insert(domain);
@@ -282,7 +283,8 @@ class FragmentPlanner final : public Variables {
       if (!value->type.is_array)
         fail(sqlstate::datatype_mismatch, "FOREACH expression must yield an array, not type {}",
              to_string(value->type));
-      value = make_column(0, element_type(value->type), "", planner_->arena());
+      value = with_domain(make_column(0, element_type(value->type), "", planner_->arena()),
+                          columns_->front().element_domain, planner_->arena());
     }
     if (fragment_.targets.size() == 1) {
       made_.outputs = {convert(value, bind(fragment_.targets.front()))};
@@ -307,7 +309,12 @@ class FragmentPlanner final : public Variables {
     }
     for (const Target& target : fragment_.targets) {
       const DeclaredType declared = bind(target);
-      made_.outputs.push_back(convert(column_or_null(made_.outputs.size(), declared.type), declared));
+      const Expression* value = column_or_null(made_.outputs.size(), declared.type);
+      made_.outputs.push_back(convert(value, declared));
+      if (value->domain != 0 && ObjectId{value->domain} == declared.domain) {
+        made_.checks_without_row.push_back(
+            convert(make_column(value->index, value->type, "", planner_->arena()), declared));
+      }
     }
   }
 

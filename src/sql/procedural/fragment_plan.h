@@ -55,6 +55,8 @@ struct FragmentPlan {
   const Query* query = nullptr;  // The plan's command, if that is one.
   // Over a row of the command, or the expression's value: one for each target, or else the value or result.
   std::vector<const Expression*> outputs;
+  // For targets that trust their column's domain. The NULL that stands for no row has none.
+  std::vector<const Expression*> checks_without_row;
   std::vector<BoundTarget> targets;
   std::vector<Assumption> assumptions;
   std::vector<VariableId> used_variables;

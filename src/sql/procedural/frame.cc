@@ -204,6 +204,12 @@ std::span<const Value> Frame::keep_outputs(const FragmentPlan& planned, std::spa
   return arena_.copy(std::span<const Value>(outputs));
 }
 
+void Frame::store_nulls(const FragmentPlan& planned) {
+  const std::vector<Value> nulls(planned.plan->command->columns()->size());
+  for (const Expression* check : planned.checks_without_row) value_of(*check, nulls.data(), arena_);
+  store(planned, keep_outputs(planned, nulls));
+}
+
 void Frame::store(const FragmentPlan& planned, std::span<const Value> outputs) {
   // The body of a loop may have given a record other fields than the loop assigns to.
   const auto is_stale = [&](const FragmentPlan::BoundTarget& target) {

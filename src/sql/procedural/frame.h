@@ -76,9 +76,7 @@ class Frame {
   std::span<const Value> keep_outputs(const FragmentPlan& planned, std::span<const Value> row);
   void store(const FragmentPlan& planned, std::span<const Value> outputs);
   // For a statement that has given no row.
-  void store_nulls(const FragmentPlan& planned) {
-    store(planned, keep_outputs(planned, std::vector<Value>(planned.plan->command->columns()->size())));
-  }
+  void store_nulls(const FragmentPlan& planned);
 
   // `dynamic` and `arguments` are for EXECUTE.
   Prepared prepare(FragmentId fragment, const FragmentPlan::Dynamic* dynamic = nullptr,

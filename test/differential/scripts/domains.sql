@@ -89,3 +89,19 @@ CREATE UNIQUE INDEX ON ride (scaled(ARRAY[f], 0.1))
 INSERT INTO ride VALUES (1.1)
 INSERT INTO ride VALUES (0.1)
 INSERT INTO ride VALUES (2)
+
+-- A NULL that has its domain already is assigned without a check, unlike that for no row
+CREATE DOMAIN needed AS int NOT NULL; CREATE TABLE needs (n needed); INSERT INTO needs VALUES (1)
+CREATE FUNCTION beyond(l anyarray, x anyelement) RETURNS text LANGUAGE plpgsql AS 'BEGIN x := l[9]; SELECT l[9] INTO x; l[3] := l[1]; FOREACH x IN ARRAY l LOOP END LOOP; RETURN l::text; END'
+SELECT beyond(ARRAY[n], n) FROM needs
+CREATE FUNCTION cleared(l anyarray) RETURNS text LANGUAGE plpgsql AS 'BEGIN l[1] := l[9] + 0; RETURN l::text; END'
+SELECT cleared(ARRAY[n]) FROM needs
+DO 'DECLARE x needed := 1; BEGIN x := (SELECT n FROM needs WHERE false); x := n FROM needs WHERE false; END'
+DO 'DECLARE x needed := 1; BEGIN SELECT b.n INTO x FROM needs LEFT JOIN needs b ON false; END'
+DO 'DECLARE x needed := 1; BEGIN FOR x IN SELECT b.n FROM needs LEFT JOIN needs b ON false LOOP END LOOP; END'
+DO 'DECLARE x needed := 1; y int; BEGIN SELECT 1, n INTO y, x FROM needs WHERE false; END'
+DO 'DECLARE x needed := 1; BEGIN EXECUTE ''SELECT n FROM needs WHERE false'' INTO x; END'
+DO 'DECLARE x needed := 1; BEGIN FOR x IN SELECT n FROM needs WHERE false LOOP END LOOP; END'
+DO 'DECLARE x needed := 1; y int; BEGIN SELECT n INTO y, x FROM needs; END'
+DO 'DECLARE x needed := 1; c CURSOR FOR TABLE needs; BEGIN OPEN c; FETCH c INTO x; FETCH c INTO x; END'
+DO 'DECLARE x needed := 1; BEGIN x := NULL; END'
