@@ -101,11 +101,13 @@ def test_a_view_can_be_a_security_barrier(twins):
     twins.check("CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a")
 
 
-@known_bug("a label renamed after RETURN NEXT")
-def test_returned_rows_follow_a_renamed_label(twins):
-    twins.check("""CREATE TYPE s AS ENUM ('a'); CREATE FUNCTION g() RETURNS SETOF s LANGUAGE plpgsql
-        AS $$BEGIN RETURN NEXT 'a'::s; ALTER TYPE s RENAME VALUE 'a' TO 'm'; END$$""")
-    twins.check("SELECT g()::text")
+@pytest.mark.parametrize("result, step", [("SETOF s", "NEXT 'a'::s"), ("SETOF s[]", "NEXT ARRAY['a'::s, NULL]"),
+                                          ("TABLE (n int, l s)", "QUERY SELECT 1, 'a'::s")])
+@pytest.mark.parametrize("query", ["SELECT g()::text", "SELECT x::text FROM g() x"])
+def test_returned_rows_follow_a_renamed_label(twins, result, step, query):
+    twins.check(f"""CREATE TYPE s AS ENUM ('a'); CREATE FUNCTION g() RETURNS {result} LANGUAGE plpgsql
+        AS $$BEGIN RETURN {step}; ALTER TYPE s RENAME VALUE 'a' TO 'm'; END$$""")
+    twins.check(query)
 
 
 @known_bug("an index on a function that calls an overload")

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "sql/catalog/renamed_labels.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/operators/tuple_store.h"
+#include "sql/executor/session_state.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {
@@ -61,7 +63,7 @@ class FunctionRows final : public Rows {
       auto& [arguments, has_ended, previous, stored] = calls_[i];
       std::optional<Value> value;
       if (stored) {
-        if (!stored->reader.is_at_end()) stored->reader.read(&value.emplace());
+        if (!stored->reader.is_at_end()) value = stored->read(set.call->type, results_);
       } else if (!has_ended) {
         value = set.successor != nullptr && position_ > 0
                     ? set.successor(arguments, previous, evaluate_.context().time->zone, results_)
@@ -80,8 +82,18 @@ class FunctionRows final : public Rows {
  private:
   // A user's function runs to its end before its first value is read.
   struct StoredSet {
-    explicit StoredSet(Execution& execution) : values(execution, 1) {}
+    explicit StoredSet(Execution& execution) : catalog(execution.session().catalog), values(execution, 1) {}
 
+    // The function may have renamed a label after it returned it.
+    Value read(Type type, Arena& arena) {
+      Value value;
+      reader.read(&value);
+      if (catalog.schema() == schema_at_call) return value;
+      return with_renamed_labels(type, value, *catalog.schema(), arena).value_or(value);
+    }
+
+    const CatalogView& catalog;
+    const std::shared_ptr<const Schema> schema_at_call = catalog.schema();
     TupleStore values;
     TupleStore::Reader reader{values};
   };
