@@ -15,5 +15,5 @@ One list for both kinds was the other option. Checks are tried in batches and th
 
 ## What remains
 
-Two kinds of statement pass that PostgreSQL refuses, and neither leaves an orphan. Deferred keys are checked after all deferred triggers, whatever their names.
-And an UPDATE that keeps a reference does not check it again, which PostgreSQL does for a row that its transaction has written.
+An UPDATE that keeps a reference does not check it again, which PostgreSQL does for a row that its transaction has written. That leaves no orphan.
+[Deferred keys now take their turns too](sql-deferred-keys-came-last.md).

@@ -77,11 +77,8 @@ def restore_own_dump(dsn):
 @known_bug("a change under a stored ROW", case="shifted field: generated")
 @known_bug("a change under a stored ROW", case="short row: view")
 @known_bug("a change under a stored ROW", case="short row: literal")
-@known_bug("a missing element", case="element: missing")
 @known_bug("a retyped DEFAULT NULL", case="default: null of a domain")
 @known_bug("an index on a function that calls an overload", case="overload: key fails")
-@known_bug("renumbered children", case="renumbered children: many")
-@known_bug("renumbered children", case="renumbered children: set constraints")
 @pytest.mark.parametrize("name", ANSWERS)
 def test_the_answer_is_that_of_postgres(twins, name):
     run(twins, ANSWERS[name], 0)

@@ -45,20 +45,26 @@ class DeferredWork {
     return false;
   }
 
-  // `run` may add further items, and call this again. An item whose run fails stays due.
-  void run_due(auto&& is_due, auto&& run) {
-    for (size_t index = 0; !is_all_done() && index < state_->items.size(); ++index) {
-      check_for_interrupts();
-      if (state_->is_done[index] || !is_due(state_->items.at(index))) continue;
-      const Item due = state_->items.at(index);  // NOLINT(performance-unnecessary-copy-initialization)
-      std::vector<Stretch>& order = state_->order_of_done;
-      if (order.empty() || order.back().end != index) order.push_back({index, index});
-      ++order.back().end;
-      absl::Cleanup after_a_failure = [this, done = state_->done++] { undo_all_but(done); };
-      state_->is_done[index] = true;
-      run(due);
-      std::move(after_a_failure).Cancel();
-    }
+  size_t size() const { return state_ ? state_->items.size() : 0; }
+  const Item& at(size_t index) const { return state_->items.at(index); }
+
+  // The first that is not done, from `index` on, or else size().
+  size_t next_pending(size_t index) const {
+    if (is_all_done()) return size();
+    for (; index < size() && state_->is_done[index]; ++index) check_for_interrupts();
+    return index;
+  }
+
+  // `work` may add further items, and run others. An item whose work fails stays due.
+  void run(size_t index, auto&& work) {
+    const Item due = at(index);  // NOLINT(performance-unnecessary-copy-initialization)
+    std::vector<Stretch>& order = state_->order_of_done;
+    if (order.empty() || order.back().end != index) order.push_back({index, index});
+    ++order.back().end;
+    absl::Cleanup after_a_failure = [this, done = state_->done++] { undo_all_but(done); };
+    state_->is_done[index] = true;
+    work(due);
+    std::move(after_a_failure).Cancel();
   }
 
   DeferredMark mark() const {

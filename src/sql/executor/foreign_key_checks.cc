@@ -49,12 +49,13 @@ void ForeignKeyChecks::Item::pack(Encoder& out) const {
       .put_sized(parent_key)
       .put_sized(row)
       .put(earlier_triggers)
-      .put(has_only_moved);
+      .put(has_only_moved)
+      .put(child_digest);
 }
 
 ForeignKeyChecks::Item ForeignKeyChecks::Item::unpack(Decoder& in) {
   return {unpack_pointer<Reference>(in), in.get<Kind>(),   in.get<bool>(), std::string(in.get_sized()),
-          std::string(in.get_sized()),   in.get<size_t>(), in.get<bool>()};
+          std::string(in.get_sized()),   in.get<size_t>(), in.get<bool>(), in.get<size_t>()};
 }
 
 void ForeignKeyChecks::add(Item item) {
@@ -108,7 +109,7 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
     if (item.kind != Item::Kind::child)
       return (item.reference->child_index != nullptr || has_many) && !first_child(item);
     if (passes(item)) return true;
-    if (has_many && !is_deferred(item) && !plan.calls_functions &&
+    if (has_many && !is_deferred(item) && !awaits_callers(item) && !plan.calls_functions &&
         std::ranges::count(plan.written_tables, item.reference->parent.lock_tree()) == 0)
       require(item);
     return false;
@@ -126,8 +127,20 @@ void ForeignKeyChecks::try_batch(const Plan& plan) {
 void ForeignKeyChecks::work_off(Execution& execution) {
   is_finishing_ = true;
   TriggerQueue& triggers = execution.session().block.triggers();
+  // A round is what the statement has queued, or else what the actions of the round before have.
+  size_t round_begin = 0;
+  size_t round_end = 0;
+  size_t triggers_of_round = 0;
+  std::vector<bool> is_set_aside;
   for (size_t next = 0; next < waiting_.size(); ++next) {
     check_for_interrupts();
+    if (next == round_end && execution.plan().calls_functions) {
+      triggers.fire_first(triggers_of_round, execution);
+      round_begin = std::exchange(round_end, waiting_.size());
+      triggers_of_round = triggers.queued();
+      is_set_aside = set_deferred_aside(next, execution);
+    }
+    if (next - round_begin < is_set_aside.size() && is_set_aside[next - round_begin]) continue;
     Item item = waiting_.take(next);
     triggers.fire_first(item.earlier_triggers, execution);  // FK6.
     if (item.is_action()) {
@@ -135,14 +148,45 @@ void ForeignKeyChecks::work_off(Execution& execution) {
       triggers.end_writes();
       // The default may be the very key that has gone, and a trigger may have kept a child as it was.
       if (item.rule() == ReferentialRule::set_default || execution.plan().calls_functions) require(item);
-    } else if (!is_deferred(item) && (!item.has_only_moved || set_aside_ == 0)) {
+    } else if (is_deferred(item) || awaits_callers(item)) {
+      defer_unless_passed(std::move(item), execution);
+    } else {
       require(item);
-    } else if (!passes(item)) {
-      has_moved_orphans_ |= !is_deferred(item);
-      deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
     }
   }
   forget_statement();
+}
+
+// They come before whatever the statements of an immediate trigger defer. The result begins at `first`, and
+// ends with the last that was deferred.
+std::vector<bool> ForeignKeyChecks::set_deferred_aside(size_t first, const Execution& execution) {
+  TriggerQueue& triggers = execution.session().block.triggers();
+  std::vector<bool> is_set_aside;
+  for (size_t next = first; next < waiting_.size(); ++next) {
+    check_for_interrupts();
+    if (!is_deferred(waiting_.at(next))) continue;
+    is_set_aside.resize(next - first);
+    is_set_aside.push_back(true);
+    Item item = waiting_.take(next);
+    triggers.set_deferred_aside(item.earlier_triggers, execution);
+    defer_unless_passed(std::move(item), execution);
+  }
+  triggers.set_deferred_aside(triggers.queued(), execution);
+  return is_set_aside;
+}
+
+void ForeignKeyChecks::defer_unless_passed(Item item, const Execution& execution) {
+  if (passes(item)) return;
+  if (awaits_callers(item) && !first_moved_orphan_) first_moved_orphan_ = deferred_.size();
+  item.earlier_triggers = execution.session().block.triggers().deferred().size();
+  item.child_digest = digest_of_child(item);
+  deferred_.add(std::move(item), execution.plan().shared_from_this(), place_);
+}
+
+size_t ForeignKeyChecks::digest_of_child(const Item& item) const {
+  std::string stored;
+  if (item.kind == Item::Kind::child) or_fail(latest().get(item.reference->child.tree, item.row, stored));
+  return std::hash<std::string>()(stored);
 }
 
 void ForeignKeyChecks::forget_statement() {
@@ -204,14 +248,40 @@ void ForeignKeyChecks::set_deferred(std::span<const ObjectId> keys, bool is_defe
   for (const ObjectId key : keys) modes_.by_key[key] = is_deferred;
 }
 
-void ForeignKeyChecks::check_before_commit() {
-  CHECK(waiting_.empty());  // Every statement that writes has called finish_statement().
-  settle_deferred(/*all=*/true);
+void ForeignKeyChecks::settle_deferred(TriggerQueue& triggers, bool commits) {
+  CHECK(!commits || waiting_.empty());  // Every statement that writes has called finish_statement().
+  const auto is_due = [&](size_t index) {
+    const Item& item = deferred_.at(index);
+    return commits ||
+           !(is_deferred(item) || (awaits_callers(item) && index >= first_moved_orphan_.value_or(SIZE_MAX)));
+  };
+  const auto check = [&](const Item& item) { require(item); };
+  size_t next = 0;
+  for (size_t trigger = 0;
+       (trigger = triggers.deferred().next_pending(trigger)) < triggers.deferred().size();) {
+    check_for_interrupts();
+    next = deferred_.next_pending(next);
+    if (next == deferred_.size() || deferred_.at(next).earlier_triggers > trigger) {
+      triggers.fire_deferred(trigger++, commits);
+      continue;
+    }
+    // PostgreSQL checks a changed child at its UPDATE's place, so a trigger in between may supply the parent.
+    if (is_due(next) && digest_of_child(deferred_.at(next)) == deferred_.at(next).child_digest)
+      deferred_.run(next, check);
+    ++next;
+  }
+  for (next = 0; (next = deferred_.next_pending(next)) < deferred_.size(); ++next) {
+    check_for_interrupts();
+    if (is_due(next)) deferred_.run(next, check);
+  }
 }
 
-void ForeignKeyChecks::settle_deferred(bool all) {
-  deferred_.run_due([&](const Item& item) { return all || !is_deferred(item); },
-                    [&](const Item& item) { require(item); });
+void ForeignKeyChecks::check_moved_orphans() {
+  for (size_t next = std::exchange(first_moved_orphan_, std::nullopt).value();
+       (next = deferred_.next_pending(next)) < deferred_.size(); ++next) {
+    check_for_interrupts();
+    if (!is_deferred(deferred_.at(next))) deferred_.run(next, [&](const Item& item) { require(item); });
+  }
 }
 
 bool ForeignKeyChecks::involves(const Table& table) const {
@@ -222,6 +292,7 @@ bool ForeignKeyChecks::involves(const Table& table) const {
 
 void ForeignKeyChecks::roll_back_to(const Mark& mark) {
   deferred_.roll_back_to(mark.deferred);
+  if (first_moved_orphan_ >= deferred_.size()) first_moved_orphan_.reset();
   forget_statement();
   modes_ = mark.modes;
 }

@@ -8,7 +8,8 @@
 //        So every check is tried early, and only those that fail are kept until they are due.
 //   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
 //   FK6. Each check and action has its place in the queue of AFTER triggers, as in PostgreSQL. A trigger that
-//        comes earlier may supply the parent, or save the children from a cascade. Deferred checks come last.
+//        comes earlier may supply the parent, or save the children from a cascade.
+//        That holds for deferred ones too, but the check of a child that has changed since comes last.
 //   FK7. A child that a function has only given another primary key needs its parent once the calling
 //        statements have done their checks and actions.
 #pragma once
@@ -16,6 +17,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "sql/executor/deferred_work.h"
 #include "sql/executor/reference.h"
@@ -27,6 +29,7 @@ class Execution;
 struct Plan;
 
 class SessionRights;
+class TriggerQueue;
 
 class ForeignKeyChecks {
  public:
@@ -63,7 +66,7 @@ class ForeignKeyChecks {
   void try_batch(const Plan& plan);
   void finish_statement(Execution& execution) {
     if (!waiting_.empty()) work_off(execution);
-    if (set_aside_ == 0 && std::exchange(has_moved_orphans_, false)) check_immediate();
+    if (set_aside_ == 0 && first_moved_orphan_) check_moved_orphans();
     queued_triggers_ = 0;
   }
 
@@ -74,9 +77,8 @@ class ForeignKeyChecks {
   const Modes& modes() const { return modes_; }
   // No keys stand for all.
   void set_deferred(std::span<const ObjectId> keys, bool is_deferred);
-  // Those that SET CONSTRAINTS has made immediate.
-  void check_immediate() { settle_deferred(/*all=*/false); }
-  void check_before_commit();
+  // The checks and triggers that SET CONSTRAINTS has made immediate, or all if the transaction commits.
+  void settle_deferred(TriggerQueue& triggers, bool commits);
   bool involves(const Table& table) const;
   Mark mark() const { return {deferred_.mark(), modes_}; }
   void roll_back_to(const Mark& mark);
@@ -102,8 +104,9 @@ class ForeignKeyChecks {
     bool follows_confined_action = false;  // OS2 in owner_scope.h.
     std::string parent_key = {};
     std::string row = {};  // The key of a child. For a parent, an Array of its old values and any new ones.
-    size_t earlier_triggers = 0;  // FK6.
+    size_t earlier_triggers = 0;  // FK6. Once it is deferred, among the deferred triggers.
     bool has_only_moved = false;  // FK7.
+    size_t child_digest = 0;      // When it was deferred (FK6).
   };
 
   void add(Item item);
@@ -111,7 +114,11 @@ class ForeignKeyChecks {
   void work_off(Execution& execution);
   void act(const Item& item, Execution& execution);
   bool is_deferred(const Item& item) const;
-  void settle_deferred(bool all);
+  bool awaits_callers(const Item& item) const { return item.has_only_moved && set_aside_ > 0; }  // FK7.
+  std::vector<bool> set_deferred_aside(size_t first, const Execution& execution);
+  void defer_unless_passed(Item item, const Execution& execution);
+  void check_moved_orphans();
+  size_t digest_of_child(const Item& item) const;
 
   // These two never wait for a child.
   bool passes(const Item& item);
@@ -135,7 +142,7 @@ class ForeignKeyChecks {
   bool is_in_confined_action_ = false;
   size_t set_aside_ = 0;  // The items of the statements that have called the running one.
   DeferredWork<Item> deferred_;
-  bool has_moved_orphans_ = false;  // They wait in deferred_ (FK7).
+  std::optional<size_t> first_moved_orphan_;  // In deferred_, of those that await running callers (FK7).
   Modes modes_;
   std::string found_;
 };

@@ -82,10 +82,7 @@ void TransactionBlock::commit() {
 // A COMMIT that fails ends the block.
 void TransactionBlock::prepare_commit() try {
   const auto refusal = MemoryRefusal::allowed();
-  if (sharing_) {
-    sharing_->triggers.fire_deferred(/*all=*/true);
-    sharing_->checks.check_before_commit();
-  }
+  if (sharing_) sharing_->checks.settle_deferred(sharing_->triggers, /*commits=*/true);
   if (sharing_ && sharing_->last_step) {
     cursors_.close_unheld();
     portals_.end_all();

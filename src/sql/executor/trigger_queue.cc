@@ -96,9 +96,9 @@ void TriggerQueue::confine(Event& event, std::string_view owner) {
 }
 
 // They come before any that the statements of an immediate trigger defer.
-void TriggerQueue::set_deferred_aside(const Execution& execution) {
+void TriggerQueue::set_deferred_aside(size_t count, const Execution& execution) {
   session_ = &execution.session();
-  for (size_t place = statement_.is_deferred.size(); place < queued(); ++place) {
+  for (size_t place = statement_.is_deferred.size(); place < count; ++place) {
     check_for_interrupts();
     statement_.is_deferred.push_back(is_deferred(statement_.events.at(place)));
     if (!statement_.is_deferred.back()) continue;
@@ -112,7 +112,7 @@ void TriggerQueue::set_deferred_aside(const Execution& execution) {
 void TriggerQueue::fire_next(Execution& execution) {
   check_for_interrupts();
   const size_t place = statement_.next++;
-  if (place == statement_.is_deferred.size()) set_deferred_aside(execution);
+  if (place == statement_.is_deferred.size()) set_deferred_aside(queued(), execution);
   if (statement_.is_deferred[place]) return;
   const Event event = statement_.events.take(place);
   const Trigger& trigger = event.bound->trigger;
@@ -125,9 +125,9 @@ void TriggerQueue::fire_next(Execution& execution) {
 }
 
 // A trigger may queue further ones, or fire them with a SET CONSTRAINTS of its own.
-void TriggerQueue::fire_deferred(bool all) {
-  deferred_.run_due([&](const Event& event) { return all || !is_deferred(event); },
-                    [&](const Event& event) { fire_event(event, *session_, nullptr); });
+void TriggerQueue::fire_deferred(size_t index, bool commits) {
+  if (commits || !is_deferred(deferred_.at(index)))
+    deferred_.run(index, [&](const Event& event) { fire_event(event, *session_, nullptr); });
 }
 
 bool TriggerQueue::is_deferred(const Event& event) const {

@@ -2,7 +2,7 @@
 //   TQ1. Those of a statement fire at its end, in the order in which they were queued: by row, then by name,
 //        and last those for the statement. The work for foreign keys takes turns with them (FK6 in
 //        foreign_key_checks.h), and what an action queues goes to the end.
-//   TQ2. A deferred one fires before the commit.
+//   TQ2. A deferred one fires before the commit, and takes turns with the deferred checks in the same way.
 //   TQ3. A trigger for the statement moves to the end of the queue with each action that writes to its table.
 //        If it has fired already, it fires again.
 //   TQ4. Transition rows that a trigger has seen never change. Later actions begin another Change.
@@ -78,6 +78,8 @@ class TriggerQueue {
   const SpillPlace& place() const { return place_; }
   void add_for_row(Event event, const Execution& execution);
   size_t queued() const { return statement_.events.size(); }
+  // The deferred ones among the first `count` events.
+  void set_deferred_aside(size_t count, const Execution& execution);
   // Those of the first `count` events that have not fired yet.
   void fire_first(size_t count, Execution& execution) {
     while (statement_.next < count) fire_next(execution);
@@ -90,8 +92,9 @@ class TriggerQueue {
   void swap_statement(OfStatement& other) { std::swap(statement_, other); }
 
   // ---- Between statements
-  // Those that SET CONSTRAINTS has made immediate, or all of them.
-  void fire_deferred(bool all);
+  const DeferredWork<Event>& deferred() const { return deferred_; }
+  // Unless the transaction commits, only if SET CONSTRAINTS has made it immediate.
+  void fire_deferred(size_t index, bool commits);
   bool involves(const Table& table) const;
 
   Mark mark() const { return deferred_.mark(); }
@@ -102,7 +105,6 @@ class TriggerQueue {
   void complete(Event& event, const Execution& execution);
   void add(Event event);
   void add_for_statement();
-  void set_deferred_aside(const Execution& execution);
   void fire_next(Execution& execution);
   bool is_deferred(const Event& event) const;
   void confine(Event& event, std::string_view owner);

@@ -157,8 +157,7 @@ std::unique_ptr<Command> plan_set_constraints(const ast::SetConstraintsStmt& sta
     if (keys.empty() && !statement.constraints.empty()) return;
     ++session.writing_statements;  // Like a write, it must be rolled back if its caller fails.
     session.block.foreign_keys().set_deferred(keys, statement.is_deferred);
-    session.block.triggers().fire_deferred(/*all=*/false);
-    session.block.foreign_keys().check_immediate();
+    session.block.foreign_keys().settle_deferred(session.block.triggers(), /*commits=*/false);
   });
 }
 
