@@ -215,7 +215,8 @@ class Transaction {
   // A mark on a row that this transaction has locked. It lasts as long as the lock, and means nothing to the
   // engine. For one row, these two calls take turns as if under a mutex.
   void mark_lock(TreeId tree, Bytes key);
-  // Whether the row's holder has marked it. Of a large transaction's rows, one mark may stand for all.
+  // Whether the row's holder has marked it. Millions of marks, or those that memory has no room for, stand
+  // for all its rows.
   Result<bool> is_lock_marked(TreeId tree, Bytes key);
 
   // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is

@@ -17,6 +17,9 @@ and a sharer waits only for a marked lock. Holds for every DELETE were the other
 
 **Cost:** One more latch for each row of a DELETE, a FOR UPDATE or a change of a unique key.
 
-## What remains
+## In bulk transactions
 
-Locks that have spilled have one mark between them. So a bulk transaction that both updates rows and has removed one in a table without sharers still turns sharers away from all its rows. (a key that is skipped)
+Locks that had spilled had one mark between them, so one DELETE turned sharers away from all the rows of a bulk update. `MarkedRows` now lists the marks of locks that may spill, and
+rolls back with them. Holds instead of marks would have made two bulk deletes block each other once their lists overflow. Notes in the write set stay hidden from others until they spill.
+
+**Cost:** 20 bytes and an insertion into a tree for each row that a transaction removes after its first 256 locks. Beyond 2 million such rows, or without memory, all its rows still count as marked.

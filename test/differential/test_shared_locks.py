@@ -274,8 +274,9 @@ def test_the_first_key_share_of_a_table_tells_a_removal_from_an_update(story, re
     assert waiting() == {1: 10}
 
 
-@pytest.mark.parametrize("also", ["SELECT 1, 1",
-                                  pytest.param("DELETE FROM hermitage WHERE id = 1", marks=known_bug("a key that is skipped"))])
+@pytest.mark.parametrize("also", [
+    "SELECT 1, 1", "DELETE FROM hermitage WHERE id = 1", "DELETE FROM hermitage WHERE id < 900",
+    "SAVEPOINT s; DELETE FROM hermitage; ROLLBACK TO s"])
 @pytest.mark.parametrize("story, level", [("spillway_dsn", READ_COMMITTED)], indirect=["story"])
 def test_key_share_does_not_skip_a_row_of_a_bulk_update(story, also):
     setup = story.begin()
@@ -285,6 +286,19 @@ def test_key_share_does_not_skip_a_row_of_a_bulk_update(story, also):
     first, second = story.begin(), story.begin()
     first.run(f"{also}; UPDATE hermitage SET filler = repeat('x', 900)")
     assert second.run("SELECT id, value FROM hermitage WHERE id = 10000 FOR KEY SHARE SKIP LOCKED") == {10000: 0}
+
+
+@pytest.mark.parametrize("level", [READ_COMMITTED])
+def test_key_share_skips_what_a_bulk_update_has_removed_before_or_after(story):
+    setup = story.begin()
+    setup.run(f"{NEVER_SHARED}; ALTER TABLE hermitage ADD filler text;"
+              "INSERT INTO hermitage SELECT generate_series(3, 35000), 0")
+    setup.commit()
+    first, second = story.begin(), story.begin()
+    first.run("DELETE FROM hermitage WHERE id <= 900; UPDATE hermitage SET filler = repeat('x', 900);"
+              "DELETE FROM hermitage WHERE id = 902; SELECT id, value FROM hermitage WHERE id = 903 FOR UPDATE;"
+              "SAVEPOINT s; DELETE FROM hermitage WHERE id = 904; ROLLBACK TO s")
+    assert second.run("SELECT id, value FROM hermitage WHERE id < 905 FOR KEY SHARE SKIP LOCKED") == {901: 0, 904: 0}
 
 
 @pytest.mark.parametrize("many, other", [

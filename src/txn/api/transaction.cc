@@ -245,8 +245,9 @@ void Transaction::begin_passing(TreeId tree, Bytes key) {
 void Transaction::end_passing() { session_->context().locker().passing_row = txn::RowName{}; }
 
 void Transaction::mark_lock(TreeId tree, Bytes key) {
-  txn::LockManager& locks = session_->context().locks();
-  locks.mark_row(session_->context().locker(), locks.name_of(tree, key));
+  const auto refusal = MemoryRefusal::forbidden();
+  txn::Context& context = session_->context();
+  context.row_locker().mark(context.locks().name_of(tree, key));
 }
 
 Result<bool> Transaction::is_lock_marked(TreeId tree, Bytes key) {

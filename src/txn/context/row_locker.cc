@@ -38,6 +38,10 @@ Status RowLocker::lock(Tree& tree, Bytes stored_key, const RowWatch& watch, Lock
   }
 }
 
+void RowLocker::mark(RowName name) {
+  if (!engine_.locks().mark_row(locker_, name) || needs_entry()) locker_.marked_rows.add(name);
+}
+
 // The table comes first, since a lock may move from there to the layers meanwhile (RL2).
 Result<bool> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
   if (engine_.locks().is_marked(name)) return true;
@@ -45,7 +49,8 @@ Result<bool> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
   ASSIGN_OR_RETURN(const SpilledLocks::Set set,
                    tree.spilled_locks().find(engine_.forest(), stored_key, interrupt_.deadline()));
   // The first locks stay in the table, with their own marks (RL1).
-  return set != nullptr && set->owner->has_marked_rows && engine_.locks().holder_of(name) != set->owner;
+  return set != nullptr && set->owner->marked_rows.may_contain(name) &&
+         engine_.locks().holder_of(name) != set->owner;
 }
 
 void RowLocker::hand_over_to_layers() {

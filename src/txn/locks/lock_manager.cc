@@ -47,11 +47,11 @@ LockToken LockManager::new_token(Locker& locker) {
 void LockManager::release_since(Locker& locker, LockMark mark) {
   CHECK(locker.long_wait == nullptr);  // W2.
   rows_.release(locker, mark.rows);
+  locker.marked_rows.roll_back_to(mark.marked_rows);
   trees_.release(locker, mark.trees);
   if (mark.trees != 0) return;
   locker.hurried_round_trips = 0;
   locker.is_in_demand.store(false, std::memory_order_relaxed);
-  locker.has_marked_rows.store(false, std::memory_order_release);
   locker.has_turned_away.store(false, std::memory_order_relaxed);
   if (locker.priority != nullptr) locker.priority->give_back();
 }

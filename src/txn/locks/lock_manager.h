@@ -19,6 +19,7 @@ using LockerLoan = SlotPool<Locker>::Loan;
 struct LockMark {
   size_t rows = 0;
   size_t trees = 0;
+  size_t marked_rows = 0;
 };
 
 struct ReleaseToken {
@@ -53,7 +54,7 @@ class LockManager {
       GetReady get_ready = [] {});
   void note_write(Locker& locker, RowName name) { rows_.note_write(locker, name); }
   bool is_merely_locked(RowName name) { return rows_.is_merely_locked(name); }
-  void mark_row(Locker& locker, RowName name) { rows_.mark(locker, name); }
+  bool mark_row(Locker& locker, RowName name) { return rows_.mark(locker, name); }
   bool is_marked(RowName name) { return rows_.is_marked(name); }
   const Locker* holder_of(RowName name) { return rows_.holder_of(name); }
   bool take_demand_for_rows() { return rows_.take_demand(); }
@@ -61,7 +62,9 @@ class LockManager {
 
   AdvisoryLocks& advisory() { return advisory_; }
 
-  static LockMark mark(const Locker& locker) { return {locker.rows.size(), locker.trees.size()}; }
+  static LockMark mark(const Locker& locker) {
+    return {locker.rows.size(), locker.trees.size(), locker.marked_rows.changes()};
+  }
   // It may suspend if the locks are very many.
   void release_since(Locker& locker, LockMark mark);
   void release_rows(Locker& locker) { rows_.release(locker, 0); }

@@ -16,6 +16,7 @@
 #include "io/tasks/wakeup.h"
 #include "spillway/locks.h"
 #include "txn/locks/blockers.h"
+#include "txn/locks/marked_rows.h"
 #include "txn/locks/row_holds.h"
 
 namespace spillway::txn {
@@ -129,8 +130,8 @@ struct alignas(cache_line_bytes) Locker {
   std::atomic<io::Instant> starves_readers_until = io::Instant::min();  // W6.
   std::atomic<bool> has_turned_away = false;  // Somebody has given up on a lock of its transaction.
 
-  std::atomic<bool> has_marked_rows = false;  // In this transaction.
-  std::atomic<RowName> passing_row{};         // Q5 in row_locks.h.
+  MarkedRows marked_rows;
+  std::atomic<RowName> passing_row{};  // Q5 in row_locks.h.
 
   // These belong to AdvisoryLocks. They are changed, or read by others, only under `latch`.
   std::set<AdvisoryLock> advisory;

@@ -256,11 +256,13 @@ bool RowLocks::is_merely_locked(RowName name) {
   return hold != nullptr && !std::atomic_ref(hold->is_written).load(std::memory_order_relaxed);
 }
 
-void RowLocks::mark(Locker& locker, RowName name) {
+bool RowLocks::mark(Locker& locker, RowName name) {
   Bucket& bucket = bucket_of(name);
   const std::lock_guard guard(bucket.latch);
-  locker.has_marked_rows.store(true, std::memory_order_relaxed);
-  if (RowHold* hold = bucket.hold_of(name); hold != nullptr && hold->owner == &locker) hold->is_marked = true;
+  RowHold* const hold = bucket.hold_of(name);
+  if (hold == nullptr || hold->owner != &locker) return false;
+  hold->is_marked = true;
+  return true;
 }
 
 bool RowLocks::is_marked(RowName name) {

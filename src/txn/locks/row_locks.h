@@ -60,8 +60,8 @@ class RowLocks {
   void note_write(Locker& locker, RowName name);
   // Whether the row has a holder who has not changed it.
   bool is_merely_locked(RowName name);
-  // See Transaction::mark_lock(). The lock need not be in this table.
-  void mark(Locker& locker, RowName name);
+  // See Transaction::mark_lock(). False if the lock is not in this table.
+  bool mark(Locker& locker, RowName name);
   bool is_marked(RowName name);
   const Locker* holder_of(RowName name);
 
