@@ -10,15 +10,17 @@ Locks go before their commit is durable. The taker's snapshots reach to the end 
 
 ## Fix
 
-A transaction that has locked, and ends without a place in the log, depends on the log's end. So does the reply to any advisory lock, since the client may read on another connection.
+A transaction that has locked, and ends without a place in the log, depends on the log's end. So does the reply to any advisory lock, and to LOCK TABLE above ACCESS SHARE, since the client may read on another connection.
 
 ## What is left
 
-The reply to a ROLLBACK waits for nothing. So after one, only the same connection is sure to see that commit. The same goes for a lock on a table or row while its transaction is open.
+A row's lock is granted at once if its last holder did not change the row. Until the taker commits, and after its ROLLBACK, only the same connection is sure to see that holder's commit. (a row as a barrier)
+Waiting for the log's end would cost a payment one round of the log for each statement that locks, and a released lock leaves no position behind that could be awaited instead.
+A ROLLBACK cannot wait either, since it must work during an outage.
 
 ## Tests
 
-`Confirmation.WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction`.
+`Confirmation.WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction`, `Confirmation.WhoHasLockedATableSeesTheLastHoldersCommitOnAnotherConnection` and `test/sql/test_locks_as_barriers.py`.
 
 ## Cost
 

@@ -171,6 +171,37 @@ TEST(Confirmation, ARefusedPrepareCanBeRetried) {
   });
 }
 
+TEST(Confirmation, ARefusedDeallocateKeepsAStatementOfTheProtocol) {
+  for (const char* name : {"s", "ALL"}) {
+    with_table([&](TestServer& server, TestClient& writer) {
+      TestClient client = server.log_in();
+      client.send(parse_message("s", "SELECT 1") + frame('S'));
+      client.replies();
+      server.database.storage().pause();
+      EXPECT_EQ(writer.query("UPDATE t SET n = 1"), "silence");
+      client.send(query_message(fmt::format("DEALLOCATE {}; SELECT FROM t FOR UPDATE", name)));
+      EXPECT_EQ(client.replies(std::chrono::seconds(30)), "E(ERROR 53000) Z(I)");
+      server.database.storage().resume();
+      EXPECT_EQ(client.query("DEALLOCATE s; DEALLOCATE s"), "C(DEALLOCATE) E(ERROR 26000) Z(I)");
+    });
+  }
+}
+
+TEST(Confirmation, WhoHasLockedATableSeesTheLastHoldersCommitOnAnotherConnection) {
+  for (const char* mode : {"SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE"}) {
+    with_table([&](TestServer& server, TestClient& writer) {
+      TestClient locker = server.log_in();
+      TestClient reader = server.log_in();
+      server.database.storage().pause();
+      EXPECT_EQ(writer.query("UPDATE t SET n = 7"), "silence");
+      EXPECT_EQ(locker.query(fmt::format("BEGIN; LOCK t IN {} MODE", mode)), "silence");
+      server.database.storage().resume();
+      EXPECT_EQ(locker.replies(), "C(BEGIN) C(LOCK TABLE) Z(T)");
+      EXPECT_EQ(reader.query("SELECT n FROM t"), "T D(7) C(SELECT 1) Z(I)");
+    });
+  }
+}
+
 TEST(Confirmation, WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction) {
   for (const char* lock : {"SELECT pg_advisory_xact_lock(1)", "LOCK t IN SHARE MODE",
                            "SELECT FROM mutex WHERE id = 1 FOR UPDATE"}) {

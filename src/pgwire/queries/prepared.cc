@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/preload.h"
 
 namespace spillway::pgwire {
@@ -43,9 +44,16 @@ bool Prepared::close_statement(std::string_view name) {
   return true;
 }
 
-void Prepared::close_named_statements() {
+bool Prepared::deallocate(std::string_view name) {
+  if (!is_taken(name) || std::ranges::count(new_statements_, name) > 0) return close_statement(name);
+  deallocated_.insert(statements_.extract(name));
+  return true;
+}
+
+void Prepared::deallocate_all() {
+  for (const std::string& name : new_statements_) close_statement(name);
   for (const auto& [name, statement] : statements_) {
-    if (!name.empty() && is_taken(name)) closed_statements_.push_back(name);
+    if (!name.empty() && is_taken(name)) deallocated_.emplace(name, statement);
   }
   unannounced_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
@@ -55,6 +63,7 @@ void Prepared::note_replies_sent() {
   new_statements_.clear();
   closed_statements_.clear();
   release_if_large(closed_statements_);
+  if (!deallocated_.empty()) deallocated_ = {};
 }
 
 void Prepared::release_buffers() {
@@ -72,7 +81,7 @@ void Prepared::note_replies_dropped() {
   }
   closed_statements_.clear();
   for (std::string& name : new_statements_) {
-    if (closed_unheard_.contains(name)) statements_.erase(name);
+    if (closed_unheard_.contains(name) || deallocated_.contains(name)) statements_.erase(name);
     if (!is_taken(name)) continue;
     unannounced_.push_back(std::move(name));
     if (unannounced_.size() <= most_unannounced) continue;
@@ -80,6 +89,8 @@ void Prepared::note_replies_dropped() {
     unannounced_.erase(unannounced_.begin());
   }
   new_statements_.clear();
+  statements_.merge(deallocated_);
+  CHECK(deallocated_.empty());  // Whatever had taken their names has gone.
 }
 
 bool Prepared::is_taken(std::string_view name) const {
@@ -124,6 +135,7 @@ void Prepared::clear() {
   unnamed_portal_.reset();
   portals_.clear();
   statements_.clear();
+  deallocated_.clear();
 }
 
 }  // namespace spillway::pgwire

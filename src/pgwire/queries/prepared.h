@@ -33,7 +33,9 @@ class Prepared {
   const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement);
   bool close_statement(std::string_view name);
-  void close_named_statements();
+  // These are undone if their replies are dropped.
+  bool deallocate(std::string_view name);
+  void deallocate_all();
 
   // If the reply to its Parse is dropped, some drivers prepare a statement again, some use it all the same,
   // and some forget it. So the latest of these stay, but give way to another of the same name.
@@ -75,6 +77,8 @@ class Prepared {
   std::unique_ptr<BoundPortal> unnamed_portal_;  // It stays, so that its buffers are used again.
   bool has_used_unnamed_portal_ = false;         // Since it was last closed. Otherwise it is left to go cold.
   std::vector<std::string> new_statements_;
+  ByName<std::shared_ptr<sql::Statement>>
+      deallocated_;                             // Since the last replies, by which the client knew them.
   std::vector<std::string> closed_statements_;  // Since the last replies. The client may never hear of it.
   std::set<std::string> closed_unheard_;        // The client may go on using these names.
   std::vector<std::string> unannounced_;        // Some of statements_, oldest first.

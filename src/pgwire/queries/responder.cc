@@ -277,8 +277,8 @@ void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
 
 bool Responder::deallocate(std::string_view statement_name) {
   const auto refusal = MemoryRefusal::forbidden();  // It gives back more than it takes.
-  if (!statement_name.empty()) return prepared_.close_statement(statement_name);
-  prepared_.close_named_statements();
+  if (!statement_name.empty()) return prepared_.deallocate(statement_name);
+  prepared_.deallocate_all();
   return true;
 }
 
