@@ -288,8 +288,9 @@ def test_key_share_does_not_skip_a_row_of_a_bulk_update(story, also):
     assert second.run("SELECT id, value FROM hermitage WHERE id = 10000 FOR KEY SHARE SKIP LOCKED") == {10000: 0}
 
 
-@pytest.mark.parametrize("level", [READ_COMMITTED])
+@pytest.mark.parametrize("story, level", [("spillway_dsn", READ_COMMITTED)], indirect=["story"])
 def test_key_share_skips_what_a_bulk_update_has_removed_before_or_after(story):
+    """PostgreSQL waits here in spite of SKIP LOCKED, so it cannot judge."""
     setup = story.begin()
     setup.run(f"{NEVER_SHARED}; ALTER TABLE hermitage ADD filler text;"
               "INSERT INTO hermitage SELECT generate_series(3, 35000), 0")
