@@ -78,6 +78,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [After a power cut without etcd, a second primary could depose the first at once](log-two-elections-after-a-power-cut.md) |
 |  | [`status` said Healthy while a member of etcd was dead](status-dead-member-of-etcd.md) |
 |  | [A keeper that showed an epoch without its log hid that the epoch was lost](log-epoch-shown-without-its-log.md) |
+|  | [An old copy that had met the primary hid a lost epoch](log-old-copy-met-the-primary.md) |
 
 ## Damaged and old disks
 
@@ -240,6 +241,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A warm successor could not prove the copies on its memory nodes](pool-warm-successor-without-proofs.md) |
 |  | [On a narrow link, a store that lags lets reads past the line, and they fail (open)](pool-lagging-store-on-a-narrow-link.md) |
 |  | [The timeout of a needless read failed a later miss](pool-an-old-read-failed-a-new-miss.md) |
+|  | [A deposed primary called a sound tree damaged](pool-deposed-primary-saw-damage.md) |
 
 ## Transactions and schema changes
 
@@ -429,6 +431,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [ADD COLUMN leaves stale keys in an index over the table's own row](sql-stale-keys-of-a-whole-row.md) |
 |  | [Stored rows changed their meaning with their table's columns](sql-stored-rows-after-a-change-of-type.md) |
 |  | [What the fixes to stored rows and cascades left open](sql-open-after-the-fixes-to-stored-rows.md) |
+|  | [Deferred keys were checked after all deferred triggers](sql-deferred-keys-came-last.md) |
+|  | [Rows of RETURN NEXT kept a label that the function then renamed](sql-label-of-a-returned-row.md) |
+|  | [Assigning a missing element broke a NOT NULL domain](sql-missing-element-was-checked.md) |
 
 ## Clients and the library
 
@@ -586,6 +591,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A session that had outlived its password could set another](security-session-outlived-its-password.md) |
 |  | [The first primary after a restore believes forged users](security-users-of-a-forged-backup.md) |
 |  | [asyncpg reported a wrong password as a lack of TLS](security-wrong-password-taken-for-no-tls.md) |
+|  | [A writer's old materialized view regained a superuser's powers](rights-old-view-after-a-dump.md) |
 
 ## Found by checking the promises
 
