@@ -15,3 +15,8 @@ It is read to its own end.
 ## Test
 
 `test/backup/test_damage_after_a_restart.py`.
+
+## Emptied files
+
+An independent test of the operator's tools got the same result by emptying each keeper's newest file. Only a node's newest file was searched for a trailer, and an empty one has none.
+A file without any log now counts as missing, so the trailer of the one before it shows the loss. The same test has these cases.

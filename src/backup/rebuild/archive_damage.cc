@@ -107,6 +107,13 @@ Result<std::optional<std::string>> find_lone_end(const ArchivedLog& log, const s
   return none;
 }
 
+// Such a file stands for nothing, as if it were missing. A damaged one is reported as that.
+bool is_empty(const ArchivedLog& log, const ArchiveFile& file) {
+  const Result<ArchiveExcerpt> whole =
+      file.repository->read_archive(file.path, {log.cluster, file.name.start});
+  return whole.ok() && whole->end <= file.name.start && whole->stop == ArchiveExcerpt::Stop::end_of_file;
+}
+
 // Without a trailer, a node that has lost its newest files would look like one that was stopped.
 Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, const ArchiveFile& newest,
                                                        Lsn from, Lsn end) {
@@ -127,7 +134,10 @@ Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, c
         listing.add_node(*repository, archive_directory_of(log.archive->path, log.cluster), newest.node);
     if (!listed.is(Code::not_found)) RETURN_IF_ERROR(listed);
   }
-  if (!listing.files.empty() && listing.files.back().name.start > newest.name.start) return none;
+  const auto follows = [&](const ArchiveFile& file) {
+    return file.name.start > newest.name.start && !is_empty(log, file);
+  };
+  if (std::ranges::any_of(listing.files, follows)) return none;
   return std::optional(fmt::format("files are missing: {} has written the log from position {} on, after {}",
                                    newest.node, whole->end, newest.describe()));
 }
@@ -170,7 +180,10 @@ std::optional<std::string> find_lost_node(const ArchivedLog& log, size_t keeper_
 Result<std::optional<std::string>> find_lost_newest_file(const ArchivedLog& log, Lsn from, Lsn end) {
   std::optional<std::string> loss;
   std::map<std::string, Lsn> newest_start;  // With a second copy, several of a node's files have it.
-  for (const ArchiveFile& file : log.files) newest_start[file.node] = file.name.start;
+  for (auto file = log.files.rbegin(); file != log.files.rend(); ++file) {
+    if (!newest_start.contains(file->node) && !is_empty(log, *file))
+      newest_start[file->node] = file->name.start;
+  }
   for (const ArchiveFile& file : log.files) {
     if (loss || file.name.start != newest_start[file.node]) continue;
     ASSIGN_OR_RETURN(loss, find_lost_successor(log, file, from, end));
