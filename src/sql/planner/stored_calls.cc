@@ -14,6 +14,13 @@
 namespace spillway::sql {
 namespace {
 
+// The functions of extensions are built in here, but PostgreSQL has none of them in pg_catalog, where they
+// would hide a user's.
+bool may_mean_pg_catalog(const ast::ObjectName& name) {
+  return may_be_builtin(name) &&
+         (!is_extension_function(name.name) || name.name == "gen_random_uuid" || name.name == "uuid_send");
+}
+
 struct Overload {
   // For each argument, that of its parameter, or zero.
   std::vector<uint32_t> domains() const {
@@ -148,7 +155,7 @@ const StoredFunction* choose_stored_function(const ast::FunctionCall& call, Expr
       const bool wins = overload.has_domains()
                             ? overload.fits_exactly(arguments)
                             : precedes_builtins(*overload.function, planner.plan().search_path);
-      if (!call.name.schema.empty() || !wins) continue;
+      if (may_mean_pg_catalog(call.name) && (!call.name.schema.empty() || !wins)) continue;
       std::erase_if(candidates, [&](const Routine& rival) {
         return rival.stored_function == 0 && rival.parameters == overload.match.types;
       });
@@ -191,6 +198,7 @@ void note_call_in_view(const StoredFunction& instance, const ast::FunctionCall& 
   }
   const auto offset = static_cast<uint32_t>(call.name.position - 1);
   uses->types.push_back({offset, instance.id});
+  if (instance.name != call.name.name) ++uses->changed_names;
   uses->stored_calls[offset] = std::move(noted);
 }
 

@@ -168,6 +168,7 @@ class ViewWriter {
     const bool has_builtin = is_postgres_function(function->name) || !routines_named(function->name).empty();
     const std::string name = has_builtin ? qualified : sql::name_of_function(schema, path, *function);
     replace(binding.offset, end, name);
+    if (name_in(token_at(end)[-1]) != function->name) renamed_calls_.insert(binding.offset);
     const ast::ObjectName printed{name == qualified ? name_of_namespace(schema, function->parent) : "",
                                   function->name};
     // A call that was bound twice is listed twice.
@@ -250,7 +251,8 @@ class ViewWriter {
   // A function in FROM that returns a relation's rows has that relation's columns.
   void keep_field_names(size_t offset, const ViewUses::CallInFrom& call) {
     const auto is_row = [&](Type type) { return type.is(TypeId::record) && binding_of(type) != nullptr; };
-    if (std::ranges::none_of(call.types, is_row)) return;
+    const bool needs_name = !call.has_alias && renamed_calls_.contains(offset);
+    if (!needs_name && std::ranges::none_of(call.types, is_row)) return;
     const Token* next = token_at(splicer_.end_of_name(offset));
     while (!next->is(')')) next = end_of_argument(next + 1);
     next += next[1].is("with") && next[2].is("ordinality") ? 3 : 1;
@@ -274,6 +276,8 @@ class ViewWriter {
     if (columns.needs_aliases)
       replace(mention.begin, mention.end,
               fmt::format(" {}({})", quote_identifier(mention.alias), fmt::join(columns.aliases, ", ")));
+    else if (needs_name)
+      replace(mention.begin, mention.end, " " + quote_identifier(mention.alias));
   }
 
   Columns compare_fields(std::span<const CompositeField> fields, std::span<const ViewColumn> bound,
@@ -487,7 +491,8 @@ class ViewWriter {
   ViewUses uses_;  // Its pointers end with bind().
   bool is_bound_ = false;
   bool renames_outputs_ = false;
-  std::set<std::string> widened_;  // The aliases whose star has come to stand for more.
+  std::set<std::string> widened_;   // The aliases whose star has come to stand for more.
+  std::set<size_t> renamed_calls_;  // By offset.
   std::set<std::string> taken_;
   size_t unused_names_ = 0;
   std::set<std::pair<std::string, std::string>> aliased_;
