@@ -38,8 +38,15 @@ bool may_have_other_keys(const Index& index) {
 std::shared_ptr<const Object> with_indexes_withdrawn(std::shared_ptr<const Object> object, Bytes stage) {
   const Table* const table = object->as<Table>();
   if (is_withdrawal_stored(stage) || table == nullptr || table->is_partitioned()) return object;
+  // 0.3.0 spoiled indexes if a BEFORE trigger's cursor wrote the row. A partition's record does not show the
+  // triggers of its table.
+  const bool may_be_spoiled =
+      table->is_partition() || std::ranges::any_of(table->triggers, [](const Trigger& trigger) {
+        return trigger.is_before() && trigger.is_for_rows();
+      });
   const auto is_in_doubt = [&](const Index& index) {
-    return !index.is_primary() && (stage != txn::upgrade_done || may_have_other_keys(index));
+    return !index.is_primary() &&
+           (stage != txn::upgrade_done || may_have_other_keys(index) || (may_be_spoiled && index.is_built()));
   };
   if (std::ranges::none_of(table->indexes, is_in_doubt)) return object;
   auto changed = std::make_shared<Table>(*table);
