@@ -55,6 +55,12 @@ DUMPS = {
                                  "ALTER TABLE t ADD c int", "ALTER TABLE t @"),
     "null field: domain": ("NOT NULL", "", F, USER, "CREATE DOMAIN d AS int @ DEFAULT 1", "ALTER TABLE t ADD c d"),
     "cast to the own type": ("::t", "", T, "ALTER TABLE t ADD CHECK (ROW(a, b)@::text <> '(5,5)')"),
+    "check on the own row": ("t", "a", "CREATE TABLE t (a int)",
+                             "CREATE FUNCTION ok(t) RETURNS bool LANGUAGE sql AS 'SELECT $1.a > 0'",
+                             "CREATE FUNCTION ok(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 > 0'",
+                             "ALTER TABLE t ADD CHECK (ok(@))", "INSERT INTO t VALUES (1)"),
+    "field of the own row": ("(coalesce(t, t)).a", "a", T, "ALTER TABLE t ADD CHECK (@ <> 55)"),
+    "compared rows": ("", "::text", T, "CREATE TYPE p AS (a int, b int)", "ALTER TABLE t ADD CHECK (ROW(a, b)::p@ <> ROW(5, 5)::p@)"),
 }
 
 
